@@ -19,11 +19,13 @@ public final class CountryCodes {
 
     /** Returns whether {@code code} is an assigned code, in any letter case. */
     public static boolean isAssigned(String code) {
-        if (code.length() != 2) {
-            return false;
-        }
-        int first = getLetterIndex(code.charAt(0));
-        int second = getLetterIndex(code.charAt(1));
+        return code.length() == 2 && isAssigned(code.charAt(0), code.charAt(1));
+    }
+
+    /** Like {@link #isAssigned(String)}, for the two characters of a code. */
+    public static boolean isAssigned(char firstCharacter, char secondCharacter) {
+        int first = getLetterIndex(firstCharacter);
+        int second = getLetterIndex(secondCharacter);
         return first >= 0 && second >= 0 && (SECOND_LETTERS[first] & (1 << second)) != 0;
     }
 

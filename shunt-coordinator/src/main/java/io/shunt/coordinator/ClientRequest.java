@@ -15,6 +15,10 @@ record ClientRequest(Key key, long arrivalNanos, long deadlineNanos) {
     /** Request ids are unique for each connection. */
     record Key(Peer client, long requestId) {}
 
+    long getTimeoutNanos() {
+        return deadlineNanos - arrivalNanos;
+    }
+
     void send(ClientMessage.Builder message) {
         key.client().send(Envelope.newBuilder().setClient(message).build());
     }

@@ -189,11 +189,11 @@ public final class Coordinator implements Component {
         switch (message.getKindCase()) {
             case SCREEN -> {
                 admit(request, message, grant);
-                scheduler.submit(new Screen(engine, request, message.getScreen(), scheduler::onQueryEnded));
+                scheduler.submitScreen(request, message.getScreen());
             }
             case SWEEP -> {
                 admit(request, message, grant);
-                scheduler.submit(new Sweep(engine, request, message.getSweep(), scheduler::onQueryEnded));
+                scheduler.submitSweep(request, message.getSweep());
             }
             case STORE -> {
                 admit(request, message, grant);
@@ -224,7 +224,7 @@ public final class Coordinator implements Component {
                     ErrorCode.PERMISSION_DENIED, "token \"" + grant.getName() + "\" lacks the role controller");
         }
         // Serving a backlog of nearly expired requests would keep an overloaded coordinator overloaded.
-        long remainingNanos = request.deadlineNanos() - request.arrivalNanos();
+        long remainingNanos = request.getTimeoutNanos();
         double minRemainingShare =
                 engine.load.isBacklogged(request.arrivalNanos()) ? BACKLOG_MIN_REMAINING_SHARE : MIN_REMAINING_SHARE;
         if (engine.policy.shedsQueries()

@@ -8,7 +8,7 @@ import io.shunt.protocol.wire.QueryTrace;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A query that was answered, refused or timed out. It no longer changes, so it can be handed to another thread. */
+/** A query that was answered, refused or timed out. It no longer changes, so it can be handed to another thread, except for {@link #buildTrace}. */
 public interface EndedQuery {
     long getQueryId();
 
@@ -30,7 +30,12 @@ public interface EndedQuery {
 
     Decision getDecision(int index);
 
-    /** Builds the trace, at a cost that is proportional to the number of attempts. */
+    /** Returns the number of rows that the trace covers, which includes those of the screens that shared its plan. */
+    default int getTracedRowCount() {
+        return getDecisionCount();
+    }
+
+    /** Builds the trace on the event loop, at a cost that is proportional to the number of attempts. */
     QueryTrace buildTrace();
 
     /** The verdict on one row, with its scores in the order of the cluster's scorers. A clear row that a sweep does not list has neither payload nor scores. */

@@ -1,6 +1,5 @@
 package io.shunt.coordinator;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -15,27 +14,22 @@ import io.shunt.planner.Trigger;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Pin;
-import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Failure;
-import io.shunt.protocol.wire.Progress;
 import io.shunt.protocol.wire.QueryTrace;
-import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The life of one query: it is started in a batch, pinned to a rule version once, and ended once, with either a complete
- * result or a failure. Subclasses supply the input.
+ * The life of one query: it is started in a batch, pinned to a rule version once, and ends with the last of its
+ * {@link QueryRequest}s. Subclasses supply the input.
  */
-abstract sealed class Query implements EndedQuery permits Screen, Sweep {
+abstract sealed class Query permits Screen, Sweep {
     private static final Logger LOG = LoggerFactory.getLogger(Query.class);
     /** A query with a distant deadline is still refused promptly when the catalog has no majority. */
     private static final long MAX_PIN_WAIT_NANOS = SECONDS.toNanos(2);
@@ -44,34 +38,37 @@ abstract sealed class Query implements EndedQuery permits Screen, Sweep {
     private static final double MAX_HEALTHY_LOAD = 0.8;
 
     final Engine engine;
-    final ClientRequest request;
+    final QueryScheduler scheduler;
+    final long arrivalNanos;
     final PlanHistory history = new PlanHistory();
     final RowPipeline pipeline;
-    /** In the order of the result. */
+
     final List<Row> rows = new ArrayList<>();
 
-    private final long queryId;
-    private final boolean explain;
-    private final Consumer<Query> onEnded;
+    /** The earliest deadline of the requests. It advances when that one has passed. */
+    private long deadlineNanos;
+
+    private int waitingRequestCount;
+    private int openRequestCount;
     private Cancellable pinRequest = () -> {};
     private @Nullable Pin pin;
     private long pinnedAtNanos = -1;
     private long progressReportedAtNanos;
     private long reservedBytes;
-    private boolean responding;
-    private boolean cancelled;
-    private long endNanos = -1;
-    private @Nullable Failure failure;
+    private boolean attemptsEnded;
 
-    Query(Engine engine, ClientRequest request, boolean explain, Consumer<Query> onEnded) {
+    Query(Engine engine, QueryScheduler scheduler, ClientRequest firstClient) {
         this.engine = engine;
-        this.request = request;
-        this.explain = explain;
-        this.progressReportedAtNanos = request.arrivalNanos();
-        this.onEnded = onEnded;
-        this.queryId = engine.loop.random().nextLong();
+        this.scheduler = scheduler;
+        this.arrivalNanos = firstClient.arrivalNanos();
+        this.deadlineNanos = firstClient.deadlineNanos();
+        this.progressReportedAtNanos = arrivalNanos;
         this.pipeline = new RowPipeline(engine, this);
     }
+
+    abstract List<? extends QueryRequest> getRequests();
+
+    abstract boolean isSweep();
 
     /** Starts the work that does not need the pin. */
     abstract void onStart(long nowNanos);
@@ -92,7 +89,7 @@ abstract sealed class Query implements EndedQuery permits Screen, Sweep {
     /** Returns the failure of a query whose deadline passed before its input was known. */
     abstract Failure describeMissingInput();
 
-    /** Called after each event once every row is joined, until the subclass calls {@link #respond}. */
+    /** Called after each event once every row is joined, until every request has responded. */
     abstract void onRowsJoined(long nowNanos);
 
     abstract String describeLogicalPlan();
@@ -109,15 +106,33 @@ abstract sealed class Query implements EndedQuery permits Screen, Sweep {
     }
 
     final void tick(long nowNanos) {
-        boolean pinTimedOut = pin == null && nowNanos - request.arrivalNanos() > MAX_PIN_WAIT_NANOS;
-        if (isRunning() && (pinTimedOut || nowNanos >= request.deadlineNanos())) {
-            fail(describeTimeout(), nowNanos);
+        boolean pinTimedOut = pin == null && nowNanos - arrivalNanos > MAX_PIN_WAIT_NANOS;
+        if (isRunning() && (pinTimedOut || nowNanos >= deadlineNanos)) {
+            expireRequests(pinTimedOut ? Long.MAX_VALUE : nowNanos, nowNanos);
         }
         runStep(nowNanos, () -> {
             superviseInput(nowNanos);
-            pipeline.supervise(nowNanos);
-            reportProgress(nowNanos);
+            if (isRunning()) {
+                pipeline.supervise(nowNanos);
+                reportProgress(nowNanos);
+            }
         });
+    }
+
+    /** Fails the waiting requests whose deadline is at most {@code maxDeadlineNanos}. */
+    private void expireRequests(long maxDeadlineNanos, long nowNanos) {
+        long nextDeadlineNanos = Long.MAX_VALUE;
+        for (QueryRequest request : getRequests()) {
+            long requestDeadlineNanos = request.client.deadlineNanos();
+            if (request.isWaiting() && requestDeadlineNanos <= maxDeadlineNanos) {
+                request.fail(describeTimeout(requestDeadlineNanos), nowNanos);
+            } else if (request.isWaiting()) {
+                nextDeadlineNanos = Math.min(nextDeadlineNanos, requestDeadlineNanos);
+            }
+        }
+        if (isRunning()) {
+            deadlineNanos = nextDeadlineNanos;
+        }
     }
 
     /**
@@ -139,10 +154,11 @@ abstract sealed class Query implements EndedQuery permits Screen, Sweep {
     }
 
     final void sendProgress() {
-        request.send(ClientMessage.newBuilder()
-                .setProgress(Progress.newBuilder()
-                        .setRequestId(request.key().requestId())
-                        .setRuleVersion(getRuleVersion())));
+        for (QueryRequest request : getRequests()) {
+            if (request.isWaiting()) {
+                request.sendProgress();
+            }
+        }
     }
 
     final void onOutput(Attempt attempt, TaskOutput output, long nowNanos) {
@@ -165,8 +181,11 @@ abstract sealed class Query implements EndedQuery permits Screen, Sweep {
 
     /** Applies one event, then starts what it made possible. Any exception ends this query and no other. */
     final void runStep(long nowNanos, Runnable step) {
+        if (isRunning() && nowNanos >= deadlineNanos && isShared()) {
+            expireRequests(nowNanos, nowNanos);
+        }
         // The tick ends an expired query, after the input that may hold its cancellation has been read.
-        if (!isRunning() || nowNanos >= request.deadlineNanos()) {
+        if (!isRunning() || nowNanos >= deadlineNanos) {
             return;
         }
         try {
@@ -180,12 +199,15 @@ abstract sealed class Query implements EndedQuery permits Screen, Sweep {
         } catch (ShuntException e) {
             fail(Failures.fromException(e), nowNanos);
         } catch (RuntimeException e) {
-            LOG.error("query_id={} failed", HexFormat.of().toHexDigits(queryId), e);
+            LOG.error(
+                    "query_id={} failed",
+                    HexFormat.of().toHexDigits(getRequests().getFirst().getQueryId()),
+                    e);
             fail(Failures.create(ErrorCode.INTERNAL, e.toString()), nowNanos);
         }
     }
 
-    private boolean isJoined() {
+    final boolean isJoined() {
         return pin != null && isInputKnown() && pipeline.getJoinedCount() == rows.size();
     }
 
@@ -207,7 +229,7 @@ abstract sealed class Query implements EndedQuery permits Screen, Sweep {
     }
 
     final long getSlackNanos(long nowNanos) {
-        return request.deadlineNanos() - nowNanos;
+        return deadlineNanos - nowNanos;
     }
 
     final PlanContext createPlanContext(long nowNanos, @Nullable NodeModel replacedNode, int moveCount) {
@@ -228,7 +250,7 @@ abstract sealed class Query implements EndedQuery permits Screen, Sweep {
 
     final Row addRow(RowKey key, ByteString payload) {
         reserveMemory((long) payload.size() + MemoryBudget.ROW_OVERHEAD_BYTES);
-        Row row = new Row(key, payload);
+        Row row = new Row(key, payload, engine.scanParser.locateFields(payload));
         rows.add(row);
         return row;
     }
@@ -264,57 +286,57 @@ abstract sealed class Query implements EndedQuery permits Screen, Sweep {
         history.addRevision(nowNanos, trigger, reason, rewrites, replacedAttempt, pipeline.getCheckpointedCount());
     }
 
-    /** Sends the result, of which {@code summary} holds the fields that are particular to the subclass. */
-    final void respond(ResultSummary.Builder summary, long nowNanos) {
-        responding = true;
+    /** Accounts for a request that the subclass has added. */
+    final void countRequest(QueryRequest request) {
+        deadlineNanos = Math.min(deadlineNanos, request.client.deadlineNanos());
+        waitingRequestCount++;
+        openRequestCount++;
+    }
+
+    /** Accounts for a waiting request that has moved to another query. */
+    final void uncountRequest(long nowNanos) {
+        waitingRequestCount--;
+        closeRequest(nowNanos);
+    }
+
+    final void onResponding(long nowNanos) {
+        waitingRequestCount--;
         endAttempts(Attempt.State.SUPERSEDED, nowNanos);
-        summary.setQueryId(queryId)
-                .setRuleVersion(getRuleVersion())
-                .setReplanCount(getReplanCount())
-                .addAllScorerNames(engine.topology.getState().getScorerNamesList());
-        if (explain) {
-            summary.setTrace(buildTrace(nowNanos));
-        }
-        new ResultSender(this, summary).sendPages();
     }
 
-    final void fail(Failure newFailure, long nowNanos) {
-        if (!isEnded()) {
-            failure = newFailure;
-            request.fail(newFailure);
-            end(nowNanos);
-        }
+    final void onRequestEnded(QueryRequest request, boolean wasWaiting, long nowNanos) {
+        waitingRequestCount -= wasWaiting ? 1 : 0;
+        closeRequest(nowNanos);
+        scheduler.onRequestEnded(request);
     }
 
-    /** Ends the query without a response, because the client gave up {@code delayNanos} ago. */
-    final void cancel(long nowNanos, long delayNanos) {
-        if (!isEnded()) {
-            // A client that gives up near the deadline has timed out; one that gives up earlier has failed over.
-            cancelled = getSlackNanos(nowNanos - delayNanos) > (request.deadlineNanos() - request.arrivalNanos()) / 10;
-            failure = describeTimeout();
-            end(nowNanos);
-        }
+    void fail(Failure failure, long nowNanos) {
+        getRequests().forEach(request -> request.fail(failure, nowNanos));
     }
 
-    final void end(long nowNanos) {
-        endNanos = nowNanos;
-        endAttempts(Attempt.State.UNFINISHED, nowNanos);
-        pinRequest.cancel();
-        engine.admission.remove(this);
-        engine.memory.release(reservedBytes);
-        onEnded.accept(this);
+    private void closeRequest(long nowNanos) {
+        if (--openRequestCount == 0) {
+            endAttempts(Attempt.State.UNFINISHED, nowNanos);
+            pinRequest.cancel();
+            engine.admission.remove(this);
+            engine.memory.release(reservedBytes);
+        }
     }
 
     private void endAttempts(Attempt.State state, long nowNanos) {
+        if (attemptsEnded) {
+            return;
+        }
+        attemptsEnded = true;
         for (Attempt attempt : history.getAttempts()) {
             attempt.end(state, nowNanos);
             engine.dispatcher.forget(attempt);
         }
     }
 
-    private Failure describeTimeout() {
+    final Failure describeTimeout(long requestDeadlineNanos) {
         long nowNanos = engine.loop.nanoTime();
-        long lateNanos = nowNanos - request.deadlineNanos();
+        long lateNanos = nowNanos - requestDeadlineNanos;
         if (lateNanos > MIN_REPORTED_STALL_NANOS) {
             return Failures.create(
                     ErrorCode.DEADLINE_EXCEEDED,
@@ -334,44 +356,28 @@ abstract sealed class Query implements EndedQuery permits Screen, Sweep {
                                 pipeline.describeDelay(),
                                 pipeline.getJoinedCount(),
                                 rows.size(),
-                                (pinnedAtNanos - request.arrivalNanos()) / 1e6,
+                                (pinnedAtNanos - arrivalNanos) / 1e6,
                                 getReplanCount()));
     }
 
     final boolean isRunning() {
-        return !responding && !isEnded();
+        return waitingRequestCount > 0;
     }
 
     final boolean isEnded() {
-        return endNanos >= 0;
+        return openRequestCount == 0;
     }
 
-    final boolean isCancelled() {
-        return cancelled;
+    final boolean isShared() {
+        return getRequests().size() > 1;
     }
 
-    @Override
-    public final long getQueryId() {
-        return queryId;
-    }
-
-    @Override
-    public final long getElapsedNanos() {
-        return endNanos - request.arrivalNanos();
-    }
-
-    @Override
-    public final @Nullable Failure getFailure() {
-        return failure;
-    }
-
-    @Override
-    public final long getRuleVersion() {
+    /** Returns 0 until the version is pinned. */
+    final long getRuleVersion() {
         return pin == null ? 0 : pin.ruleVersion();
     }
 
-    @Override
-    public final int getReplanCount() {
+    final int getReplanCount() {
         return history.getReplanCount();
     }
 
@@ -382,26 +388,8 @@ abstract sealed class Query implements EndedQuery permits Screen, Sweep {
         return false;
     }
 
-    @Override
-    public final int getDecisionCount() {
-        return failure == null ? rows.size() : 0;
-    }
-
-    @Override
-    public final Decision getDecision(int index) {
-        Row row = rows.get(index);
-        int[] scores = requireNonNull(row.scores);
-        Integer[] boxedScores = new Integer[scores.length];
-        Arrays.setAll(boxedScores, scorerIndex -> scores[scorerIndex]);
-        return new Decision(row.getKey(), row.payload, Arrays.asList(boxedScores), requireNonNull(row.match));
-    }
-
-    @Override
-    public final QueryTrace buildTrace() {
-        return buildTrace(endNanos);
-    }
-
-    private QueryTrace buildTrace(long nowNanos) {
+    /** Returns the trace with times since the arrival of {@code request}. */
+    final QueryTrace buildTrace(ClientRequest request, long nowNanos) {
         long originNanos = request.arrivalNanos();
         QueryTrace.Builder trace = QueryTrace.newBuilder()
                 .setCoordinator(engine.nodeId)

@@ -7,11 +7,14 @@ import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.VersionPinner;
+import io.shunt.protocol.wire.ScreenQuery;
+import io.shunt.protocol.wire.SweepQuery;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts queries in batches, and checks the running ones on a periodic tick. A batch shares one pin round and one write
@@ -36,16 +39,19 @@ final class QueryScheduler {
     private final EventLoop loop;
     private final PinRounds pins;
     private final List<QueryObserver> observers;
-    private final Map<ClientRequest.Key, Query> queryByKey = new LinkedHashMap<>();
+    private final Map<ClientRequest.Key, QueryRequest> requestByKey = new LinkedHashMap<>();
     private final List<Query> startedQueries = new ArrayList<>();
     private List<Query> arrivals = new ArrayList<>();
+    /** The screen among the arrivals that further requests may share. */
+    private @Nullable Screen openScreen;
+
     private boolean ticking;
     private boolean hasNewSweep;
     private Cancellable batchTimer = () -> {};
     private long batchDueNanos = Long.MAX_VALUE;
     private long lastBatchNanos;
     private long successorVersion;
-    private long inputDeferredUntilNanos;
+    private boolean defersInput;
     /** The recent share of queries that arrived while another one was running. */
     private double overlapShare;
 
@@ -57,11 +63,11 @@ final class QueryScheduler {
     }
 
     boolean isRunning(ClientRequest.Key key) {
-        return queryByKey.containsKey(key);
+        return requestByKey.containsKey(key);
     }
 
     int getRunningCount() {
-        return queryByKey.size();
+        return requestByKey.size();
     }
 
     /** Returns for how long a pin has been outstanding, apart from this coordinator's own stalls. */
@@ -74,16 +80,46 @@ final class QueryScheduler {
         engine.health.recordEvent(nowNanos, ticking);
     }
 
-    void submit(Query query) {
-        if (queryByKey.size() >= MAX_RUNNING_QUERY_COUNT) {
-            throw new ShuntException(ErrorCode.OVERLOADED, "cause=coordinator: running_queries=" + queryByKey.size());
+    void submitScreen(ClientRequest client, ScreenQuery message) {
+        var decoder = new ScanDecoder(message.getScansList());
+        requireCapacity();
+        // An explanation describes the plan of its own request only.
+        Screen screen = message.getExplain() ? null : openScreen;
+        if (screen == null || !screen.hasRoomFor(decoder.getPayloadCount())) {
+            screen = new Screen(engine, this, client);
+            arrivals.add(screen);
+            openScreen = message.getExplain() ? openScreen : screen;
         }
-        overlapShare += ((queryByKey.isEmpty() ? 0 : 1) - overlapShare) / 16;
-        // A sweep shares little with a batch, and has more stages ahead of it.
-        long maxIntervalNanos = query.getSlackNanos(query.request.arrivalNanos()) / (query.isSweep() ? 100 : 12);
-        requestBatch(Math.min(engine.settings.batchIntervalNanos(), maxIntervalNanos));
-        queryByKey.put(query.request.key(), query);
+        var request = new ScreenRequest(screen, client, decoder, message.getExplain());
+        screen.addRequest(request);
+        register(request);
+    }
+
+    void submitSweep(ClientRequest client, SweepQuery message) {
+        var sweep = new Sweep(engine, this, client, message);
+        requireCapacity();
+        arrivals.add(sweep);
+        register(sweep.request);
+    }
+
+    /** Starts a query for requests that are already registered, without waiting for the batch interval. */
+    void startSoon(Query query) {
         arrivals.add(query);
+        requestBatch(0);
+    }
+
+    private void requireCapacity() {
+        if (requestByKey.size() >= MAX_RUNNING_QUERY_COUNT) {
+            throw new ShuntException(ErrorCode.OVERLOADED, "cause=coordinator: running_queries=" + requestByKey.size());
+        }
+    }
+
+    private void register(QueryRequest request) {
+        overlapShare += ((requestByKey.isEmpty() ? 0 : 1) - overlapShare) / 16;
+        // A sweep shares little with a batch, and has more stages ahead of it.
+        long maxIntervalNanos = request.client.getTimeoutNanos() / (request.isSweep() ? 100 : 12);
+        requestBatch(Math.min(engine.settings.batchIntervalNanos(), maxIntervalNanos));
+        requestByKey.put(request.client.key(), request);
     }
 
     Cancellable requestPin(Consumer<Pin> onPinned) {
@@ -110,34 +146,36 @@ final class QueryScheduler {
     private void scheduleBatch(long nowNanos) {
         batchTimer.cancel();
         // While input waits for ticks, so do batches.
-        if (nowNanos > inputDeferredUntilNanos + engine.settings.tickNanos() || !ticking) {
+        if (!defersInput) {
             batchTimer = loop.schedule(batchDueNanos - nowNanos, this::runBatch);
         }
     }
 
     void cancel(ClientRequest.Key key, long delayNanos) {
-        Query query = queryByKey.get(key);
-        if (query != null) {
-            query.cancel(loop.nanoTime(), delayNanos);
+        QueryRequest request = requestByKey.get(key);
+        if (request != null) {
+            request.cancel(loop.nanoTime(), delayNanos);
         }
     }
 
     void cancelQueriesOf(Peer client) {
-        queryByKey.keySet().stream()
+        requestByKey.keySet().stream()
                 .filter(key -> key.client().equals(client))
                 .toList()
                 .forEach(key -> cancel(key, 0));
     }
 
-    void onQueryEnded(Query query) {
-        queryByKey.remove(query.request.key());
-        if (!query.isCancelled()) {
-            observers.forEach(observer -> observer.onQueryEnded(query));
+    void onRequestEnded(QueryRequest request) {
+        requestByKey.remove(request.client.key());
+        if (!request.isCancelled()) {
+            for (QueryObserver observer : observers) {
+                observer.onQueryEnded(request);
+            }
         }
     }
 
     void checkInvariants() {
-        queryByKey.values().stream().filter(Query::isRunning).forEach(query -> query.pipeline.checkInvariants());
+        startedQueries.stream().filter(Query::isRunning).forEach(query -> query.pipeline.checkInvariants());
     }
 
     private void onPinned(Pin pin) {
@@ -176,8 +214,7 @@ final class QueryScheduler {
         long shortestTimeoutNanos = Long.MAX_VALUE;
         for (Query query : startedQueries) {
             query.tick(nowNanos);
-            shortestTimeoutNanos =
-                    Math.min(shortestTimeoutNanos, query.request.deadlineNanos() - query.request.arrivalNanos());
+            shortestTimeoutNanos = Math.min(shortestTimeoutNanos, query.getSlackNanos(query.arrivalNanos));
         }
         if (batchDueNanos <= nowNanos + tickNanos / 2) {
             startBatch(nowNanos);
@@ -185,11 +222,13 @@ final class QueryScheduler {
         flush();
 
         ticking = !startedQueries.isEmpty() || pins.hasUnsentCallers() || engine.health.isProbing();
+        defersInput = ticking
+                && overlapShare >= MIN_DEFERRAL_OVERLAP_SHARE
+                && shortestTimeoutNanos >= MIN_TICKS_PER_DEADLINE * tickNanos;
+        if (defersInput) {
+            loop.deferInput(loop.nanoTime() + tickNanos);
+        }
         if (ticking) {
-            boolean defersInput = overlapShare >= MIN_DEFERRAL_OVERLAP_SHARE
-                    && shortestTimeoutNanos >= MIN_TICKS_PER_DEADLINE * tickNanos;
-            inputDeferredUntilNanos = defersInput ? loop.nanoTime() + tickNanos : -tickNanos;
-            loop.deferInput(inputDeferredUntilNanos);
             loop.schedule(tickNanos, this::tick);
         }
         if (batchDueNanos != Long.MAX_VALUE) {
@@ -209,6 +248,7 @@ final class QueryScheduler {
         batchTimer.cancel();
         lastBatchNanos = nowNanos;
         batchDueNanos = Long.MAX_VALUE;
+        openScreen = null;
         List<Query> batch = arrivals;
         arrivals = new ArrayList<>();
         startedQueries.addAll(batch);

@@ -8,7 +8,6 @@ import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Failures;
-import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.ScanFields;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Response;
@@ -26,47 +25,49 @@ final class ResultSender {
     private static final int MAX_VISITED_ROW_COUNT = 32 * PAGE_ROW_COUNT;
     private static final long BACKPRESSURE_POLL_NANOS = MILLISECONDS.toNanos(1);
 
+    private final QueryRequest request;
     private final Query query;
     private final EventLoop loop;
     private final ResultSummary.Builder summary;
 
     private int nextRowIndex;
 
-    ResultSender(Query query, ResultSummary.Builder summary) {
-        this.query = query;
+    ResultSender(QueryRequest request, ResultSummary.Builder summary) {
+        this.request = request;
+        this.query = request.query;
         this.loop = query.engine.loop;
         this.summary = summary;
     }
 
     void sendPages() {
-        ClientRequest request = query.request;
-        if (query.isEnded()) {
+        ClientRequest client = request.client;
+        if (request.isEnded()) {
             return;
         }
-        if (nextRowIndex > 0 && loop.nanoTime() >= request.deadlineNanos()) {
-            query.fail(
+        if (nextRowIndex > 0 && loop.nanoTime() >= client.deadlineNanos()) {
+            request.fail(
                     Failures.create(
                             ErrorCode.DEADLINE_EXCEEDED,
-                            "cause=transfer: sent_rows=%d of %d".formatted(nextRowIndex, query.rows.size())),
+                            "cause=transfer: sent_rows=%d of %d".formatted(nextRowIndex, request.rows.size())),
                     loop.nanoTime());
             return;
         }
-        if (nextRowIndex > 0 && !request.key().client().isWritable()) {
+        if (nextRowIndex > 0 && !client.key().client().isWritable()) {
             loop.schedule(BACKPRESSURE_POLL_NANOS, this::sendPages);
             return;
         }
         List<RowVerdict> page = takePage();
-        if (nextRowIndex == query.rows.size()) {
-            request.respond(Response.newBuilder()
+        if (nextRowIndex == request.rows.size()) {
+            client.respond(Response.newBuilder()
                     .setResult(summary.setRowCount(nextRowIndex).addAllRows(page)));
-            query.end(loop.nanoTime());
+            request.end(loop.nanoTime());
             return;
         }
         if (!page.isEmpty()) {
-            request.send(ClientMessage.newBuilder()
+            client.send(ClientMessage.newBuilder()
                     .setResultPage(ResultPage.newBuilder()
-                            .setRequestId(request.key().requestId())
-                            .setQueryId(query.getQueryId())
+                            .setRequestId(client.key().requestId())
+                            .setQueryId(request.getQueryId())
                             .setPageIndex(summary.getPageCount())
                             .addAllRows(page)));
             summary.setPageCount(summary.getPageCount() + 1);
@@ -77,10 +78,10 @@ final class ResultSender {
     /** Counts the next rows, and returns those that are listed. */
     private List<RowVerdict> takePage() {
         List<RowVerdict> page = new ArrayList<>();
-        int endIndex = Math.min(query.rows.size(), nextRowIndex + MAX_VISITED_ROW_COUNT);
+        int endIndex = Math.min(request.rows.size(), nextRowIndex + MAX_VISITED_ROW_COUNT);
         long pageBytes = 0;
         while (nextRowIndex < endIndex && page.size() < PAGE_ROW_COUNT && pageBytes < TARGET_PAGE_BYTES) {
-            Row row = query.rows.get(nextRowIndex++);
+            Row row = request.rows.get(nextRowIndex++);
             RuleMatcher.Match match = requireNonNull(row.match, "a row of a complete result has no verdict");
             switch (match.verdict()) {
                 case BLOCK -> summary.setBlockCount(summary.getBlockCount() + 1);
@@ -99,7 +100,7 @@ final class ResultSender {
     }
 
     private RowVerdict encodeRow(Row row, RuleMatcher.Match match) {
-        ScanFields fields = ScanCodec.locateFields(row.payload);
+        ScanFields fields = query.engine.scanParser.locateFields(row.payload);
         RowVerdict.Builder verdict = RowVerdict.newBuilder()
                 .setKeyHigh(row.keyHigh)
                 .setKeyLow(row.keyLow)

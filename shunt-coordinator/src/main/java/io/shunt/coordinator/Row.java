@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.RowKey;
 import io.shunt.api.RuleMatcher;
 import io.shunt.planner.PlannedRow;
-import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.ScanFields;
 import io.shunt.protocol.wire.ScanRecord;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +27,11 @@ final class Row implements PlannedRow {
 
     int moveCount;
 
-    Row(RowKey key, ByteString payload) {
+    Row(RowKey key, ByteString payload, ScanFields fields) {
         this.keyHigh = key.high();
         this.keyLow = key.low();
         this.payload = payload;
-        ScanFields fields = ScanCodec.locateFields(payload);
+
         int hash = hashField(
                 fields, ScanRecord.SCANNER_FIELD_NUMBER, hashField(fields, ScanRecord.STATION_FIELD_NUMBER, 0));
         this.streamHash = hash ^ (hash >>> 16);

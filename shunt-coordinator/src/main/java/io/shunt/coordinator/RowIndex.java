@@ -1,7 +1,6 @@
 package io.shunt.coordinator;
 
 import io.shunt.api.RowKey;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +38,11 @@ final class RowIndex {
         if (++rowCount > slots.length / 2) {
             long[] oldSlots = slots;
             slots = new long[2 * oldSlots.length];
-            Arrays.stream(oldSlots).filter(slot -> slot != 0).forEach(this::insertSlot);
+            for (long slot : oldSlots) {
+                if (slot != 0) {
+                    insertSlot(slot);
+                }
+            }
         }
         insertSlot(rows.getLast().keyHigh << Integer.SIZE | rows.size());
     }

@@ -6,7 +6,7 @@ import io.shunt.api.Limits;
 import io.shunt.api.RowKey;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.EncodedScan;
-import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ReplicaGroup;
 import java.util.ArrayList;
@@ -17,11 +17,14 @@ import java.util.Set;
 /** Validates the scans of a request and removes repeats, a page in each loop iteration. */
 final class ScanDecoder {
     private static final int PAGE_SCAN_COUNT = 512;
+    private static final int MAX_SEARCHED_SCAN_COUNT = 8;
     private static final int DECODED_SCAN_OVERHEAD_BYTES = 500;
 
     private final List<ByteString> payloads;
     private final List<EncodedScan> scans;
-    private final Set<RowKey> keys = new HashSet<>();
+    /** Stays empty while a search of the scans is cheaper. */
+    private final Set<RowKey> keys;
+
     private int nextIndex;
 
     ScanDecoder(List<ByteString> payloads) {
@@ -31,6 +34,7 @@ final class ScanDecoder {
                     "scans has %d items, expected at most %d".formatted(payloads.size(), Limits.MAX_SCANS_PER_REQUEST));
         }
         this.payloads = payloads;
+        this.keys = payloads.size() > MAX_SEARCHED_SCAN_COUNT ? new HashSet<>() : Set.of();
         this.scans = new ArrayList<>(payloads.size());
     }
 
@@ -45,11 +49,11 @@ final class ScanDecoder {
     }
 
     /** Decodes the next page, and returns whether all scans are decoded. Throws {@link ShuntException} for an invalid one. */
-    boolean decodePage() {
+    boolean decodePage(ScanParser parser) {
         for (int endIndex = Math.min(payloads.size(), nextIndex + PAGE_SCAN_COUNT); nextIndex < endIndex; nextIndex++) {
             try {
-                EncodedScan scan = ScanCodec.canonicalize(payloads.get(nextIndex));
-                if (keys.add(scan.key())) {
+                EncodedScan scan = parser.canonicalize(payloads.get(nextIndex));
+                if (isNew(scan.key())) {
                     scans.add(scan);
                 }
             } catch (ShuntException e) {
@@ -59,6 +63,22 @@ final class ScanDecoder {
         return nextIndex == payloads.size();
     }
 
+    private boolean isNew(RowKey key) {
+        if (payloads.size() > MAX_SEARCHED_SCAN_COUNT) {
+            return keys.add(key);
+        }
+        for (EncodedScan scan : scans) {
+            if (scan.key().equals(key)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    int getPayloadCount() {
+        return payloads.size();
+    }
+
     /** Returns the distinct scans in request order. */
     List<EncodedScan> getScans() {
         return scans;
@@ -66,7 +86,7 @@ final class ScanDecoder {
 
     boolean hasOnlyStationsOf(Topology topology) {
         for (EncodedScan scan : scans) {
-            if (topology.findGroup(scan.scan().station()) == null) {
+            if (topology.findGroup(scan.station()) == null) {
                 return false;
             }
         }
@@ -74,7 +94,7 @@ final class ScanDecoder {
     }
 
     void requireStationsOf(Topology topology) {
-        scans.forEach(scan -> requireGroup(topology, scan.scan().station()));
+        scans.forEach(scan -> requireGroup(topology, scan.station()));
     }
 
     static ReplicaGroup requireGroup(Topology topology, String station) {

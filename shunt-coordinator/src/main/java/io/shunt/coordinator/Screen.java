@@ -1,59 +1,95 @@
 package io.shunt.coordinator;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
 import io.shunt.planner.NodeModel;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Pin;
-import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Failure;
-import io.shunt.protocol.wire.ResultSummary;
-import io.shunt.protocol.wire.ScreenQuery;
-import io.shunt.protocol.wire.StoreOutcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A query whose rows arrive with the request. It stores them while it scores and joins them. */
+/**
+ * A query whose rows arrive with its requests. It stores them while it scores and joins them.
+ *
+ * <p>Where a row costs less than a plan and its messages, the requests of one batch share a query. It runs against their
+ * earliest deadline. Each request is validated, written, answered and timed out on its own, and if the query fails or
+ * keeps moving, each runs again alone, because the cause may be another request's row. See journal/roofline.md.
+ */
 final class Screen extends Query {
-    /** After this, the client holds the verdicts and waits for the write itself, so that a pause here cannot delay them. */
-    private static final long MAX_STORE_WAIT_NANOS = MILLISECONDS.toNanos(20);
+    private static final long MAX_SHARED_ROW_CPU_NANOS = MICROSECONDS.toNanos(50);
+    /** A worker finishes this much in one slice, so no request waits long for the rows of the others. */
+    private static final long MAX_SHARED_CPU_NANOS = MICROSECONDS.toNanos(2_500);
 
-    private static final long WRITE_TIMEOUT_NANOS = SECONDS.toNanos(5);
+    private static final int MAX_SHARED_ROW_COUNT = 512;
+    private static final int MAX_SHARED_REPLAN_COUNT = 2;
 
-    private final ScanDecoder decoder;
+    private final List<ScreenRequest> requests = new ArrayList<>(1);
     private List<NodeModel> homeReplicas = List.of();
+    private int payloadCount;
     private boolean decoded;
     private boolean inputKnown;
-    private boolean writeEnded;
-    private @Nullable Failure writeFailure;
     private long joinedAtNanos = -1;
+    private long checkedAtNanos;
 
-    Screen(Engine engine, ClientRequest request, ScreenQuery query, Consumer<Query> onEnded) {
-        super(engine, request, query.getExplain(), onEnded);
-        this.decoder = new ScanDecoder(query.getScansList());
+    Screen(Engine engine, QueryScheduler scheduler, ClientRequest firstClient) {
+        super(engine, scheduler, firstClient);
+    }
+
+    /** Returns whether this query, which has not started, can take a further request with that many scans. */
+    boolean hasRoomFor(int scanCount) {
+        long rowCpuNanos = engine.model.getScoreCosts().getMeanCpuNanos()
+                + engine.model.getJoinCosts().getMeanCpuNanos();
+        int rowCount = payloadCount + scanCount;
+        return isRunning()
+                && rowCpuNanos <= MAX_SHARED_ROW_CPU_NANOS
+                && rowCount * rowCpuNanos <= MAX_SHARED_CPU_NANOS
+                && Math.max(rowCount, requests.size()) <= MAX_SHARED_ROW_COUNT;
+    }
+
+    void addRequest(ScreenRequest request) {
+        requests.add(request);
+        payloadCount += request.decoder.getPayloadCount();
+        countRequest(request);
+    }
+
+    @Override
+    List<ScreenRequest> getRequests() {
+        return requests;
     }
 
     @Override
     void onStart(long nowNanos) {
-        reserveMemory(decoder.estimateHeapBytes());
+        forEachWaitingRequest(request -> reserveMemory(request.decoder.estimateHeapBytes()));
         decodeScans(nowNanos);
     }
 
     private void decodeScans(long nowNanos) {
-        decoded = decoder.decodePage();
+        decoded = true;
+        validateRequests(nowNanos, request -> decoded &= request.decoder.decodePage(engine.scanParser));
         if (!decoded) {
             engine.loop.execute(() -> {
                 long laterNanos = engine.loop.nanoTime();
                 runStep(laterNanos, () -> decodeScans(laterNanos));
             });
-        } else if (getPin() != null || (engine.newestRuleVersion != 0 && decoder.hasOnlyStationsOf(engine.topology))) {
-            // Otherwise the pin may refuse the query, which must then have stored nothing.
+        } else if (getPin() != null || (engine.newestRuleVersion != 0 && hasOnlyKnownStations())) {
+            // Otherwise the pin may refuse a request, which must then have stored nothing.
             acceptInput(nowNanos);
         }
+    }
+
+    private boolean hasOnlyKnownStations() {
+        for (ScreenRequest request : requests) {
+            if (request.isWaiting() && !request.decoder.hasOnlyStationsOf(engine.topology)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     @Override
@@ -64,55 +100,99 @@ final class Screen extends Query {
     }
 
     private void acceptInput(long nowNanos) {
-        decoder.requireStationsOf(engine.topology);
-        List<EncodedScan> scans = decoder.getScans();
-        for (EncodedScan scan : scans) {
-            pipeline.addPending(addRow(scan.key(), scan.payload()), nowNanos);
-        }
+        validateRequests(nowNanos, request -> request.decoder.requireStationsOf(engine.topology));
+        RowIndex sharedRows = isShared() ? new RowIndex(rows) : null;
+        forEachWaitingRequest(request -> addRows(request, sharedRows, nowNanos));
         inputKnown = true;
-        if (scans.isEmpty()) {
-            writeEnded = true;
-            return;
-        }
-        homeReplicas = engine.health.getReplicas(ScanDecoder.requireGroup(
-                engine.topology, scans.getFirst().scan().station()));
-        engine.scanWriter.write(scans, getSlackNanos(nowNanos) + WRITE_TIMEOUT_NANOS, this::onWriteEnded);
+        forEachWaitingRequest(request -> request.startWrite(nowNanos));
     }
 
-    private void onWriteEnded(@Nullable Failure failure) {
-        if (isRunning()) {
-            runStep(engine.loop.nanoTime(), () -> {
-                writeEnded = true;
-                writeFailure = failure;
-            });
-        } else if (getFailure() == null) {
-            StoreOutcome.Builder outcome =
-                    StoreOutcome.newBuilder().setRequestId(request.key().requestId());
-            request.send(ClientMessage.newBuilder()
-                    .setStoreOutcome(failure == null ? outcome : outcome.setFailure(failure)));
+    /** A scan that several requests hold is one row of {@code sharedRows}. */
+    private void addRows(ScreenRequest request, @Nullable RowIndex sharedRows, long nowNanos) {
+        List<EncodedScan> scans = request.decoder.getScans();
+        if (rows.isEmpty() && !scans.isEmpty()) {
+            homeReplicas = engine.health.getReplicas(
+                    ScanDecoder.requireGroup(engine.topology, scans.getFirst().station()));
+        }
+        request.rows = new ArrayList<>(scans.size());
+        for (EncodedScan scan : scans) {
+            Row row = sharedRows == null ? null : sharedRows.findRow(scan.key());
+            if (row == null) {
+                row = addRow(scan.key(), scan.payload());
+                pipeline.addPending(row, nowNanos);
+                if (sharedRows != null) {
+                    sharedRows.addLastRow();
+                }
+            }
+            request.rows.add(row);
+        }
+    }
+
+    /** Fails each request for which {@code validation} throws {@link ShuntException}, and no other. */
+    private void validateRequests(long nowNanos, Consumer<ScreenRequest> validation) {
+        forEachWaitingRequest(request -> {
+            try {
+                validation.accept(request);
+            } catch (ShuntException e) {
+                request.fail(Failures.fromException(e), nowNanos);
+            }
+        });
+    }
+
+    private void forEachWaitingRequest(Consumer<ScreenRequest> action) {
+        for (ScreenRequest request : requests) {
+            if (request.isWaiting()) {
+                action.accept(request);
+            }
         }
     }
 
     @Override
     void onRowsJoined(long nowNanos) {
-        if (joinedAtNanos < 0) {
+        boolean isFirstCall = joinedAtNanos < 0;
+        if (isFirstCall) {
             joinedAtNanos = nowNanos;
         }
-        if (writeEnded
-                || nowNanos - joinedAtNanos >= MAX_STORE_WAIT_NANOS
-                || getSlackNanos(nowNanos) < 3 * MAX_STORE_WAIT_NANOS) {
-            ResultSummary.Builder summary = ResultSummary.newBuilder().setStored(writeEnded && writeFailure == null);
-            respond(writeFailure == null ? summary : summary.setStoreFailure(writeFailure), nowNanos);
+        // A request whose write ends later responds by itself, and each such event calls this again.
+        long waitNanos = nowNanos - joinedAtNanos;
+        if (isFirstCall
+                || (ScreenRequest.isStoreWaitOver(waitNanos, getSlackNanos(nowNanos))
+                        && nowNanos - checkedAtNanos >= engine.settings.tickNanos() / 2)) {
+            checkedAtNanos = nowNanos;
+            forEachWaitingRequest(request -> request.respondIfDue(waitNanos, nowNanos));
         }
+    }
+
+    @Override
+    void superviseInput(long nowNanos) {
+        if (isShared() && getReplanCount() > MAX_SHARED_REPLAN_COUNT && !isJoined()) {
+            rerunRequestsAlone(nowNanos);
+        }
+    }
+
+    @Override
+    void fail(Failure failure, long nowNanos) {
+        if (isShared()) {
+            rerunRequestsAlone(nowNanos);
+        }
+        super.fail(failure, nowNanos);
+    }
+
+    private void rerunRequestsAlone(long nowNanos) {
+        forEachWaitingRequest(request -> {
+            var screen = new Screen(engine, scheduler, request.client);
+            request.moveTo(screen);
+            screen.addRequest(request);
+            scheduler.startSoon(screen);
+            uncountRequest(nowNanos);
+        });
+        requests.removeIf(request -> !equals(request.query));
     }
 
     @Override
     boolean listsClearRows() {
         return true;
     }
-
-    @Override
-    void superviseInput(long nowNanos) {}
 
     @Override
     boolean isInputKnown() {
@@ -131,11 +211,12 @@ final class Screen extends Query {
 
     @Override
     String describeLogicalPlan() {
-        return "Source(request, %d rows) -> Score -> RuleJoin -> Aggregate".formatted(rows.size());
+        return "Source(%s, %d rows) -> Score -> RuleJoin -> Aggregate"
+                .formatted(isShared() ? requests.size() + " requests" : "request", rows.size());
     }
 
     @Override
-    public boolean isSweep() {
+    boolean isSweep() {
         return false;
     }
 }

@@ -32,7 +32,7 @@ final class StoreOperation {
 
     void start() {
         runStep(() -> {
-            if (!decoder.decodePage()) {
+            if (!decoder.decodePage(engine.scanParser)) {
                 engine.loop.execute(this::start);
             } else if (decoder.hasOnlyStationsOf(engine.topology)) {
                 write();

@@ -29,7 +29,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.function.Consumer;
 
 /** A query whose rows are read from a quorum of each replica group. */
 final class Sweep extends Query {
@@ -49,6 +48,7 @@ final class Sweep extends Query {
     /** The time for the pin that ends a handover, and for the response. */
     private static final long HANDOVER_MARGIN_NANOS = MILLISECONDS.toNanos(50);
 
+    final QueryRequest request;
     private final SweepQuery query;
     private final List<GroupRead> openReads = new ArrayList<>();
     private final double extent;
@@ -58,8 +58,11 @@ final class Sweep extends Query {
     private int pageAllowance = PAGES_PER_TICK;
 
     /** Throws {@link ShuntException} if the window or the filter is invalid. */
-    Sweep(Engine engine, ClientRequest request, SweepQuery query, Consumer<Query> onEnded) {
-        super(engine, request, query.getExplain(), onEnded);
+    Sweep(Engine engine, QueryScheduler scheduler, ClientRequest client, SweepQuery query) {
+        super(engine, scheduler, client);
+        this.request = new QueryRequest(this, client, query.getExplain());
+        request.rows = rows;
+        countRequest(request);
         this.query = query;
         Instant from = ScanCodec.decodeTime(query.getFrom());
         Instant to = ScanCodec.decodeTime(query.getTo());
@@ -90,6 +93,11 @@ final class Sweep extends Query {
     /** Returns the number of stations times the seconds of the window, to which the row count is roughly proportional. */
     double getExtent() {
         return extent;
+    }
+
+    @Override
+    List<QueryRequest> getRequests() {
+        return List.of(request);
     }
 
     @Override
@@ -193,11 +201,11 @@ final class Sweep extends Query {
     void onRowsJoined(long nowNanos) {
         if (!joined) {
             joined = true;
-            engine.handover.recordSweep(nowNanos - request.arrivalNanos(), nowNanos);
+            engine.handover.recordSweep(nowNanos - arrivalNanos, nowNanos);
         }
         // A result with a successor's version obliges all later queries to use it, which only a pin can ensure.
         if (getRuleVersion() <= engine.newestRuleVersion) {
-            respond(ResultSummary.newBuilder(), nowNanos);
+            request.respond(ResultSummary.newBuilder(), nowNanos);
         }
     }
 
@@ -213,7 +221,7 @@ final class Sweep extends Query {
     }
 
     @Override
-    public boolean isSweep() {
+    boolean isSweep() {
         return true;
     }
 }

@@ -126,7 +126,7 @@ class SweepTest {
 
         assertExactResult(
                 response,
-                scans.stream().filter(scan -> scan.scan().weightG() <= 1_000).toList(),
+                scans.stream().filter(scan -> scan.decode().weightG() <= 1_000).toList(),
                 1);
     }
 

@@ -62,6 +62,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -87,6 +88,7 @@ final class TestCluster {
     long requestedHandoverNanos;
     boolean catalogAvailable = true;
     boolean confirmsWrites = true;
+    BiConsumer<Scan, Processor> beforeScoring = (_, _) -> {};
     /** The catalog's topology, which the coordinator learns with its next pin. */
     Topology topology = createTopology();
 
@@ -158,11 +160,16 @@ final class TestCluster {
     }
 
     TestCluster(long seed, String policy, Map<String, String> tuning) {
+        this(seed, policy, tuning, 200_000);
+    }
+
+    /** A join costs twice {@code scoreCostNanos}. */
+    TestCluster(long seed, String policy, Map<String, String> tuning, long scoreCostNanos) {
         scheduler = new VirtualScheduler(seed);
         network = new SimulatedNetwork(scheduler);
         for (Member member : topology.getState().getMembersList()) {
             if (member.getRole() != NodeRole.COORDINATOR) {
-                startWorker(member, topology);
+                startWorker(member, topology, scoreCostNanos);
             }
         }
         coordinatorNode = network.addNode("coordinator-0");
@@ -230,15 +237,19 @@ final class TestCluster {
         return new Topology(state.build());
     }
 
-    private void startWorker(Member member, Topology topology) {
+    private void startWorker(Member member, Topology topology, long scoreCostNanos) {
         TestWorker worker = new TestWorker();
         workers.put(member.getId(), worker);
         worker.node = network.addNode(member.getId());
         worker.processor = new TimerProcessor(worker.node.getLoop());
         Processor processor = new ThrottledProcessor(worker.processor, worker.node.getLoop(), () -> worker.cores);
         boolean intake = member.getRole() == NodeRole.INTAKE;
-        WorkerSettings settings =
-                new WorkerSettings(List.of(new StandInScorer("risk", 200_000, processor)), 0, 400_000, 1);
+        Scorer standIn = new StandInScorer("risk", scoreCostNanos, processor);
+        Scorer scorer = scan -> {
+            beforeScoring.accept(scan, processor);
+            return standIn.score(scan);
+        };
+        WorkerSettings settings = new WorkerSettings(List.of(scorer), 0, 2 * scoreCostNanos, 1);
         worker.node.start(
                 topology,
                 new Worker(
@@ -384,16 +395,16 @@ final class TestCluster {
         Scorer scorer = new StandInScorer("risk", 0, null);
         List<RowVerdict> expectedRows = scans.stream()
                 .map(scan -> {
-                    boolean blocked = scan.scan().weightG() >= version * 1_000;
+                    boolean blocked = scan.decode().weightG() >= version * 1_000;
                     return RowVerdict.newBuilder()
                             .setKeyHigh(scan.key().high())
                             .setKeyLow(scan.key().low())
-                            .setStation(scan.scan().station())
-                            .setId(scan.scan().id())
-                            .setParcel(scan.scan().parcel())
+                            .setStation(scan.station())
+                            .setId(scan.decode().id())
+                            .setParcel(scan.decode().parcel())
                             .setBlocked(blocked)
                             .addAllRuleIds(blocked ? List.of("heavy-" + version) : List.of())
-                            .addScores(scorer.score(scan.scan()))
+                            .addScores(scorer.score(scan.decode()))
                             .build();
                 })
                 .toList();

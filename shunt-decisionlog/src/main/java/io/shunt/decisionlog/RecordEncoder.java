@@ -8,8 +8,8 @@ import io.shunt.api.Verdict;
 import io.shunt.coordinator.EndedQuery;
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ResultJson;
-import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.ScanFields;
+import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.wire.ScanRecord;
 import io.shunt.protocol.wire.Time;
 import java.nio.ByteBuffer;
@@ -71,6 +71,7 @@ final class RecordEncoder {
     }
 
     private final List<byte[]> scorerNames;
+    private final ScanParser parser = new ScanParser();
     private final TimeWriter decisionTime = new TimeWriter();
     private final TimeWriter scanTime = new TimeWriter();
     private byte[] buffer = {};
@@ -96,7 +97,7 @@ final class RecordEncoder {
     }
 
     void addDecision(long atMillis, EndedQuery query, EndedQuery.Decision decision) {
-        ScanFields scan = ScanCodec.locateFields(decision.payload());
+        ScanFields scan = parser.locateFields(decision.payload());
         appendBytes(query.isSweep() ? SWEEP : SCREEN);
         decisionTime.append(Math.floorDiv(atMillis, 1_000), Math.floorMod(atMillis, 1_000) * 1_000_000);
         appendBytes(QUERY_ID);

@@ -11,7 +11,6 @@ import io.grpc.Context;
 import io.shunt.api.Conditions;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RowKey;
-import io.shunt.api.Scan;
 import io.shunt.node.config.ClusterConfig;
 import io.shunt.peer.wire.QueryBatch;
 import io.shunt.peer.wire.ResponseBatch;
@@ -21,6 +20,7 @@ import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.ScanFields;
+import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.ScanWriter;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.KeyedScan;
@@ -112,21 +112,22 @@ final class PeerCoordinator {
     private void startScreens(List<ScreenCall> allCalls) {
         List<ScreenCall> calls =
                 allCalls.stream().filter(call -> !call.context().isCancelled()).toList();
+        var parser = new ScanParser();
         List<EncodedScan> scans = new ArrayList<>();
         List<Row> rows = new ArrayList<>();
         for (ScreenCall call : calls) {
             for (Request request : call.batch().getRequestsList()) {
                 for (ByteString payload : request.getScreen().getScansList()) {
-                    EncodedScan encoded = ScanCodec.canonicalize(payload);
-                    Scan scan = encoded.scan();
+                    EncodedScan encoded = parser.canonicalize(payload);
+                    ScanFields fields = parser.locateFields(encoded.payload());
                     scans.add(encoded);
                     rows.add(Row.create(
                             encoded.key().high(),
                             encoded.key().low(),
                             encoded.payload(),
-                            scan.station(),
-                            scan.id(),
-                            scan.parcel()));
+                            encoded.station(),
+                            fields.getText(ScanRecord.ID_FIELD_NUMBER),
+                            fields.getText(ScanRecord.PARCEL_FIELD_NUMBER)));
                 }
             }
         }

@@ -3,11 +3,16 @@ package io.shunt.protocol;
 import com.google.protobuf.ByteString;
 import io.shunt.api.RowKey;
 import io.shunt.api.Scan;
+import java.time.Instant;
 
 /** A validated scan with its canonical encoding and row key. */
-public record EncodedScan(Scan scan, RowKey key, ByteString payload) {
+public record EncodedScan(String station, Instant scannedAt, RowKey key, ByteString payload) {
     public static EncodedScan of(Scan scan) {
         ByteString payload = ScanCodec.encode(scan);
-        return new EncodedScan(scan, ScanCodec.computeKey(payload), payload);
+        return new EncodedScan(scan.station(), scan.scannedAt(), ScanCodec.computeKey(payload), payload);
+    }
+
+    public Scan decode() {
+        return ScanCodec.decode(payload);
     }
 }

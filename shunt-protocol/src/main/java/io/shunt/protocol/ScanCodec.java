@@ -1,7 +1,5 @@
 package io.shunt.protocol;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.shunt.api.RowKey;
@@ -62,26 +60,19 @@ public final class ScanCodec {
         return record.build().toByteString();
     }
 
-    /** Decodes and validates a scan, and throws {@link ShuntException} if it is malformed or invalid. */
+    /** {@link ScanParser#decode} for a single scan. */
     public static Scan decode(ByteString payload) {
-        Scan scan = CanonicalScanParser.parse(payload);
-        return scan != null ? scan : decodeRecord(payload);
+        return new ScanParser().decode(payload);
     }
 
-    /** Finds the fields of a scan that was validated before, without decoding them. */
+    /** {@link ScanParser#locateFields} for a single scan. */
     public static ScanFields locateFields(ByteString payload) {
-        ScanFields fields = CanonicalScanParser.locateFields(payload);
-        return fields != null
-                ? fields
-                : requireNonNull(CanonicalScanParser.locateFields(encode(decodeRecord(payload))));
+        return new ScanParser().locateFields(payload);
     }
 
-    /** Like {@link #decode}, for bytes that need not be canonical. The result has the canonical ones. */
+    /** {@link ScanParser#canonicalize} for a single scan. */
     public static EncodedScan canonicalize(ByteString payload) {
-        Scan scan = CanonicalScanParser.parse(payload);
-        return scan != null
-                ? new EncodedScan(scan, computeKey(payload), payload)
-                : EncodedScan.of(decodeRecord(payload));
+        return new ScanParser().canonicalize(payload);
     }
 
     static Scan decodeRecord(ByteString payload) {
@@ -118,7 +109,11 @@ public final class ScanCodec {
 
     /** Returns the row key of a payload that {@link #encode} produced. */
     public static RowKey computeKey(ByteString payload) {
-        ByteBuffer hash = Sha256.hash(payload).asReadOnlyByteBuffer();
+        return computeKey(payload.toByteArray(), payload.size());
+    }
+
+    static RowKey computeKey(byte[] payload, int length) {
+        ByteBuffer hash = ByteBuffer.wrap(Sha256.hash(payload, length));
         return new RowKey(hash.getLong(), hash.getLong());
     }
 

@@ -2,6 +2,7 @@ package io.shunt.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import io.shunt.protocol.wire.ScanRecord;
 
 /**
@@ -12,10 +13,12 @@ public final class ScanFields {
     /** Stands for an absent weight or value. It is below every valid one. */
     public static final long ABSENT = -1;
 
-    /** The array has this many bytes after the encoding, so that a reader can load whole words past a field's end. */
+    /** The array has at least this many arbitrary bytes after the encoding, so that a reader can load whole words past a field's end. */
     public static final int PADDING_BYTES = 16;
 
-    private final byte[] bytes;
+    private static final int MAX_RETAINED_BYTES = 64 << 10;
+
+    private byte[] bytes = {};
 
     /** The start and end of each length-delimited field. */
     private final int[] offsets = new int[2 * ScanRecord.DESCRIPTION_FIELD_NUMBER];
@@ -25,8 +28,16 @@ public final class ScanFields {
     long valueCents;
     double costFactor = 1;
 
-    ScanFields(byte[] bytes) {
-        this.bytes = bytes;
+    ScanFields() {}
+
+    /** Copies {@code payload}, whose fields the parser then sets. */
+    void load(ByteString payload) {
+        if (bytes.length < payload.size() + PADDING_BYTES || bytes.length > MAX_RETAINED_BYTES) {
+            bytes = new byte[payload.size() + PADDING_BYTES];
+        }
+        payload.copyTo(bytes, 0);
+        presenceMask = 0;
+        costFactor = 1;
     }
 
     void setOffsets(int fieldNumber, int start, int end) {

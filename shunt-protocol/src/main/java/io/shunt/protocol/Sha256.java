@@ -12,7 +12,13 @@ public final class Sha256 {
     private Sha256() {}
 
     public static ByteString hash(ByteString content) {
-        return UnsafeByteOperations.unsafeWrap(DIGEST.get().digest(content.toByteArray()));
+        return UnsafeByteOperations.unsafeWrap(hash(content.toByteArray(), content.size()));
+    }
+
+    static byte[] hash(byte[] content, int length) {
+        MessageDigest digest = DIGEST.get();
+        digest.update(content, 0, length);
+        return digest.digest();
     }
 
     public static MessageDigest createDigest() {

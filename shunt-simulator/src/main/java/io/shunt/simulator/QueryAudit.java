@@ -21,7 +21,7 @@ final class QueryAudit implements QueryObserver {
             joinedRowCount += attempt.getOperator().endsWith("join") ? attempt.getCommittedRowCount() : 0;
             shippedRowCount += attempt.getOperator().startsWith("read") ? 0 : attempt.getRowCount();
         }
-        int rowCount = query.getDecisionCount();
+        int rowCount = query.getTracedRowCount();
         if (joinedRowCount != rowCount) {
             throw new IllegalStateException("the winning joins have %d rows, expected row_count=%d: %s"
                     .formatted(joinedRowCount, rowCount, trace));

@@ -62,7 +62,10 @@ public final class FileDisk implements Disk {
             start += channel.write(ByteBuffer.wrap(content, start, length), (long) offset + start);
         }
         int end = offset + content.length;
-        if (end > openLength) {
+        if (end > openLength && content.length > MAX_EXTENSION_BYTES / 4) {
+            // The zeros would double the bytes, and save few of these syncs their metadata.
+            openLength = end;
+        } else if (end > openLength) {
             openLength = (long) end + channel.write(zeros.clear().limit(Math.min(end, MAX_EXTENSION_BYTES)), end);
         }
     }

@@ -101,7 +101,7 @@ public final class QuorumWriter implements Component, ScanWriter {
         }
         var write = new PendingWrite(loop.nanoTime() + timeoutNanos, onOutcome);
         for (EncodedScan scan : scans) {
-            Station station = requireNonNull(stationByName.get(scan.scan().station()));
+            Station station = requireNonNull(stationByName.get(scan.station()));
             Route route = station.route();
             if (route.openBatch == null || route.openBatch.getSize() >= TARGET_BATCH_BYTES) {
                 route.openBatch = new Batch(nextBatchId++, route.group);
@@ -155,12 +155,10 @@ public final class QuorumWriter implements Component, ScanWriter {
         long maxEpochNanos = Long.MIN_VALUE;
         long writeBytes = 0;
         for (EncodedScan scan : scans) {
-            if (!stationByName.containsKey(scan.scan().station())) {
-                return Failures.create(
-                        ErrorCode.INVALID_ARGUMENT,
-                        "unknown station=" + scan.scan().station());
+            if (!stationByName.containsKey(scan.station())) {
+                return Failures.create(ErrorCode.INVALID_ARGUMENT, "unknown station=" + scan.station());
             }
-            long epochNanos = Rows.toEpochNanos(scan.scan().scannedAt());
+            long epochNanos = Rows.toEpochNanos(scan.scannedAt());
             minEpochNanos = Math.min(minEpochNanos, epochNanos);
             maxEpochNanos = Math.max(maxEpochNanos, epochNanos);
             writeBytes += getRowBytes(scan);

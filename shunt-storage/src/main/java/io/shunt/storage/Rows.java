@@ -34,7 +34,7 @@ final class Rows {
         Bytes.putInt(rows, offset, length);
         Bytes.putInt(rows, offset + GROUP_OFFSET, groupId);
         Bytes.putInt(rows, offset + STATION_OFFSET, stationIndex);
-        Bytes.putLong(rows, offset + TIME_OFFSET, toEpochNanos(scan.scan().scannedAt()));
+        Bytes.putLong(rows, offset + TIME_OFFSET, toEpochNanos(scan.scannedAt()));
         Bytes.putLong(rows, offset + KEY_HIGH_OFFSET, scan.key().high());
         Bytes.putLong(rows, offset + KEY_LOW_OFFSET, scan.key().low());
         scan.payload().copyTo(rows, offset + HEADER_BYTES);

@@ -25,7 +25,7 @@ final class SegmentWriter {
 
     private static final int TARGET_SEGMENT_BYTES = 4 << 20;
     private static final int MAX_WAITER_COUNT = 16_384;
-    private static final int MAX_RETAINED_BUFFER_BYTES = 256 << 10;
+    private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
 
     /** The part of the store that a commit needs. */
     interface Owner {

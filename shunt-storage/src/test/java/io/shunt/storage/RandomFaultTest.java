@@ -132,7 +132,7 @@ class RandomFaultTest {
 
     private Set<RowKey> getConfirmedKeys(Instant from) {
         return confirmedScans.stream()
-                .filter(scan -> !scan.scan().scannedAt().isBefore(from))
+                .filter(scan -> !scan.scannedAt().isBefore(from))
                 .map(EncodedScan::key)
                 .collect(Collectors.toSet());
     }

@@ -7,8 +7,8 @@ import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.Processor;
 import io.shunt.protocol.RowMatcher;
-import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.ScanFields;
+import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;
 import java.util.ArrayList;
@@ -26,6 +26,7 @@ final class Slice implements Runnable {
     final long targetCpuNanos;
     private final WorkerSettings settings;
     private final Processor processor;
+    private final ScanParser parser = new ScanParser();
     private long startCpuNanos;
     private long lastCpuNanos;
 
@@ -65,7 +66,7 @@ final class Slice implements Runnable {
             int rowIndex = task.nextRowIndex + index;
             scores[index] = new int[settings.scorers().size()];
             if (!copyShippedScores(task.request, rowIndex, scores[index])) {
-                computeScores(ScanCodec.decode(task.payloads.get(rowIndex)), scores[index], output);
+                computeScores(parser.decode(task.payloads.get(rowIndex)), scores[index], output);
                 newlyScoredCount++;
             }
         }
@@ -78,7 +79,7 @@ final class Slice implements Runnable {
         RowMatcher matcher = task.matcher;
         if (matcher != null) {
             for (int index = 0; index < rowCount; index++) {
-                ScanFields scan = ScanCodec.locateFields(task.payloads.get(task.nextRowIndex + index));
+                ScanFields scan = parser.locateFields(task.payloads.get(task.nextRowIndex + index));
                 StandInScorer.burnRowCost(processor, settings.joinCostNanos(), scan.getCostFactor());
                 addMatch(output, output.getRowCount() + index, matcher.match(scan, scores[index]));
             }

@@ -10,8 +10,8 @@ import io.shunt.protocol.Peer;
 import io.shunt.protocol.Processor;
 import io.shunt.protocol.RuleCodec;
 import io.shunt.protocol.RuleVersions;
-import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.ScanFields;
+import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
@@ -184,10 +184,11 @@ public final class Worker implements Component {
             return page;
         }
         Predicate<ScanFields> filter = ScanFilter.compile(RuleCodec.decode(request.getWhere()));
+        var parser = new ScanParser();
         return page.toBuilder()
                 .clearRows()
                 .addAllRows(page.getRowsList().stream()
-                        .filter(row -> filter.test(ScanCodec.locateFields(row.getPayload())))
+                        .filter(row -> filter.test(parser.locateFields(row.getPayload())))
                         .toList())
                 .build();
     }

@@ -18,6 +18,7 @@ import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.TraceCodec;
 import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.QueryTrace;
 import java.util.HexFormat;
 import java.util.Map;
 
@@ -73,7 +74,9 @@ final class TraceExporter implements QueryObserver, AutoCloseable {
                 .startSpan();
         if (span.isRecording()) {
             pendingCount++;
-            background.submit(() -> finishSpan(span, query, startEpochNanos), _ -> pendingCount--, _ -> pendingCount--);
+            QueryTrace trace = query.buildTrace();
+            background.submit(
+                    () -> finishSpan(span, query, trace, startEpochNanos), _ -> pendingCount--, _ -> pendingCount--);
         }
     }
 
@@ -83,8 +86,8 @@ final class TraceExporter implements QueryObserver, AutoCloseable {
         sdk.close();
     }
 
-    private Span finishSpan(Span span, EndedQuery query, long startEpochNanos) {
-        Explanation explanation = TraceCodec.decode(query.buildTrace());
+    private Span finishSpan(Span span, EndedQuery query, QueryTrace trace, long startEpochNanos) {
+        Explanation explanation = TraceCodec.decode(trace);
         span.setAttribute("shunt.query_id", HexFormat.of().toHexDigits(query.getQueryId()))
                 .setAttribute("shunt.rule_version", query.getRuleVersion())
                 .setAttribute("shunt.replan_count", query.getReplanCount())

@@ -3,15 +3,17 @@ package io.shunt.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.Limits;
 import io.shunt.api.Scan;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.wire.ScanRecord;
 import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
-class CanonicalScanParserTest {
+class ScanParserTest {
     private static final Scan FULL_SCAN = new Scan(
             "intake-3",
             "tunnel-2",
@@ -28,13 +30,43 @@ class CanonicalScanParserTest {
             0L,
             Long.MAX_VALUE,
             1.5);
+    private static final Scan ASCII_SCAN = Scan.builder("a", "b", Instant.ofEpochSecond(1_800_000_000, 5), "c")
+            .origin("GB")
+            .destination("na")
+            .description("text")
+            .weightG(300L)
+            .build();
     private static final Scan MINIMAL_SCAN =
             Scan.builder("a", "b", Instant.EPOCH, "c").build();
 
     @Test
     void parsesWhatTheCodecEncodes() {
         for (Scan scan : List.of(FULL_SCAN, MINIMAL_SCAN)) {
-            assertThat(CanonicalScanParser.parse(ScanCodec.encode(scan))).isEqualTo(scan);
+            assertThat(new ScanParser().decode(ScanCodec.encode(scan))).isEqualTo(scan);
+        }
+    }
+
+    @Test
+    void refusesAnAsciiFieldThatIsTooLong() {
+        ByteString payload = ScanRecord.newBuilder()
+                .setStation("a")
+                .setId("b")
+                .setScannedAt(ScanCodec.encodeTime(Instant.EPOCH))
+                .setParcel("c".repeat(Limits.MAX_SCAN_FIELD_LENGTH + 1))
+                .build()
+                .toByteString();
+
+        assertThat(captureOutcome(() -> ScanCodec.canonicalize(payload)))
+                .asString()
+                .startsWith("parcel has length=");
+    }
+
+    @Test
+    void keepsNoFieldOfThePreviousScan() {
+        var parser = new ScanParser();
+
+        for (Scan scan : List.of(FULL_SCAN, MINIMAL_SCAN, ASCII_SCAN)) {
+            assertThat(parser.decode(ScanCodec.encode(scan))).isEqualTo(scan);
         }
     }
 
@@ -48,16 +80,18 @@ class CanonicalScanParserTest {
     @Test
     void agreesWithTheProtobufParserOnMutatedBytes() {
         var random = new SplittableRandom(1);
+        var parser = new ScanParser();
+        List<Scan> scans = List.of(FULL_SCAN, MINIMAL_SCAN, ASCII_SCAN);
         int acceptedCount = 0;
-        for (int round = 0; round < 100_000; round++) {
-            ByteString mutated = ScanCodec.encode(random.nextBoolean() ? FULL_SCAN : MINIMAL_SCAN);
+        for (int round = 0; round < 150_000; round++) {
+            ByteString mutated = ScanCodec.encode(scans.get(random.nextInt(scans.size())));
             for (int count = random.nextInt(1, 4); count > 0; count--) {
                 mutated = mutateBytes(mutated, random);
             }
             ByteString payload = mutated;
             Object expected = captureOutcome(() -> EncodedScan.of(ScanCodec.decodeRecord(payload)));
 
-            assertThat(captureOutcome(() -> ScanCodec.canonicalize(payload)))
+            assertThat(captureOutcome(() -> parser.canonicalize(payload)))
                     .as("round=%d", round)
                     .isEqualTo(expected);
             acceptedCount += expected instanceof EncodedScan ? 1 : 0;

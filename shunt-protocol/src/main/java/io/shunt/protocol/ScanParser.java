@@ -2,6 +2,8 @@ package io.shunt.protocol;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.WireFormat;
+import io.shunt.api.CountryCodes;
+import io.shunt.api.Limits;
 import io.shunt.api.Scan;
 import io.shunt.protocol.wire.ScanRecord;
 import io.shunt.protocol.wire.Time;
@@ -11,33 +13,77 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses exactly the bytes that {@link ScanCodec#encode} produces. Success proves that they are canonical, so they need no
- * second encoding before they are hashed. It reads the fields in their order, and creates no protobuf message.
+ * Reads encoded scans through one buffer, so that a row allocates only what the caller asks for. It parses exactly the
+ * bytes that {@link ScanCodec#encode} produces, and leaves any others to the protobuf parser. Success proves that they
+ * are canonical, so they need no second encoding before they are hashed. Not thread-safe.
  */
-final class CanonicalScanParser {
-    private final byte[] bytes;
-    private final int size;
-    private final ScanFields fields;
+public final class ScanParser {
+    private static final int REQUIRED_FIELD_MASK = 1 << ScanRecord.STATION_FIELD_NUMBER
+            | 1 << ScanRecord.ID_FIELD_NUMBER
+            | 1 << ScanRecord.PARCEL_FIELD_NUMBER;
+
+    private final ScanFields fields = new ScanFields();
+    private byte[] bytes = fields.getBytes();
+    private int size;
     private int position;
-    private boolean isCanonical = true;
+    private boolean isCanonical;
 
-    private CanonicalScanParser(ByteString payload) {
+    /** Finds the fields of a scan that was validated before, without decoding them. The next call overwrites them. */
+    public ScanFields locateFields(ByteString payload) {
+        if (!load(payload) && !load(ScanCodec.encode(ScanCodec.decodeRecord(payload)))) {
+            throw new IllegalStateException("the encoding of a valid scan is not canonical");
+        }
+        return fields;
+    }
+
+    /** Decodes and validates a scan, and throws {@link ShuntException} if it is malformed or invalid. */
+    public Scan decode(ByteString payload) {
+        Scan scan = load(payload) ? createScan() : null;
+        return scan != null ? scan : ScanCodec.decodeRecord(payload);
+    }
+
+    /** Validates like {@link #decode}, for bytes that need not be canonical. The result has the canonical ones. */
+    public EncodedScan canonicalize(ByteString payload) {
+        Instant scannedAt = load(payload) ? readTime() : null;
+        if (scannedAt == null || !isCanonical || (!isEvidentlyValid() && createScan() == null)) {
+            return EncodedScan.of(ScanCodec.decodeRecord(payload));
+        }
+        return new EncodedScan(
+                fields.getText(ScanRecord.STATION_FIELD_NUMBER), scannedAt, ScanCodec.computeKey(bytes, size), payload);
+    }
+
+    /** Returns whether the structure of {@code payload} is canonical. It examines neither the time nor the text. */
+    private boolean load(ByteString payload) {
+        fields.load(payload);
+        bytes = fields.getBytes();
         size = payload.size();
-        bytes = new byte[size + ScanFields.PADDING_BYTES];
-        payload.copyTo(bytes, 0);
-        fields = new ScanFields(bytes);
+        position = 0;
+        isCanonical = true;
+        return readFields();
     }
 
-    /** Returns null if {@code payload} is not canonical. Throws {@link ShuntException} if it is, but the scan is invalid. */
-    static @Nullable Scan parse(ByteString payload) {
-        var parser = new CanonicalScanParser(payload);
-        return parser.readFields() ? parser.createScan() : null;
+    /** Recognizes the usual valid scan, which is short and ASCII, without creating it. {@link Scan} judges the others. */
+    private boolean isEvidentlyValid() {
+        int textBits = 0;
+        for (int number = ScanRecord.STATION_FIELD_NUMBER; number <= ScanRecord.DESCRIPTION_FIELD_NUMBER; number++) {
+            int end = number == ScanRecord.SCANNED_AT_FIELD_NUMBER ? 0 : fields.getEnd(number);
+            for (int offset = fields.getStart(number); offset < end; offset++) {
+                textBits |= bytes[offset];
+            }
+        }
+        return textBits >= 0
+                && size <= Limits.MAX_SCAN_FIELD_LENGTH
+                && (fields.presenceMask & REQUIRED_FIELD_MASK) == REQUIRED_FIELD_MASK
+                && !fields.has(ScanRecord.COST_FACTOR_FIELD_NUMBER)
+                && isAbsentOrCountry(ScanRecord.ORIGIN_FIELD_NUMBER)
+                && isAbsentOrCountry(ScanRecord.DESTINATION_FIELD_NUMBER);
     }
 
-    /** Returns null if the structure of {@code payload} is not canonical. It examines neither the time nor the text. */
-    static @Nullable ScanFields locateFields(ByteString payload) {
-        var parser = new CanonicalScanParser(payload);
-        return parser.readFields() ? parser.fields : null;
+    private boolean isAbsentOrCountry(int fieldNumber) {
+        int start = fields.getStart(fieldNumber);
+        return !fields.has(fieldNumber)
+                || (fields.getEnd(fieldNumber) == start + 2
+                        && CountryCodes.isAssigned((char) bytes[start], (char) bytes[start + 1]));
     }
 
     private boolean readFields() {
@@ -51,6 +97,8 @@ final class CanonicalScanParser {
                 fields.setOffsets(number, position, position + (int) length);
                 fields.presenceMask |= 1 << number;
                 position += (int) length;
+            } else {
+                fields.setOffsets(number, 0, 0);
             }
         }
         fields.weightG = readNumber(ScanRecord.WEIGHT_G_FIELD_NUMBER);

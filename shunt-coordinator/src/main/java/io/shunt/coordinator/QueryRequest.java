@@ -1,0 +1,153 @@
+package io.shunt.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.Progress;
+import io.shunt.protocol.wire.QueryTrace;
+import io.shunt.protocol.wire.ResultSummary;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's screen or sweep. A {@link Query} computes its rows, possibly with those of other requests. It ends once
+ * and on its own, with a complete result, a failure or a cancellation.
+ */
+sealed class QueryRequest implements EndedQuery permits ScreenRequest {
+    final ClientRequest client;
+    Query query;
+    /** In the order of the result. */
+    List<Row> rows = List.of();
+
+    private final long queryId;
+    private final boolean explain;
+    private int earlierReplanCount;
+    private boolean responding;
+    private boolean cancelled;
+    private long endNanos = -1;
+    private @Nullable Failure failure;
+
+    QueryRequest(Query query, ClientRequest client, boolean explain) {
+        this.query = query;
+        this.client = client;
+        this.explain = explain;
+        this.queryId = query.engine.loop.random().nextLong();
+    }
+
+    /** Leaves the present query, which has been abandoned. */
+    final void moveTo(Query newQuery) {
+        earlierReplanCount = getReplanCount();
+        query = newQuery;
+    }
+
+    final void sendProgress() {
+        client.send(ClientMessage.newBuilder()
+                .setProgress(Progress.newBuilder()
+                        .setRequestId(client.key().requestId())
+                        .setRuleVersion(getRuleVersion())));
+    }
+
+    /** Sends the result, of which {@code summary} holds the fields that are particular to the type of query. */
+    final void respond(ResultSummary.Builder summary, long nowNanos) {
+        responding = true;
+        query.onResponding(nowNanos);
+        summary.setQueryId(queryId)
+                .setRuleVersion(getRuleVersion())
+                .setReplanCount(getReplanCount())
+                .addAllScorerNames(query.engine.topology.getState().getScorerNamesList());
+        if (explain) {
+            summary.setTrace(query.buildTrace(client, nowNanos));
+        }
+        new ResultSender(this, summary).sendPages();
+    }
+
+    final void fail(Failure newFailure, long nowNanos) {
+        if (!isEnded()) {
+            failure = newFailure;
+            client.fail(newFailure);
+            end(nowNanos);
+        }
+    }
+
+    /** Ends the request without a response, because the client gave up {@code delayNanos} ago. */
+    final void cancel(long nowNanos, long delayNanos) {
+        // A client that gives up near the deadline has timed out; one that gives up earlier has failed over.
+        cancelled = client.deadlineNanos() - (nowNanos - delayNanos) > client.getTimeoutNanos() / 10;
+        failure = query.describeTimeout(client.deadlineNanos());
+        end(nowNanos);
+    }
+
+    final void end(long nowNanos) {
+        endNanos = nowNanos;
+        query.onRequestEnded(this, !responding, nowNanos);
+    }
+
+    /** Returns whether neither a result nor a failure has been decided. */
+    final boolean isWaiting() {
+        return !responding && !isEnded();
+    }
+
+    final boolean isEnded() {
+        return endNanos >= 0;
+    }
+
+    final boolean isCancelled() {
+        return cancelled;
+    }
+
+    @Override
+    public final long getQueryId() {
+        return queryId;
+    }
+
+    @Override
+    public final boolean isSweep() {
+        return query.isSweep();
+    }
+
+    @Override
+    public final long getElapsedNanos() {
+        return endNanos - client.arrivalNanos();
+    }
+
+    @Override
+    public final @Nullable Failure getFailure() {
+        return failure;
+    }
+
+    @Override
+    public final long getRuleVersion() {
+        return query.getRuleVersion();
+    }
+
+    @Override
+    public final int getReplanCount() {
+        return earlierReplanCount + query.getReplanCount();
+    }
+
+    @Override
+    public final int getDecisionCount() {
+        return failure == null ? rows.size() : 0;
+    }
+
+    @Override
+    public final Decision getDecision(int index) {
+        Row row = rows.get(index);
+        int[] scores = requireNonNull(row.scores);
+        Integer[] boxedScores = new Integer[scores.length];
+        Arrays.setAll(boxedScores, scorerIndex -> scores[scorerIndex]);
+        return new Decision(row.getKey(), row.payload, Arrays.asList(boxedScores), requireNonNull(row.match));
+    }
+
+    @Override
+    public final int getTracedRowCount() {
+        return query.rows.size();
+    }
+
+    @Override
+    public final QueryTrace buildTrace() {
+        return query.buildTrace(client, endNanos);
+    }
+}

@@ -1,0 +1,177 @@
+package io.shunt.coordinator;
+
+import static io.shunt.coordinator.TestCluster.assertExactResult;
+import static io.shunt.coordinator.TestCluster.createScans;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Scan;
+import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.Failures;
+import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.Request;
+import io.shunt.protocol.wire.ResultSummary;
+import io.shunt.protocol.wire.ScreenQuery;
+import io.shunt.protocol.wire.Task;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class SharedScreenTest {
+    private static final List<EncodedScan> FIRST_SCANS = createScans(2);
+    private static final List<EncodedScan> SECOND_SCANS = createScans(4).subList(1, 4);
+
+    private final List<Task> tasks = new ArrayList<>();
+    private TestCluster cluster = startBusyCluster(1_000);
+
+    /** Returns a cluster that has learned the cost of rows, and collects its next requests in one batch. */
+    private TestCluster startBusyCluster(long scoreCostNanos) {
+        var newCluster = new TestCluster(1, "adaptive", Map.of(), scoreCostNanos);
+        newCluster.await(newCluster.screen(createScans(200), 5_000));
+        long requestId = 0;
+        for (int count = 0; count < 16; count++) {
+            requestId = newCluster.screen(createScans(1), 5_000);
+        }
+        newCluster.await(requestId);
+        newCluster.scheduler.runFor(Duration.ofSeconds(1));
+        newCluster.await(newCluster.screen(createScans(1), 5_000));
+        newCluster.writtenScans.clear();
+        newCluster.network.drop((_, _, envelope) -> {
+            if (envelope.getExecution().hasTask()) {
+                tasks.add(envelope.getExecution().getTask());
+            }
+            return false;
+        });
+        return newCluster;
+    }
+
+    @AfterEach
+    void releasesEveryRequestAndItsMemory() {
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.coordinatorNode.getContext().metrics().takeSnapshot())
+                .containsEntry("running_queries", 0.0)
+                .containsEntry("buffered_row_bytes", 0.0);
+    }
+
+    @Test
+    void answersOverlappingRequestsFromOneTask() {
+        long firstId = screen(FIRST_SCANS, 150);
+        long secondId = screen(SECOND_SCANS, 300);
+
+        ResultSummary first = assertExactResult(cluster.await(firstId), FIRST_SCANS, 1);
+        ResultSummary second = assertExactResult(cluster.await(secondId), SECOND_SCANS, 1);
+
+        assertThat(tasks).extracting(Task::getPayloadsCount).containsExactly(4);
+        assertThat(tasks.getFirst().getTimeoutNanos()).isLessThan(150_000_000);
+        assertThat(first.getQueryId()).isNotEqualTo(second.getQueryId());
+    }
+
+    @Test
+    void sharesNoTaskWhenRowsAreCostly() {
+        cluster = startBusyCluster(200_000);
+        screen(FIRST_SCANS, 150);
+
+        cluster.await(screen(SECOND_SCANS, 150));
+
+        assertThat(tasks).extracting(Task::getPayloadsCount).containsExactly(2, 3);
+    }
+
+    @Test
+    void refusesOnlyTheRequestWithAnUnknownStation() {
+        EncodedScan stray = EncodedScan.of(
+                Scan.builder("intake-9", "1", TestCluster.NOW, "parcel").build());
+        long strayId = screen(List.of(SECOND_SCANS.getLast(), stray), 150);
+        long validId = screen(FIRST_SCANS, 150);
+
+        assertThat(cluster.await(strayId).getFailure().getCode()).isEqualTo("INVALID_ARGUMENT");
+        assertExactResult(cluster.await(validId), FIRST_SCANS, 1);
+        assertThat(cluster.writtenScans).isEqualTo(FIRST_SCANS);
+    }
+
+    @Test
+    void reportsTheWriteOfEachRequest() {
+        cluster.confirmsWrites = false;
+        long firstId = screen(FIRST_SCANS, 150);
+        long secondId = screen(SECOND_SCANS, 150);
+        cluster.runUntilMessage(message -> message.hasOutput());
+        cluster.scheduler.runFor(Duration.ofMillis(5));
+
+        cluster.unconfirmedWrites.getLast().accept(null);
+
+        assertThat(cluster.await(secondId).getResult().getStored()).isTrue();
+        assertThat(cluster.findResponse(firstId)).isEmpty();
+        cluster.unconfirmedWrites.getFirst().accept(Failures.create(ErrorCode.OUTSIDE_RETENTION, "too old"));
+        assertThat(cluster.await(firstId).getResult().getStoreFailure().getMessage())
+                .isEqualTo("too old");
+    }
+
+    @Test
+    void continuesAfterTheEarliestDeadline() {
+        var outage =
+                cluster.network.drop((_, _, envelope) -> envelope.getExecution().hasTask());
+        long urgentId = screen(FIRST_SCANS, 30);
+        long laterId = screen(SECOND_SCANS, 1_000);
+
+        assertThat(cluster.await(urgentId).getFailure().getCode()).isEqualTo("DEADLINE_EXCEEDED");
+        outage.cancel();
+
+        assertExactResult(cluster.await(laterId), SECOND_SCANS, 1);
+    }
+
+    @Test
+    void continuesAfterACancellation() {
+        long cancelledId = screen(FIRST_SCANS, 150);
+        long otherId = screen(SECOND_SCANS, 150);
+        cluster.beforeScoring = (_, processor) -> processor.burn(2_000_000);
+        cluster.runUntilTask(_ -> true);
+
+        cluster.send(ClientMessage.newBuilder().setCancelRequestId(cancelledId));
+
+        assertExactResult(cluster.await(otherId), SECOND_SCANS, 1);
+        assertThat(cluster.findResponse(cancelledId)).isEmpty();
+    }
+
+    @Test
+    void failsOnlyTheRequestWhoseRowFailsTheScorer() {
+        cluster.beforeScoring = (scan, _) -> {
+            if (scan.id().equals("0")) {
+                throw new IllegalStateException("injected");
+            }
+        };
+        long failingId = screen(FIRST_SCANS, 150);
+        long otherId = screen(SECOND_SCANS, 150);
+
+        assertThat(cluster.await(failingId).getFailure().getCode()).isEqualTo("INTERNAL");
+        assertThat(assertExactResult(cluster.await(otherId), SECOND_SCANS, 1).getStored())
+                .isTrue();
+        assertThat(tasks).extracting(Task::getPayloadsCount).containsExactly(4, 2, 3);
+        assertThat(cluster.writtenScans).hasSize(5);
+    }
+
+    @Test
+    void separatesTheRequestsOfAQueryThatKeepsMoving() {
+        cluster.network.drop((_, _, envelope) -> envelope.getExecution()
+                .getTask()
+                .getPayloadsList()
+                .contains(FIRST_SCANS.getFirst().payload()));
+        long stuckId = screen(FIRST_SCANS, 300);
+        long otherId = screen(SECOND_SCANS, 300);
+
+        assertThat(assertExactResult(cluster.await(otherId), SECOND_SCANS, 1).getReplanCount())
+                .isEqualTo(3);
+        assertThat(cluster.await(stuckId).getFailure().getCode()).isEqualTo("DEADLINE_EXCEEDED");
+    }
+
+    private long screen(List<EncodedScan> scans, long deadlineMs) {
+        return cluster.submit(
+                Request.newBuilder()
+                        .setScreen(ScreenQuery.newBuilder()
+                                .addAllScans(
+                                        scans.stream().map(EncodedScan::payload).toList())),
+                deadlineMs);
+    }
+}
