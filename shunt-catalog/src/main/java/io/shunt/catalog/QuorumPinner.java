@@ -10,6 +10,7 @@ import io.shunt.protocol.Pin;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogPosition;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.PinReply;
 import io.shunt.protocol.wire.PinRequest;
 import java.util.ArrayDeque;
@@ -31,6 +32,9 @@ final class QuorumPinner {
     private static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(8);
     private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
     private static final long HANDOVER_BROADCAST_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+    /** In a larger fleet each coordinator broadcasts less often, because a replica hears the others too. */
+    private static final int MAX_BROADCASTING_COORDINATOR_COUNT = 32;
+
     private static final int HEDGE_DELAY_IN_ROUND_TRIPS = 3;
     private static final int SMOOTHING_DIVISOR = 16;
 
@@ -57,6 +61,7 @@ final class QuorumPinner {
     private Pin.@Nullable Successor successor;
     private long handoverNanos;
     private long nextBroadcastNanos;
+    private int coordinatorCount;
     private boolean hasSeenOtherCatalog;
 
     private static final class Replica {
@@ -138,7 +143,9 @@ final class QuorumPinner {
         // A replica that has not heard the requested duration has no handover, and ends that of the others.
         boolean asksAll = handoverNanos > 0 && loop.nanoTime() >= nextBroadcastNanos;
         if (asksAll) {
-            nextBroadcastNanos = loop.nanoTime() + HANDOVER_BROADCAST_INTERVAL_NANOS;
+            nextBroadcastNanos = loop.nanoTime()
+                    + HANDOVER_BROADCAST_INTERVAL_NANOS
+                            * Math.ceilDiv(coordinatorCount, MAX_BROADCASTING_COORDINATOR_COUNT);
         }
         replicas.stream().limit(asksAll ? replicas.size() : majority).forEach(this::ask);
         scheduleRetry(round, getHedgeDelayNanos());
@@ -186,6 +193,7 @@ final class QuorumPinner {
     void onDisconnect(Peer peer) {
         Replica replica = findReplica(peer);
         if (replica != null) {
+            replica.askedSequence = 0;
             replicas.remove(replica);
             replicas.add(replica);
         }
@@ -245,8 +253,10 @@ final class QuorumPinner {
                 hedgeCounter.increment();
             }
             for (Replica replica : replicas) {
+                // A replica that is only slow would get slower with each repeated request.
+                long waitNanos = replica.answeredSequence < replica.askedSequence ? MAX_RETRY_DELAY_NANOS : delayNanos;
                 boolean wasJustAsked = replica.askedSequence >= round.roundSequence
-                        && loop.nanoTime() - replica.askedNanos < delayNanos;
+                        && loop.nanoTime() - replica.askedNanos < waitNanos;
                 if (!round.isSatisfiedBy(replica) && !wasJustAsked) {
                     ask(replica);
                 }
@@ -278,6 +288,8 @@ final class QuorumPinner {
 
     /** A replaced replica may be needed for the majority that makes its own new address stable. */
     private void updateAddresses() {
+        coordinatorCount =
+                Math.max(1, highest.topology().getMembers(NodeRole.COORDINATOR).size());
         for (Replica replica : replicas) {
             String address = CatalogMessages.getAddress(highest.topology(), replica.peer.getId());
             if (address.hashCode() != replica.addressHash) {

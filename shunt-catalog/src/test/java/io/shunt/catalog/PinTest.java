@@ -48,6 +48,20 @@ class PinTest {
     }
 
     @Test
+    void repeatsNoRequestToReplicasThatAreOnlySlow() {
+        List<String> askedIds = new ArrayList<>();
+        cluster.network.drop((sender, receiver, envelope) ->
+                sender.equals("coordinator-0") && envelope.getCatalog().hasPinRequest() && !askedIds.add(receiver));
+        List.of("catalog-0", "catalog-1", "catalog-2")
+                .forEach(id -> cluster.getLoop(id).pause());
+
+        var _ = cluster.startPin("coordinator-0");
+        cluster.scheduler.runFor(Duration.ofMillis(90));
+
+        assertThat(askedIds).containsExactlyInAnyOrder("catalog-0", "catalog-1", "catalog-2");
+    }
+
+    @Test
     void concurrentRoundsShareTheirRetries() {
         AtomicLong requestCount = new AtomicLong();
         cluster.network.drop((sender, _, envelope) -> sender.equals("coordinator-0")

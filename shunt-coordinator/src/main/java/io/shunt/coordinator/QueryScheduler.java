@@ -257,10 +257,12 @@ final class QueryScheduler {
     }
 
     private void flush() {
+        long intervalNanos = engine.coordinatorCount * FLEET_PIN_INTERVAL_NANOS;
+        // In a large fleet, many coordinators with few queries each would saturate the catalog too.
+        boolean isExemptWhileIdle =
+                overlapShare < MIN_OVERLAP_SHARE && intervalNanos <= engine.settings.batchIntervalNanos();
         // Sweeps are few, and cannot read before their pin.
-        long minIntervalNanos = hasNewSweep || overlapShare < MIN_OVERLAP_SHARE
-                ? 0
-                : engine.coordinatorCount * FLEET_PIN_INTERVAL_NANOS;
+        long minIntervalNanos = hasNewSweep || isExemptWhileIdle ? 0 : intervalNanos;
         hasNewSweep = false;
         pins.flush(engine.handover.getHandoverNanos(loop.nanoTime()), minIntervalNanos);
         engine.scanWriter.flush();

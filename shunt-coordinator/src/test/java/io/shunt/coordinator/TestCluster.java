@@ -86,6 +86,7 @@ final class TestCluster {
     long activeVersion = 1;
     Pin.Successor successor;
     long requestedHandoverNanos;
+    int pinRoundCount;
     boolean catalogAvailable = true;
     boolean confirmsWrites = true;
     BiConsumer<Scan, Processor> beforeScoring = (_, _) -> {};
@@ -175,6 +176,7 @@ final class TestCluster {
         coordinatorNode = network.addNode("coordinator-0");
         EventLoop loop = coordinatorNode.getLoop();
         VersionPinner pinner = (handoverNanos, onPinned) -> loop.schedule(1_000_000, () -> {
+            pinRoundCount++;
             requestedHandoverNanos = handoverNanos;
             if (catalogAvailable) {
                 if (!topology.equals(pinnedTopology)) {
