@@ -104,6 +104,12 @@ abstract class Call<T> {
         return station;
     }
 
+    /** Returns the station whose replica group decides the order of the coordinators, or null for a random group. */
+    @Nullable
+    String getRoutingStation() {
+        return station;
+    }
+
     /** Returns the recent attempts, in order of start. */
     final List<Attempt> getAttempts() {
         return attempts;
@@ -117,8 +123,12 @@ abstract class Call<T> {
         if (context.isClosed()) {
             fail(CallContext.CLOSED);
         } else {
-            dispatch(AttemptReason.FIRST);
+            sendFirstRequest();
         }
+    }
+
+    void sendFirstRequest() {
+        dispatch(AttemptReason.FIRST);
     }
 
     /** Called when a link becomes usable while this call waits for one. */

@@ -26,6 +26,9 @@ import java.util.function.Function;
  * this class lets the simulator and a coordinator's HTTP server run the client on their own event loops.
  */
 public final class ClientEngine implements Component {
+    /** A part of a wide sweep then takes its coordinator about 12 ms. See journal/real-machines.md. */
+    public static final int DEFAULT_PART_GROUP_COUNT = 16;
+
     private static final int MAX_PENDING_CALL_COUNT = 100_000;
 
     /** Calls start in batches at least this far apart, so that they share wake-ups and packets under load. */
@@ -54,12 +57,19 @@ public final class ClientEngine implements Component {
     /** Creates an engine that discovers coordinators from {@code seedAddresses}, or is given them by {@link #onTopology}. */
     public static ClientEngine createForCluster(
             EventLoop loop, Network network, Metrics metrics, List<String> seedAddresses) {
+        return createForCluster(loop, network, metrics, seedAddresses, DEFAULT_PART_GROUP_COUNT);
+    }
+
+    /** Creates an engine that splits a sweep into parts of at most {@code partGroupCount} replica groups. */
+    public static ClientEngine createForCluster(
+            EventLoop loop, Network network, Metrics metrics, List<String> seedAddresses, int partGroupCount) {
         return new ClientEngine(
                 new CallContext(
                         loop,
                         metrics,
                         new VersionSequencer(loop),
-                        context -> new CoordinatorPool(context, network, metrics, List.copyOf(seedAddresses))),
+                        context -> new CoordinatorPool(
+                                context, network, metrics, List.copyOf(seedAddresses), partGroupCount)),
                 metrics,
                 BATCH_INTERVAL_NANOS);
     }

@@ -45,10 +45,12 @@ final class CoordinatorPool implements Coordinators {
     private final Network network;
     private final Metrics metrics;
     private final List<String> seedAddresses;
+    private final int partGroupCount;
     private final Router router;
     private final RoundTripEstimator roundTrip = new RoundTripEstimator();
     private final Map<String, LinkMonitor> monitorByPeerId = new LinkedHashMap<>();
     private Cancellable refreshTimer = () -> {};
+    private volatile SweepSplitter sweepSplitter = SweepSplitter.NONE;
     private long topologyEpoch = -1;
     private boolean discovering;
     private boolean checkScheduled;
@@ -56,11 +58,13 @@ final class CoordinatorPool implements Coordinators {
     private long lastPauseEndNanos;
     private int refreshCount;
 
-    CoordinatorPool(CallContext context, Network network, Metrics metrics, List<String> seedAddresses) {
+    CoordinatorPool(
+            CallContext context, Network network, Metrics metrics, List<String> seedAddresses, int partGroupCount) {
         this.context = context;
         this.network = network;
         this.metrics = metrics;
         this.seedAddresses = seedAddresses;
+        this.partGroupCount = partGroupCount;
         loop = context.getLoop();
         router = new Router(loop);
     }
@@ -116,6 +120,11 @@ final class CoordinatorPool implements Coordinators {
     @Override
     public @Nullable CoordinatorLink selectAlternative(Call<?> call) {
         return router.select(call, true);
+    }
+
+    @Override
+    public SweepSplitter getSweepSplitter() {
+        return sweepSplitter;
     }
 
     @Override
@@ -231,8 +240,10 @@ final class CoordinatorPool implements Coordinators {
             removedMonitors.remove(address);
             openLink(address, address).setMember(null);
         }
+        int coordinatorCount = 0;
         for (Member member : state.getMembersList()) {
             if (member.getRole() == NodeRole.COORDINATOR) {
+                coordinatorCount++;
                 String address = member.getClientAddress();
                 String peerId = seedAddresses.contains(address) ? address : member.getId();
                 removedMonitors.remove(peerId);
@@ -242,6 +253,7 @@ final class CoordinatorPool implements Coordinators {
         removedMonitors.keySet().forEach(monitorByPeerId::remove);
         router.update(
                 monitorByPeerId.values().stream().map(LinkMonitor::getLink).toList(), state.getGroupsList());
+        sweepSplitter = new SweepSplitter(state.getGroupsList(), coordinatorCount, partGroupCount);
         for (LinkMonitor monitor : removedMonitors.values()) {
             monitor.onDisconnect();
             monitor.stopProbing();

@@ -22,6 +22,11 @@ interface Coordinators extends Component {
     /** Returns whether a call may be sent more than once. */
     boolean allowsResends();
 
+    /** Any thread may call it. */
+    default SweepSplitter getSweepSplitter() {
+        return SweepSplitter.NONE;
+    }
+
     default void onAttemptStarted() {}
 
     default void close() {}

@@ -54,7 +54,7 @@ abstract class QueryCall<T> extends Call<T> {
     }
 
     @Override
-    final void onProgress(Attempt attempt) {
+    void onProgress(Attempt attempt) {
         if (sequencer != null && countRunningAttempts() == 1 && attempt.getPinnedVersion() > newestAttemptVersion) {
             sequencer.setPinnedVersion(this, attempt.getPinnedVersion());
         }

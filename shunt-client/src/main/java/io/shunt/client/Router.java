@@ -64,12 +64,16 @@ final class Router {
         }
         for (ReplicaGroup group : groups) {
             List<CoordinatorLink> order = new ArrayList<>(members);
-            Collections.swap(order, 0, group.getId() % order.size());
+            Collections.swap(order, 0, getPreferredIndex(group, order.size()));
             Collections.shuffle(order.subList(1, order.size()), new SplittableRandom(group.getId()));
             links.stream().filter(link -> link.getMember() == null).forEach(order::add);
             groupOrders.add(order);
             group.getStationsList().forEach(station -> linksByStation.put(station, order));
         }
+    }
+
+    static int getPreferredIndex(ReplicaGroup group, int coordinatorCount) {
+        return group.getId() % coordinatorCount;
     }
 
     /** Returns the best connected link, or if {@code alternativeOnly} the best healthy one that the call is not using. */
@@ -80,7 +84,7 @@ final class Router {
         }
         long nowNanos = loop.nanoTime();
         updateBusyLoad(nowNanos);
-        List<CoordinatorLink> order = getOrder(call.getStation());
+        List<CoordinatorLink> order = getOrder(call.getRoutingStation());
         int firstIndex = groupOrders.isEmpty() ? loop.random().nextInt(order.size()) : 0;
         CoordinatorLink best = null;
         double bestPenalty = Double.MAX_VALUE;

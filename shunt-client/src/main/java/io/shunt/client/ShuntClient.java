@@ -210,8 +210,8 @@ public final class ShuntClient implements AutoCloseable {
     }
 
     private CompletableFuture<QueryResult> submitSweep(SweepRequest request, long startNanos) {
-        return engine.submit(context ->
-                new SweepCall(context, Requests.encodeSweep(request), Deadline.after(startNanos, request.deadline())));
+        return engine.submit(context -> SweepCall.create(
+                context, Requests.encodeSweep(request), Deadline.after(startNanos, request.deadline())));
     }
 
     private CompletableFuture<CatalogResponse> submitCatalogCall(CatalogRequest request, Deadline deadline) {

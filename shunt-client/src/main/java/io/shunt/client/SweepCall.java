@@ -3,11 +3,48 @@ package io.shunt.client;
 import io.shunt.api.QueryResult;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ResultSummary;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A sweep. The cluster sheds sweeps first, so one that is refused for overload is not retried. */
 final class SweepCall extends QueryCall<QueryResult> {
-    SweepCall(CallContext context, Request request, Deadline deadline) {
+    private final @Nullable String routingStation;
+    private final LongConsumer onPinned;
+
+    /** {@code onPinned} gets the version of each progress report. */
+    SweepCall(
+            CallContext context,
+            Request request,
+            Deadline deadline,
+            @Nullable String routingStation,
+            LongConsumer onPinned) {
         super(context, request, deadline, null);
+        this.routingStation = routingStation;
+        this.onPinned = onPinned;
+    }
+
+    /** Creates the call for a whole sweep, which is split if it is wide. */
+    static Call<QueryResult> create(CallContext context, Request request, Deadline deadline) {
+        List<SweepSplitter.Part> parts =
+                context.getCoordinators().getSweepSplitter().split(request.getSweep());
+        return parts.isEmpty()
+                ? new SweepCall(context, request, deadline, null, _ -> {})
+                : new SplitSweepCall(context, request, parts, deadline);
+    }
+
+    @Override
+    @Nullable
+    String getRoutingStation() {
+        return routingStation;
+    }
+
+    @Override
+    void onProgress(Attempt attempt) {
+        super.onProgress(attempt);
+        if (!getFuture().isDone()) {
+            onPinned.accept(attempt.getPinnedVersion());
+        }
     }
 
     @Override

@@ -40,7 +40,12 @@ final class TestCluster {
     ClusterState topology = ClusterState.getDefaultInstance();
     long ruleVersion = 1;
 
+    /** Creates a client that splits no sweep. */
     TestCluster(int coordinatorCount) {
+        this(coordinatorCount, STATION_COUNT);
+    }
+
+    TestCluster(int coordinatorCount, int partGroupCount) {
         for (int index = 0; index < STATION_COUNT; index++) {
             topology = topology.toBuilder()
                     .addGroups(ReplicaGroup.newBuilder().setId(index).addStations("s" + index))
@@ -48,7 +53,11 @@ final class TestCluster {
         }
         IntStream.range(0, coordinatorCount).forEach(_ -> addCoordinator());
         ClientEngine engine = ClientEngine.createForCluster(
-                clientNode.getLoop(), clientNode, clientNode.getContext().metrics(), List.of("host-0:1"));
+                clientNode.getLoop(),
+                clientNode,
+                clientNode.getContext().metrics(),
+                List.of("host-0:1"),
+                partGroupCount);
         clientNode.start(engine);
         client = new ShuntClient(engine);
         runFor(10);

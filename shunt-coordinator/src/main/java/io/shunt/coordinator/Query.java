@@ -381,6 +381,11 @@ abstract sealed class Query permits Screen, Sweep {
         return history.getReplanCount();
     }
 
+    /** Returns the id that the parts of a split sweep share, or 0. */
+    long getSharedQueryId() {
+        return 0;
+    }
+
     abstract boolean listsClearRows();
 
     /** Returns whether each listed row of the result carries its scan. */

@@ -17,11 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 sealed class QueryRequest implements EndedQuery permits ScreenRequest {
     final ClientRequest client;
+    /** Keeps the result pages apart from those of a duplicated request. */
+    final long executionId;
+
     Query query;
     /** In the order of the result. */
     List<Row> rows = List.of();
 
-    private final long queryId;
     private final boolean explain;
     private int earlierReplanCount;
     private boolean responding;
@@ -33,7 +35,7 @@ sealed class QueryRequest implements EndedQuery permits ScreenRequest {
         this.query = query;
         this.client = client;
         this.explain = explain;
-        this.queryId = query.engine.loop.random().nextLong();
+        this.executionId = query.engine.loop.random().nextLong();
     }
 
     /** Leaves the present query, which has been abandoned. */
@@ -53,7 +55,7 @@ sealed class QueryRequest implements EndedQuery permits ScreenRequest {
     final void respond(ResultSummary.Builder summary, long nowNanos) {
         responding = true;
         query.onResponding(nowNanos);
-        summary.setQueryId(queryId)
+        summary.setQueryId(executionId)
                 .setRuleVersion(getRuleVersion())
                 .setReplanCount(getReplanCount())
                 .addAllScorerNames(query.engine.topology.getState().getScorerNamesList());
@@ -99,7 +101,7 @@ sealed class QueryRequest implements EndedQuery permits ScreenRequest {
 
     @Override
     public final long getQueryId() {
-        return queryId;
+        return query.getSharedQueryId() != 0 ? query.getSharedQueryId() : executionId;
     }
 
     @Override

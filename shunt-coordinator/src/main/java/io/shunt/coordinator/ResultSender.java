@@ -67,7 +67,7 @@ final class ResultSender {
             client.send(ClientMessage.newBuilder()
                     .setResultPage(ResultPage.newBuilder()
                             .setRequestId(client.key().requestId())
-                            .setQueryId(request.getQueryId())
+                            .setQueryId(request.executionId)
                             .setPageIndex(summary.getPageCount())
                             .addAllRows(page)));
             summary.setPageCount(summary.getPageCount() + 1);

@@ -23,12 +23,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 
 /** A query whose rows are read from a quorum of each replica group. */
 final class Sweep extends Query {
@@ -69,13 +69,8 @@ final class Sweep extends Query {
         if (to.isBefore(from)) {
             throw ShuntException.invalidArgument("to=" + to + " is before from=" + from);
         }
-        int stationCount = query.getAllStations()
-                ? engine.topology.getState().getGroupsList().stream()
-                        .mapToInt(ReplicaGroup::getStationsCount)
-                        .sum()
-                : query.getStationsCount();
         Duration window = Duration.between(from, to);
-        extent = stationCount
+        extent = listStations().size()
                 * Math.min(
                         window.toSeconds() + window.toNanosPart() / 1e9,
                         engine.topology.getState().getRetentionMillis() / 1e3);
@@ -93,6 +88,21 @@ final class Sweep extends Query {
     /** Returns the number of stations times the seconds of the window, to which the row count is roughly proportional. */
     double getExtent() {
         return extent;
+    }
+
+    private Set<String> listStations() {
+        if (!query.getAllStations()) {
+            return new LinkedHashSet<>(query.getStationsList());
+        }
+        Set<String> stations = new LinkedHashSet<>();
+        engine.topology.getState().getGroupsList().forEach(group -> stations.addAll(group.getStationsList()));
+        query.getExcludedStationsList().forEach(stations::remove);
+        return stations;
+    }
+
+    @Override
+    long getSharedQueryId() {
+        return query.getQueryId();
     }
 
     @Override
@@ -116,12 +126,7 @@ final class Sweep extends Query {
     void onPinned(Pin pin, long nowNanos) {
         Map<Integer, GroupRead> readByGroupId = new LinkedHashMap<>();
         Topology topology = engine.topology;
-        Collection<String> stations = query.getAllStations()
-                ? topology.getState().getGroupsList().stream()
-                        .flatMap(group -> group.getStationsList().stream())
-                        .toList()
-                : new LinkedHashSet<>(query.getStationsList());
-        for (String station : stations) {
+        for (String station : listStations()) {
             ReplicaGroup group = ScanDecoder.requireGroup(topology, station);
             readByGroupId
                     .computeIfAbsent(group.getId(), _ -> new GroupRead(this, group))

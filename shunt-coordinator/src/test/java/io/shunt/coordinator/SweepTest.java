@@ -73,6 +73,16 @@ class SweepTest {
     }
 
     @Test
+    void readsNoExcludedStation() {
+        addGroups(2);
+        Set<Integer> readGroupIds = observeReadGroupIds();
+        SweepQuery.Builder sweep = TestCluster.createSweep().addAllExcludedStations(TestCluster.INTAKE_IDS);
+
+        assertExactResult(cluster.await(cluster.submit(Request.newBuilder().setSweep(sweep), 300)), List.of(), 1);
+        assertThat(readGroupIds).containsExactlyInAnyOrder(1, 2);
+    }
+
+    @Test
     void readsManyGroupsInStepsAndAllBeforeItResponds() {
         addGroups(99);
         Set<Integer> readGroupIds = observeReadGroupIds();

@@ -96,8 +96,12 @@ final class JoinLedger implements MessageFilter {
             }
         }
         long sweepVersion = newestVersionByDeadline.getOrDefault(sweep.deadlineNanos(), 0L);
+        List<SentQuery> parts = queries.stream()
+                .filter(query -> Math.abs(query.deadlineNanos() - sweep.deadlineNanos()) < DEADLINE_TOLERANCE_NANOS)
+                .toList();
         for (ByteString payload : knownPayloads) {
-            if (sweep.selects(ScanCodec.decode(payload))
+            Scan scan = ScanCodec.decode(payload);
+            if (parts.stream().anyMatch(part -> part.selects(scan))
                     && !seenJoins.contains(new RowJoin(sweep.deadlineNanos(), sweepVersion, payload))) {
                 requiredNanos += getJoinNanos(payload);
             }

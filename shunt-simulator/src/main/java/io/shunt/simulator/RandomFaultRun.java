@@ -2,6 +2,7 @@ package io.shunt.simulator;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.client.ClientEngine;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.Member;
@@ -79,7 +80,9 @@ public record RandomFaultRun(
         boolean forcesReplans = policy.equals("adaptive") && random.nextInt(3) == 0;
         Map<String, String> tuning =
                 forcesReplans ? Map.of("force_replan", CHECKPOINTS.get(random.nextInt(CHECKPOINTS.size()))) : Map.of();
-        return new Scenario(workload, policy, tuning, /* checksInvariants= */ true);
+        // These clusters have too few replica groups for a client to split a sweep by default.
+        int partGroupCount = random.nextBoolean() ? 1 : ClientEngine.DEFAULT_PART_GROUP_COUNT;
+        return new Scenario(workload, policy, tuning, /* checksInvariants= */ true, partGroupCount);
     }
 
     /** Without this check, the liveness phase could pass on the other members after {@link MembershipChurn} lost one. */

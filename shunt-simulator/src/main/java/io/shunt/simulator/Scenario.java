@@ -1,5 +1,6 @@
 package io.shunt.simulator;
 
+import io.shunt.client.ClientEngine;
 import io.shunt.coordinator.CoordinatorSettings;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.workload.Workload;
@@ -10,11 +11,17 @@ import java.util.Map;
  * Everything that determines a simulated run.
  *
  * @param checksInvariants whether the invariants are checked after every event, which is several times slower
+ * @param partGroupCount the most replica groups in one part of a split sweep
  */
-public record Scenario(Workload workload, String policy, Map<String, String> tuning, boolean checksInvariants) {
+public record Scenario(
+        Workload workload, String policy, Map<String, String> tuning, boolean checksInvariants, int partGroupCount) {
     /** Throws {@link IllegalArgumentException} for an unknown policy or tuning parameter. */
     public Scenario {
         tuning = new CoordinatorSettings(policy, tuning).tuning();
+    }
+
+    public Scenario(Workload workload, String policy, Map<String, String> tuning, boolean checksInvariants) {
+        this(workload, policy, tuning, checksInvariants, ClientEngine.DEFAULT_PART_GROUP_COUNT);
     }
 
     ClusterSpec createClusterSpec() {

@@ -97,7 +97,7 @@ class AuthenticationTest {
             byte[] hello =
                     Handshake.createMessage().setProtocolVersion(9).build().toByteArray();
             socket.getOutputStream().write(encodeFrame(hello));
-            assertThat(readHandshake(socket).getRefusal().getMessage()).isEqualTo("protocol_version=9, expected 1");
+            assertThat(readHandshake(socket).getRefusal().getMessage()).isEqualTo("protocol_version=9, expected 2");
         }
     }
 
