@@ -22,6 +22,9 @@ final class Admission {
 
     private static final double SCREEN_OVERLOAD_SLACK_SHARE = 0.45;
 
+    /** Refusing a sweep that is smaller than this share of the queue would hardly help the sweeps that it overtakes. */
+    private static final double MIN_HARMFUL_QUEUE_SHARE = 0.05;
+
     private static final double REFUSAL_GAIN = 0.2;
     private static final double OVERLOAD_REFUSED_SHARE = 0.3;
     private static final double DENSITY_GAIN = 0.4;
@@ -125,10 +128,12 @@ final class Admission {
             long slackNanos = sweep.getSlackNanos(nowNanos);
 
             // A sweep with a short deadline overtakes the queue, and must leave the overtaken ones in time too.
-            sweepLimit.refuseIfLate(
-                    (long) (waitNanos + runNanos),
-                    Math.max(slackNanos, pool.getMeanSweepSlackNanos() * 5 / 4),
-                    slackShare);
+            if (runNanos > MIN_HARMFUL_QUEUE_SHARE * waitNanos) {
+                sweepLimit.refuseIfLate(
+                        (long) (waitNanos + runNanos),
+                        Math.max(slackNanos, pool.getMeanSweepSlackNanos() * 5 / 4),
+                        slackShare);
+            }
             sweepLimit.refuseIfLate(
                     (long) (waitNanos * pool.getPrecedingShare(slackNanos) + runNanos), slackNanos, slackShare);
         }

@@ -1,5 +1,7 @@
 package io.shunt.coordinator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.planner.Plan;
@@ -18,6 +20,9 @@ final class AttemptSupervisor {
     private static final int MAX_BUSY_MOVE_COUNT = 7;
 
     private static final int IMMEDIATE_RETRY_COUNT = 3;
+
+    /** No more of a stall is attributed to a costly row, so that large fragments keep their estimates. */
+    private static final long MAX_ROW_STALL_NANOS = MILLISECONDS.toNanos(60);
 
     private final Engine engine;
     private final Query query;
@@ -129,6 +134,12 @@ final class AttemptSupervisor {
         long stayNanos = remainingNanos + (attempt.joins() ? 0 : engine.planner.predictDownstreamNanos(rows, context));
         Reoptimizer.Decision decision = Reoptimizer.decide(stayNanos, plan.durationNanos(), slackNanos);
         if (decision != Reoptimizer.Decision.STAY) {
+            if (engine.policy.reshapes()
+                    && starvedNanos > 0
+                    && attempt.link.node.getKnownWaitNanos(nowNanos, query.isSweep()) < 2 * starvedNanos) {
+                raiseCostRatios(attempt, rows, nowNanos, slackNanos);
+                plan = planAlternative(attempt, rows, context);
+            }
             boolean costlierRows =
                     attempt.actualCpuNanos > attempt.fragment.cpuNanos() && attempt.fragment.cpuNanos() > 0;
             String reason = "%s needs %d ms more, an alternative %d ms, and %d ms remain"
@@ -141,6 +152,21 @@ final class AttemptSupervisor {
             if (decision == Reoptimizer.Decision.MOVE) {
                 attempt.end(Attempt.State.SUPERSEDED, nowNanos);
             }
+        }
+    }
+
+    /**
+     * An attempt that stalls without a queue has either a slowed worker or a costly row. Assuming the row splits the
+     * others from it, and sends it to a fast worker, from which it is not moved again as soon.
+     */
+    private void raiseCostRatios(Attempt attempt, List<Row> rows, long nowNanos, long slackNanos) {
+        long stalledNanos =
+                Math.min(nowNanos - attempt.rowsReceivedAtNanos, Math.min(MAX_ROW_STALL_NANOS, slackNanos / 3));
+        double ratio = stalledNanos
+                * attempt.link.node.getNominalSpeed()
+                / Math.max(1, engine.model.estimateCpuNanos(rows, attempt.joins()));
+        if (ratio > 1) {
+            rows.forEach(row -> row.costRatio *= (float) ratio);
         }
     }
 

@@ -62,8 +62,11 @@ final class Chunk {
 
     void recordCosts(CostModel model) {
         for (int index = 0; index < output.getScoreCpuNanosCount(); index++) {
-            model.getScoreCosts()
-                    .record(getRow(firstScoredIndex + index).getStreamHash(), output.getScoreCpuNanos(index));
+            Row row = getRow(firstScoredIndex + index);
+            // A row that is costly to score is probably as costly to join.
+            row.costRatio =
+                    (float) model.getScoreCosts().getOutlierRatio(row.getStreamHash(), output.getScoreCpuNanos(index));
+            model.getScoreCosts().record(row.getStreamHash(), output.getScoreCpuNanos(index));
             attempt.actualCpuNanos += output.getScoreCpuNanos(index);
         }
         for (int index = 0; index < output.getJoinCpuNanosCount(); index++) {

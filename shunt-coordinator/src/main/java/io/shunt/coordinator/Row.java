@@ -26,6 +26,7 @@ final class Row implements PlannedRow {
     private boolean held;
 
     int moveCount;
+    float costRatio = 1;
 
     Row(RowKey key, ByteString payload, ScanFields fields) {
         this.keyHigh = key.high();
@@ -100,6 +101,11 @@ final class Row implements PlannedRow {
     @Override
     public int getStreamHash() {
         return streamHash;
+    }
+
+    @Override
+    public double getCostRatio() {
+        return costRatio;
     }
 
     @Override

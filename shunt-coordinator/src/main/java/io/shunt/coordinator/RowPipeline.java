@@ -24,7 +24,7 @@ import java.util.Set;
  * exactly one attempt, and the first result for a row wins, so every row counts once whatever is moved or repeated.
  */
 final class RowPipeline {
-    /** A query queues at most this much work for each worker, so that a large one neither blocks nor outlives others. */
+    /** Each stage queues at most this much for each worker, so that a large query neither blocks nor outlives others. */
     private static final long WINDOW_NANOS = MILLISECONDS.toNanos(80);
 
     private static final int MAX_WINDOW_ROW_COUNT = 16_384;
@@ -39,7 +39,9 @@ final class RowPipeline {
     private final Engine engine;
     private final Query query;
     private final AttemptSupervisor supervisor;
+    /** Scored rows come first, so that the join does not wait for the scoring of all rows. */
     private final Deque<Row> pendingRows = new ArrayDeque<>(4);
+
     private final List<Row> deferredRows = new ArrayList<>(0);
     /** The attempts that can own rows. */
     private final List<Attempt> activeAttempts = new ArrayList<>(2);
@@ -88,7 +90,11 @@ final class RowPipeline {
             pendingSinceNanos = nowNanos;
         }
         row.release();
-        pendingRows.add(row);
+        if (row.isScored()) {
+            pendingRows.addFirst(row);
+        } else {
+            pendingRows.addLast(row);
+        }
     }
 
     /** Tracks a read whose worker goes on to score {@code attempt.rows}. */
@@ -103,7 +109,7 @@ final class RowPipeline {
             deferredRows.clear();
         }
         if (!pendingRows.isEmpty() && !isGathering(nowNanos)) {
-            List<Row> rows = takeWindow();
+            List<Row> rows = takeWindow(/* joins= */ true);
             if (!rows.isEmpty()) {
                 startPlan(rows, engine.planner.plan(rows, query.createPlanContext(nowNanos, null, 0)), nowNanos);
             }
@@ -134,28 +140,49 @@ final class RowPipeline {
         return false;
     }
 
-    private List<Row> takeWindow() {
-        long windowCpuNanos = getWindowCpuNanos();
+    /** Takes the pending rows that the window of a stage has room for. Unscored rows also need room for scoring. */
+    private List<Row> takeWindow(boolean joins) {
+        long freeCpuNanos = getFreeCpuNanos(joins);
+        boolean mayScore = getFreeCpuNanos(/* joins= */ false) > 0;
+        List<Row> rows = new ArrayList<>(freeCpuNanos > 0 ? Math.min(pendingRows.size(), MAX_PLAN_ROW_COUNT) : 0);
+        while (!pendingRows.isEmpty() && freeCpuNanos > 0 && rows.size() < MAX_PLAN_ROW_COUNT) {
+            Row row = joins ? pendingRows.getFirst() : pendingRows.getLast();
+            if (row.isScored() ? !joins : !mayScore) {
+                break;
+            }
+            var _ = joins ? pendingRows.removeFirst() : pendingRows.removeLast();
+            if (row.match == null) {
+                rows.add(row);
+                freeCpuNanos -= engine.model.estimateCpuNanos(row, joins);
+            }
+        }
+        return rows;
+    }
+
+    /** Returns the room in the window of the join or of separate scoring, or 0 if it is too little for a plan. */
+    private long getFreeCpuNanos(boolean joins) {
+        long windowCpuNanos = joins
+                ? getWindowCpuNanos()
+                : (long) (WINDOW_NANOS * engine.model.getIntakePool().getCapacity(false));
         long freeCpuNanos = windowCpuNanos;
         int freeRowCount = MAX_WINDOW_ROW_COUNT;
         for (Attempt attempt : activeAttempts) {
-            if (attempt.state == Attempt.State.RUNNING && !attempt.duplicated) {
+            if (attempt.state == Attempt.State.RUNNING && !attempt.duplicated && attempt.joins() == joins) {
                 freeCpuNanos -= attempt.fragment.cpuNanos();
                 freeRowCount -= attempt.rows.size();
             }
         }
-        if (freeCpuNanos < windowCpuNanos / 4 || freeRowCount < MAX_PLAN_ROW_COUNT) {
-            return List.of();
-        }
-        List<Row> rows = new ArrayList<>(Math.min(pendingRows.size(), MAX_PLAN_ROW_COUNT));
-        while (!pendingRows.isEmpty() && freeCpuNanos >= 0 && rows.size() < MAX_PLAN_ROW_COUNT) {
-            Row row = pendingRows.removeFirst();
-            if (row.match == null) {
-                rows.add(row);
-                freeCpuNanos -= engine.model.estimateCpuNanos(row, true);
+        return freeCpuNanos < windowCpuNanos / 4 || freeRowCount < MAX_PLAN_ROW_COUNT ? 0 : freeCpuNanos;
+    }
+
+    /** Uses the time in which the join's window is full to score rows on intake nodes. */
+    private void scoreAhead(long nowNanos) {
+        if (!pendingRows.isEmpty() && getFreeCpuNanos(/* joins= */ true) == 0) {
+            List<Row> rows = takeWindow(/* joins= */ false);
+            if (!rows.isEmpty()) {
+                startPlan(rows, engine.planner.planScoring(rows, query.createPlanContext(nowNanos, null, 0)), nowNanos);
             }
         }
-        return rows;
     }
 
     /** Replaces {@code attempt} by {@code plan}, which must cover exactly {@code rows}, the rows that it owns. */
@@ -265,6 +292,7 @@ final class RowPipeline {
         }
         activeAttempts.removeIf(
                 attempt -> attempt.state != Attempt.State.RUNNING && (attempt.duplicated || attempt.isSatisfied()));
+        scoreAhead(nowNanos);
     }
 
     private void forceReplanForTest(long nowNanos) {

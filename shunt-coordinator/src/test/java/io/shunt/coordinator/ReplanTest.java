@@ -107,6 +107,20 @@ class ReplanTest {
     }
 
     @Test
+    void scoresOnIntakeNodesWhileTheJoinWindowIsFull() {
+        TestCluster.JOIN_IDS.forEach(id -> cluster.workers.get(id).cores = 0.5);
+        List<EncodedScan> scans = createScans(6_000);
+
+        ResultSummary result = assertExactResult(cluster.await(cluster.screen(scans, 5_000)), scans, 1);
+
+        // Scoring takes the intake nodes 0.3 s, and the join takes its workers 1.2 s.
+        assertThat(result.getTrace().getAttemptsList())
+                .filteredOn(attempt -> attempt.getOperator().equals("score"))
+                .isNotEmpty()
+                .allMatch(attempt -> attempt.getEndMs() < result.getTrace().getElapsedMs() / 2);
+    }
+
+    @Test
     void splitsTheScoringOfAStationWithManyRows() {
         cluster.await(cluster.screen(createScans(1_000), 5_000));
         cluster.storeEverywhere(createScans(290));

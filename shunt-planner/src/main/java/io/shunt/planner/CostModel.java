@@ -52,7 +52,7 @@ public final class CostModel {
         return joinPool;
     }
 
-    NodePool getIntakePool() {
+    public NodePool getIntakePool() {
         return intakePool;
     }
 
@@ -62,8 +62,9 @@ public final class CostModel {
 
     /** Estimates the CPU time of the stages that {@code row} still needs, with or without its join. */
     public long estimateCpuNanos(PlannedRow row, boolean joins) {
-        return (row.isScored() ? 0 : scoreCosts.estimateCpuNanos(row.getStreamHash()))
+        long usualNanos = (row.isScored() ? 0 : scoreCosts.estimateCpuNanos(row.getStreamHash()))
                 + (joins ? joinCosts.estimateCpuNanos(row.getStreamHash()) : 0);
+        return (long) (usualNanos * row.getCostRatio());
     }
 
     public long estimateCpuNanos(List<? extends PlannedRow> rows, boolean joins) {

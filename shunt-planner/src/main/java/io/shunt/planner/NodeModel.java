@@ -114,6 +114,10 @@ public final class NodeModel {
         return version != 0 && !holdsVersion(version) && getRelevance(nowNanos) > 0.5;
     }
 
+    public double getNominalSpeed() {
+        return load.nominalSpeed();
+    }
+
     public long getReportAgeNanos(long nowNanos) {
         return nowNanos - reportedAtNanos;
     }
@@ -167,7 +171,7 @@ public final class NodeModel {
     }
 
     /** Returns what is left of the reported backlog and of the work dispatched since, as wall time. */
-    long getKnownWaitNanos(long nowNanos, boolean sweep) {
+    public long getKnownWaitNanos(long nowNanos, boolean sweep) {
         double capacity = predictSpeed(nowNanos, sweep) * load.parallelism();
         double reportedNanos = (sweep ? load.totalBacklogNanos() : load.screenBacklogNanos()) / capacity
                 - (nowNanos - reportedAtNanos);

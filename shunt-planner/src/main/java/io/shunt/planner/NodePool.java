@@ -156,7 +156,7 @@ public final class NodePool {
 
     /** Estimates the share of the queue that precedes a sweep with this slack, as the earliest deadline goes first. */
     public double getPrecedingShare(long slackNanos) {
-        return Math.clamp(0.7 + (slackNanos - meanSweepSlackNanos) / (0.8 * meanSweepSlackNanos + 1), 0.2, 1);
+        return Math.clamp(0.7 + (slackNanos - meanSweepSlackNanos) / (0.8 * meanSweepSlackNanos + 1), 0.05, 1);
     }
 
     double getMeanSpeed(boolean sweep) {

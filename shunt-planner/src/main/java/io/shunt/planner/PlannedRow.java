@@ -6,4 +6,7 @@ public interface PlannedRow {
     int getStreamHash();
 
     boolean isScored();
+
+    /** Returns how many times the usual CPU time of its stream this row is thought to need: 1 unless it was costly. */
+    double getCostRatio();
 }

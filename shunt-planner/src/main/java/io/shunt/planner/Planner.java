@@ -24,6 +24,10 @@ public final class Planner {
 
     private static final long MIN_PIECE_NANOS = MILLISECONDS.toNanos(8);
     private static final long MAX_PIECE_NANOS = MILLISECONDS.toNanos(20);
+
+    /** On congested workers, smaller pieces would spend much of the remaining CPU on their packets. */
+    private static final double MIN_PIECE_CPU_NANOS = MILLISECONDS.toNanos(2);
+
     private static final int MAX_PIECE_ROW_COUNT = 512;
 
     /** Pieces together may exceed their size by this share of one piece. */
@@ -53,7 +57,7 @@ public final class Planner {
         }
         List<Fragment<R>> fragments = new ArrayList<>(2);
         if (!unscoredRows.isEmpty()) {
-            planScoring(unscoredRows, context, fragments, joinRows);
+            assignScoring(unscoredRows, context, fragments, joinRows);
         }
         if (joinRows.isEmpty()
                 || context.ruleVersion() == 0
@@ -72,6 +76,15 @@ public final class Planner {
         assignment.addFragmentsTo(fragments);
         lastJoinNode = fragments.getLast().node();
         return createPlan(fragments, List.of(), context);
+    }
+
+    /** Plans no join, and defers the unscored {@code rows} whose scoring is cheaper when fused with it. */
+    public <R extends PlannedRow> Plan<R> planScoring(List<R> rows, PlanContext context) {
+        model.refresh(context.nowNanos(), context.ruleVersion());
+        List<Fragment<R>> fragments = new ArrayList<>();
+        List<R> deferredRows = new ArrayList<>();
+        assignScoring(rows, context, fragments, deferredRows);
+        return createPlan(fragments, deferredRows, context);
     }
 
     /** Moves rows as one fragment to another node of the class of {@code context.replacedNode()}, if there is one. */
@@ -141,7 +154,7 @@ public final class Planner {
     }
 
     /** Assigns each piece to an intake node, or adds it to {@code fusedRows} if scoring it with its join is cheaper. */
-    private <R extends PlannedRow> void planScoring(
+    private <R extends PlannedRow> void assignScoring(
             List<R> rows, PlanContext context, List<Fragment<R>> fragments, List<R> fusedRows) {
         NodePool joinPool = model.getJoinPool();
         double fusedPrice = joinPool.getCongestionPrice() / joinPool.getMeanSpeed(context.sweep());
@@ -161,13 +174,21 @@ public final class Planner {
         for (List<R> piece : pieces) {
             long cpuNanos = model.estimateCpuNanos(piece, false);
             double fusedCostNanos = cpuNanos * fusedPrice + fusedCpuNanos / joinPool.getCapacity(context.sweep());
-            if (assignment.assignIfCheaper(piece, congestionPrice, fusedCostNanos - EXCHANGE_PRICE_NANOS)) {
+            if (!isTooSlowOnIntake(cpuNanos, context)
+                    && assignment.assignIfCheaper(piece, congestionPrice, fusedCostNanos - EXCHANGE_PRICE_NANOS)) {
                 continue;
             }
             fusedRows.addAll(piece);
             fusedCpuNanos += cpuNanos;
         }
         assignment.addFragmentsTo(fragments);
+    }
+
+    /** Returns whether a piece needs a faster worker whatever that costs. One that has moved may be costlier than it seems. */
+    private boolean isTooSlowOnIntake(long cpuNanos, PlanContext context) {
+        double speed = model.getIntakePool().getMeanSpeed(context.sweep());
+        return speed < model.getJoinPool().getMeanSpeed(context.sweep())
+                && cpuNanos / speed > context.slackNanos() / (context.moveCount() == 0 ? 5.0 : 20.0);
     }
 
     /** Splits rows, in order, into pieces that each take a small share of the slack on a typical join node. */
@@ -180,7 +201,8 @@ public final class Planner {
         double queueNanos = joins ? model.getJoinPool().getMeanWaitNanos(context.sweep()) / 2.0 : 0;
         double enlargedNanos = Math.min(Math.max(shareNanos, queueNanos), (double)
                 Math.min(MAX_ENLARGED_PIECE_NANOS, context.slackNanos() / 6));
-        double maxCpuNanos = Math.max((double) getPieceNanos(context), enlargedNanos) * speed;
+        double maxCpuNanos =
+                Math.max(MIN_PIECE_CPU_NANOS, Math.max((double) getPieceNanos(context), enlargedNanos) * speed);
         // Equal pieces leave no remainder of a row or two, which would cost as many packets as a whole piece.
         double totalCpuNanos = (double) model.estimateCpuNanos(rows, joins);
         double pieceCpuNanos = totalCpuNanos / Math.max(1, Math.ceil(totalCpuNanos / maxCpuNanos - PIECE_TOLERANCE));

@@ -13,6 +13,7 @@ public final class RowCostModel {
     /** Class loading or a collection can inflate a sample by orders of magnitude. */
     private static final long MAX_MEAN_SAMPLE_RATIO = 32;
 
+    private static final long MIN_OUTLIER_NANOS = MICROSECONDS.toNanos(1_000);
     private static final double MIN_MEAN_GAIN = 1.0 / 2048;
 
     private final float[] cpuNanosBySlot;
@@ -32,6 +33,14 @@ public final class RowCostModel {
             cpuNanosBySlot[streamHash & (SLOT_COUNT - 1)] =
                     estimateNanos + (float) (cpuNanos - estimateNanos) * STREAM_GAIN;
         }
+    }
+
+    /** Returns a sample as a multiple of its stream's estimate, or 1 if noise could explain the difference. */
+    public double getOutlierRatio(int streamHash, long sampleNanos) {
+        double ratio = (double) sampleNanos / Math.max(1, estimateCpuNanos(streamHash));
+        return sampleNanos < MIN_OUTLIER_NANOS || ratio < MAX_STREAM_SAMPLE_RATIO
+                ? 1
+                : Math.min(ratio, MAX_MEAN_SAMPLE_RATIO);
     }
 
     public long estimateCpuNanos(int streamHash) {

@@ -3,6 +3,7 @@ package io.shunt.planner;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,7 +29,11 @@ class PlannerTest {
     private final List<NodeModel> intakeNodes = createNodes("intake", MachineClass.INTAKE, 4);
     private final List<NodeModel> ruleNodes = createNodes("rule", MachineClass.RULE, 6);
 
-    private record TestRow(int index, int getStreamHash, boolean isScored) implements PlannedRow {}
+    private record TestRow(int index, int getStreamHash, boolean isScored, double getCostRatio) implements PlannedRow {
+        TestRow(int index, int streamHash, boolean isScored) {
+            this(index, streamHash, isScored, 1);
+        }
+    }
 
     PlannerTest() {
         model.setNodes(Stream.concat(intakeNodes.stream(), ruleNodes.stream()).toList(), 0, 1);
@@ -73,6 +78,24 @@ class PlannerTest {
         assertThat(planner.plan(createRows(2, false), createContext(1)).fragments())
                 .extracting(Fragment::operator)
                 .containsExactly(Operator.SCORE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, SCORE", "60, SCORE_JOIN"})
+    void scoresACostlyRowOnAFastWorkerHoweverBusyThatIs(double costRatio, Operator expected) {
+        ruleNodes.forEach(node -> node.recordLoad(NOW_NANOS, new Load(0, 0, 0, 1, 1, 1, 0, 0.9), 1, 1));
+        intakeNodes.forEach(node -> node.recordLoad(NOW_NANOS, new Load(0, 0, 0, 0.1, 0.1, 1, 0, 0), 1, 1));
+
+        assertThat(planner.plan(List.of(new TestRow(0, 0, false, costRatio)), createContext(1))
+                        .fragments())
+                .extracting(Fragment::operator)
+                .containsExactly(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400000, 1", "900000, 1", "3000000, 15", "90000000, 32"})
+    void takesOnlyALargeScoreSampleForAnOutlier(long sampleNanos, double expectedRatio) {
+        assertThat(model.getScoreCosts().getOutlierRatio(0, sampleNanos)).isCloseTo(expectedRatio, within(0.1));
     }
 
     @Test

@@ -24,6 +24,7 @@ final class LoadEstimator {
     private double utilization;
     private double screenUtilization;
     private long updatedAtNanos;
+    private long threadDueNanos = Long.MAX_VALUE;
 
     LoadEstimator(double cpuCores, int parallelism) {
         this.nominalSpeed = Math.min(1, cpuCores / parallelism);
@@ -32,6 +33,7 @@ final class LoadEstimator {
 
     void recordSlice(long nowNanos, long sliceCpuNanos, long sliceWallNanos, boolean sweep) {
         advanceTo(nowNanos);
+        threadDueNanos = Long.MAX_VALUE;
         double sampleNanos = Math.min((double) sliceWallNanos, MAX_SLOWDOWN * sliceCpuNanos / nominalSpeed);
         double retainedShare = Math.exp(-sampleNanos / BUSY_MEMORY_NANOS);
         cpuNanos = cpuNanos * retainedShare + sliceCpuNanos;
@@ -42,6 +44,16 @@ final class LoadEstimator {
         if (!sweep) {
             screenUtilization = Math.min(1, screenUtilization + busyShare);
         }
+    }
+
+    /** Records that every thread runs a slice, and that one should be free by {@code dueNanos}. */
+    void recordThreadsBusy(long dueNanos) {
+        threadDueNanos = dueNanos;
+    }
+
+    /** Estimates the CPU time that an overdue slice still needs: as much as it is late, since its row may be costly. */
+    long estimateOverrunCpuNanos() {
+        return updatedAtNanos > threadDueNanos ? (long) ((updatedAtNanos - threadDueNanos) * getSpeed()) : 0;
     }
 
     void advanceTo(long nowNanos) {
@@ -70,7 +82,7 @@ final class LoadEstimator {
 
     /** Predicts the wall time until a task of {@code cpuNanos} finishes behind {@code backlogNanos} of CPU time. */
     long predictFinishNanos(long backlogNanos, long cpuNanos, boolean sweep) {
-        return (long) (((double) backlogNanos / parallelism + cpuNanos) / getSpeed(sweep));
+        return (long) (((double) backlogNanos / parallelism + estimateOverrunCpuNanos() + cpuNanos) / getSpeed(sweep));
     }
 
     double getUtilization() {

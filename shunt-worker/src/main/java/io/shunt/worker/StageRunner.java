@@ -99,10 +99,11 @@ final class StageRunner {
     }
 
     WorkerLoad describeLoad() {
+        long overrunNanos = estimator.estimateOverrunCpuNanos();
         WorkerLoad.Builder load = estimator
                 .describeLoad()
-                .setScreenBacklogNanos(queue.getBacklogNanos(false))
-                .setTotalBacklogNanos(queue.getBacklogNanos(true))
+                .setScreenBacklogNanos(queue.getBacklogNanos(false) + overrunNanos)
+                .setTotalBacklogNanos(queue.getBacklogNanos(true) + overrunNanos)
                 .setMeanSweepSlackNanos(queue.getMeanSweepSlackNanos(loop.nanoTime()));
         if (ruleVersions != null) {
             load.setNewestRuleVersion(ruleVersions.getNewestVersion())
@@ -136,7 +137,9 @@ final class StageRunner {
             if (slice.tasks.isEmpty()) {
                 return;
             }
-            runningSliceCount++;
+            if (++runningSliceCount == processor.getParallelism()) {
+                estimator.recordThreadsBusy(loop.nanoTime() + 2 * SLICE_WALL_NANOS);
+            }
             processor.run(slice, estimatedCpuNanos, () -> finishSlice(slice, runnableSinceNanos));
         }
     }

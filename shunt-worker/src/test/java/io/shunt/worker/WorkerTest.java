@@ -96,6 +96,20 @@ class WorkerTest {
         assertThat(core.getCpuTimeNanos()).isEqualTo(30 * ROW_CPU_NANOS);
     }
 
+    @Test
+    void rejectsATaskBehindARowThatHasOverrunItsSlice() {
+        ByteString payload = ScanCodec.encode(Scan.builder("intake-0", "1", Instant.EPOCH, "parcel")
+                .costFactor(100.0)
+                .build());
+        run(40, createTask(1, 0, 1_000).addPayloads(payload));
+        run(100, createTask(2, 1, 200).setFinishWithinNanos(20_000_000));
+
+        assertThat(outputs)
+                .filteredOn(output -> output.getTaskId() == 2)
+                .extracting(TaskOutput::getRejection)
+                .containsExactly(TaskOutput.Rejection.BUSY);
+    }
+
     @ParameterizedTest
     @CsvSource({"20, 1", "3, 0"})
     void reportsOnlyACostlyRowWhoseTaskWasCancelledWhileItRan(int costFactor, int expectedRowCount) {
