@@ -12,11 +12,11 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * Judges the misses of the liveness window. Each is a failure, except the timeout or refusal of a lookback sweep while
- * required joins filled the join workers.
+ * required joins exceeded the capacity of the join workers.
  */
 record LivenessVerdict(List<String> failures, List<String> excusedMisses) {
-    /** The highest join load that the scheduler is built for. The same CPU also pays for messages and some scoring. */
-    private static final double MAX_SUPPORTED_JOIN_LOAD = 0.85;
+    /** Above this join load, no schedule meets every deadline. */
+    private static final double MAX_FEASIBLE_JOIN_LOAD = 1;
 
     private static final Set<String> OVERLOAD_CODES =
             Set.of(ErrorCode.DEADLINE_EXCEEDED.name(), ErrorCode.OVERLOADED.name());
@@ -46,7 +46,7 @@ record LivenessVerdict(List<String> failures, List<String> excusedMisses) {
             }
             double joinLoad = computeJoinLoad.applyAsDouble(miss);
             String description = String.format(Locale.ROOT, "%s at join_load=%.2f", miss, joinLoad);
-            if (joinLoad > MAX_SUPPORTED_JOIN_LOAD) {
+            if (joinLoad > MAX_FEASIBLE_JOIN_LOAD) {
                 excusedMisses.add(description);
             } else {
                 lastFailure = description;

@@ -65,6 +65,7 @@ public record RandomFaultRun(
             failures.addAll(verdict.failures());
             failures.addAll(findBusyNodes(simulation, cluster.getIdleTimeout(ControlDriver.AUDIT_DEADLINE), "audit"));
             failures.addAll(findUnrestoredMembers(simulation));
+            failures.addAll(findSuspectingCoordinators(simulation));
             return new RandomFaultRun(seed, scenario, failures, verdict.excusedMisses(), report);
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
             StringWriter stackTrace = new StringWriter();
@@ -96,6 +97,15 @@ public record RandomFaultRun(
         return simulation.getCluster().getInitialTopology().getState().getMembersList().stream()
                 .filter(member -> !members.contains(member))
                 .map(member -> "liveness: " + member.getId() + " is removed or draining after the faults ended")
+                .toList();
+    }
+
+    /** Without this check, the liveness phase could pass on the other workers while one stays excluded. */
+    private static List<String> findSuspectingCoordinators(Simulation simulation) {
+        return simulation.getCluster().getMachines().stream()
+                .filter(machine -> machine.readGauge("suspect_workers") > 0)
+                .map(machine -> "liveness: %s still suspects a worker after the faults ended"
+                        .formatted(machine.getNode().id()))
                 .toList();
     }
 

@@ -10,10 +10,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LivenessVerdictTest {
     @ParameterizedTest
     @CsvSource({
-        "lookback, DEADLINE_EXCEEDED, 0.86, 1, 1, 0",
+        "lookback, DEADLINE_EXCEEDED, 1.01, 1, 1, 0",
         "lookback, OVERLOADED,        1.2,  1, 1, 0",
         "lookback, OVERLOADED,        1.2,  2, 1, 1",
-        "lookback, DEADLINE_EXCEEDED, 0.85, 1, 0, 1",
+        "lookback, DEADLINE_EXCEEDED, 1.00, 1, 0, 1",
         "lookback, OVERLOADED,        0.5,  1, 0, 1",
         "lookback, INPUT_UNAVAILABLE, 1.2,  1, 0, 1",
         "lookback, LATE,              1.2,  1, 0, 1",
