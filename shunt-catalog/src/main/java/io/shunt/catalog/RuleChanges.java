@@ -5,6 +5,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.CanonicalRuleParser;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.RuleCodec;
 import io.shunt.protocol.wire.ChangeRules;
@@ -12,11 +13,10 @@ import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.rules.RuleValidator;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /** Checks a rule change against the newest version, and reduces it to the rules that differ. */
 final class RuleChanges {
@@ -29,13 +29,21 @@ final class RuleChanges {
     private final RuleTable base;
     private final int baseRuleCount;
     private final List<String> scorerNames;
-    private final Set<String> upsertedIds = new HashSet<>();
-    private final SortedMap<String, ByteString> changedRuleById = new TreeMap<>();
+    private final Set<String> upsertedIds;
+    private final List<ChangedRule> changedRules = new ArrayList<>();
     private final RuleDelta.Builder delta = RuleDelta.newBuilder();
     private int addedCount;
     private long byteCount;
 
-    private RuleChanges(CatalogState state, RuleTable table) {
+    private record ChangedRule(String id, ByteString encoded) implements Comparable<ChangedRule> {
+        @Override
+        public int compareTo(ChangedRule other) {
+            return id.compareTo(other.id);
+        }
+    }
+
+    private RuleChanges(CatalogState state, RuleTable table, int upsertCount) {
+        upsertedIds = HashSet.newHashSet(upsertCount);
         base = table.getTable(state, state.headVersion());
         baseRuleCount = state.getVersion(state.headVersion()).getInfo().getRuleCount();
         byteCount = base.getByteCount();
@@ -53,9 +61,10 @@ final class RuleChanges {
         RuleDelta requested = CatalogCodec.parse(RuleDelta.parser(), request.getPayload());
         checkRuleCount(requested.getUpsertsCount());
         long head = state.headVersion();
-        RuleChanges changes = new RuleChanges(state, table);
+        RuleChanges changes = new RuleChanges(state, table, requested.getUpsertsCount());
         requested.getUpsertsList().forEach(changes::upsert);
-        changes.delta.addAllUpserts(changes.changedRuleById.values());
+        changes.changedRules.sort(null);
+        changes.changedRules.forEach(rule -> changes.delta.addUpserts(rule.encoded()));
         if (options.hasBaseVersion() && options.getBaseVersion() != head) {
             throw new ShuntException(
                     ErrorCode.VERSION_CONFLICT,
@@ -83,7 +92,8 @@ final class RuleChanges {
     }
 
     private void upsert(ByteString requestedRule) {
-        Rule rule = CatalogCodec.decodeRule(requestedRule);
+        Rule canonicalRule = CanonicalRuleParser.parse(requestedRule);
+        Rule rule = canonicalRule != null ? canonicalRule : CatalogCodec.decodeRule(requestedRule);
         if (!upsertedIds.add(rule.id())) {
             throw ShuntException.invalidArgument("upsert has more than one rule with id='%s'".formatted(rule.id()));
         }
@@ -92,8 +102,8 @@ final class RuleChanges {
             return;
         }
         RuleValidator.validate(rule, scorerNames);
-        ByteString canonical = RuleCodec.encode(rule).toByteString();
-        changedRuleById.put(rule.id(), canonical);
+        ByteString canonical = canonicalRule != null ? requestedRule : RuleCodec.encode(rule).toByteString();
+        changedRules.add(new ChangedRule(rule.id(), canonical));
         addedCount += previous.isEmpty() ? 1 : 0;
         byteCount += canonical.size() - previous.size();
     }

@@ -1,17 +1,11 @@
 package io.shunt.catalog;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.VersionId;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.AbstractList;
-import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.RandomAccess;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +21,7 @@ final class RuleTable {
     /** An empty value marks a deleted rule. */
     private final NavigableMap<String, ByteString> overlay = new TreeMap<>();
 
-    private ByteString encodedBase = ByteString.EMPTY;
-    private List<ByteString> base = List.of();
+    private SortedRules base = SortedRules.EMPTY;
     private long version;
     private long byteCount;
     private @Nullable Encoded encoded;
@@ -61,17 +54,13 @@ final class RuleTable {
     /** Returns the encoded rule, which is empty if there is none. */
     ByteString findRule(String id) {
         ByteString changed = overlay.get(id);
-        if (changed != null) {
-            return changed;
-        }
-        int index = Collections.binarySearch(getBaseIds(), id);
-        return index >= 0 ? base.get(index) : ByteString.EMPTY;
+        return changed != null ? changed : base.findRule(id);
     }
 
     /** Returns the ids in order. */
     List<String> listIds() {
         mergeOverlay();
-        return getBaseIds();
+        return base.getIds();
     }
 
     long getByteCount() {
@@ -86,7 +75,7 @@ final class RuleTable {
                     .setVersion(version)
                     .setContentHash(contentHash)
                     .build();
-            encoded = new Encoded(id, encodedBase, ContentHashes.extend(contentHash, encodedBase));
+            encoded = new Encoded(id, base.getEncoded(), ContentHashes.extend(contentHash, base.getEncoded()));
         }
         return encoded;
     }
@@ -94,7 +83,6 @@ final class RuleTable {
     private RuleTable copy() {
         RuleTable table = new RuleTable();
         table.overlay.putAll(overlay);
-        table.encodedBase = encodedBase;
         table.base = base;
         table.version = version;
         table.byteCount = byteCount;
@@ -115,13 +103,13 @@ final class RuleTable {
             encoded = null;
             RuleDelta delta = CatalogCodec.parse(
                     RuleDelta.parser(), state.getVersion(version + 1).getDelta());
-            int maxOverlaySize = Math.max(MAX_OVERLAY_SIZE, isReplay ? base.size() / 4 : 0);
+            int maxOverlaySize = Math.max(MAX_OVERLAY_SIZE, isReplay ? base.getIds().size() / 4 : 0);
             if (overlay.size() + delta.getUpsertsCount() + delta.getDeletedIdsCount() > maxOverlaySize) {
                 mergeOverlay();
                 merge(delta.getUpsertsList(), delta.getDeletedIdsList());
             } else {
                 delta.getDeletedIdsList().forEach(id -> putInOverlay(id, ByteString.EMPTY));
-                delta.getUpsertsList().forEach(rule -> putInOverlay(readId(rule), rule));
+                delta.getUpsertsList().forEach(rule -> putInOverlay(SortedRules.readId(rule), rule));
             }
         }
     }
@@ -138,59 +126,8 @@ final class RuleTable {
         }
     }
 
-    /** Both lists are in order of id. An id in both is upserted. */
     private void merge(List<ByteString> upserts, List<String> deletedIds) {
-        RuleDelta.Builder merged = RuleDelta.newBuilder();
-        int upsertIndex = 0;
-        for (ByteString rule : base) {
-            String id = readId(rule);
-            int order = -1;
-            while (order < 0 && upsertIndex < upserts.size()) {
-                order = readId(upserts.get(upsertIndex)).compareTo(id);
-                if (order <= 0) {
-                    merged.addUpserts(upserts.get(upsertIndex++));
-                }
-            }
-            if (order != 0 && Collections.binarySearch(deletedIds, id) < 0) {
-                merged.addUpserts(rule);
-            }
-        }
-        merged.addAllUpserts(upserts.subList(upsertIndex, upserts.size()));
-        encodedBase = merged.build().toByteString();
-        base = CatalogCodec.parse(RuleDelta.parser(), encodedBase).getUpsertsList();
-        byteCount = base.stream().mapToLong(ByteString::size).sum();
-    }
-
-    private List<String> getBaseIds() {
-        return new IdList(base);
-    }
-
-    /** The id is the first field of a stored rule. */
-    private static String readId(ByteString rule) {
-        try {
-            CodedInputStream input = rule.newCodedInput();
-            input.readTag();
-            return input.readString();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private static final class IdList extends AbstractList<String> implements RandomAccess {
-        private final List<ByteString> rules;
-
-        IdList(List<ByteString> rules) {
-            this.rules = rules;
-        }
-
-        @Override
-        public String get(int index) {
-            return readId(rules.get(index));
-        }
-
-        @Override
-        public int size() {
-            return rules.size();
-        }
+        base = base.merge(upserts, deletedIds);
+        byteCount = base.countRuleBytes();
     }
 }

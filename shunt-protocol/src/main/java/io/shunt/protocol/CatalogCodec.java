@@ -84,7 +84,8 @@ public final class CatalogCodec {
     }
 
     public static Rule decodeRule(ByteString encodedRule) {
-        return RuleCodec.decode(parse(RuleRecord.parser(), encodedRule));
+        Rule rule = CanonicalRuleParser.parse(encodedRule);
+        return rule != null ? rule : RuleCodec.decode(parse(RuleRecord.parser(), encodedRule));
     }
 
     /** Parses a message whose byte fields share the memory of {@code bytes}. Malformed input is INVALID_ARGUMENT. */

@@ -5,6 +5,8 @@ import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.RuleRecord;
+import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Converts rules and conditions to and from their wire and stored form. It does not validate them. */
 public final class RuleCodec {
@@ -20,14 +22,15 @@ public final class RuleCodec {
     }
 
     public static ConditionsRecord encode(Conditions conditions) {
-        ConditionsRecord.Builder record = ConditionsRecord.newBuilder()
-                .addAllParty(conditions.party())
-                .addAllKeyword(conditions.keyword())
-                .addAllHsPrefix(conditions.hsPrefix())
-                .addAllOrigin(conditions.origin())
-                .addAllDestination(conditions.destination())
-                .addAllUnNumber(conditions.unNumber())
-                .addAllMissing(conditions.missing());
+        // addAll would allocate a list for each absent condition.
+        ConditionsRecord.Builder record = ConditionsRecord.newBuilder();
+        addItems(conditions.party(), record, ConditionsRecord.Builder::addParty);
+        addItems(conditions.keyword(), record, ConditionsRecord.Builder::addKeyword);
+        addItems(conditions.hsPrefix(), record, ConditionsRecord.Builder::addHsPrefix);
+        addItems(conditions.origin(), record, ConditionsRecord.Builder::addOrigin);
+        addItems(conditions.destination(), record, ConditionsRecord.Builder::addDestination);
+        addItems(conditions.unNumber(), record, ConditionsRecord.Builder::addUnNumber);
+        addItems(conditions.missing(), record, ConditionsRecord.Builder::addMissing);
         if (conditions.minWeightG() != null) {
             record.setMinWeightG(conditions.minWeightG());
         }
@@ -47,6 +50,13 @@ public final class RuleCodec {
             record.setMinScore(conditions.minScore());
         }
         return record.build();
+    }
+
+    private static void addItems(
+            List<String> items, ConditionsRecord.Builder record, BiConsumer<ConditionsRecord.Builder, String> adder) {
+        for (int index = 0; index < items.size(); index++) {
+            adder.accept(record, items.get(index));
+        }
     }
 
     public static Rule decode(RuleRecord record) {
