@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Announcement;
 import io.shunt.protocol.wire.CatalogMessage;
@@ -61,7 +62,7 @@ final class Activator {
     private List<String> replicaIds = List.of();
     private long announceUntilNanos;
     private boolean isActivating;
-    private boolean isTickScheduled;
+    private Cancellable tick = () -> {};
 
     private static final class JoinWorker {
         boolean isDraining;
@@ -86,6 +87,21 @@ final class Activator {
             activationNanos = startNanos
                     + BASE_TIMEOUT_NANOS
                     + TIMEOUT_PER_RULE_NANOS * (info.getAddedCount() + info.getModifiedCount());
+        }
+    }
+
+    /** Sums over the healthy workers. */
+    private record Capacity(double busyCores, double healthyCores, double readyCores) {
+        boolean isEnough() {
+            return readyCores >= busyCores / MAX_READY_UTILIZATION || isNearlyComplete();
+        }
+
+        boolean isNearlyComplete() {
+            return exceedsShare(1 - TOLERATED_CAPACITY_LOSS);
+        }
+
+        boolean exceedsShare(double share) {
+            return readyCores > share * healthyCores;
         }
     }
 
@@ -146,12 +162,13 @@ final class Activator {
         }
         boolean hasStraggler =
                 workerById.values().stream().anyMatch(worker -> worker.readyVersion < state.headVersion());
-        if (!isTickScheduled && (hasStraggler || !pendingVersions.isEmpty())) {
-            isTickScheduled = true;
-            replica.getLoop().schedule(TICK_NANOS, () -> {
-                isTickScheduled = false;
-                update();
-            });
+        tick.cancel();
+        if (hasStraggler || !pendingVersions.isEmpty()) {
+            long delayNanos = pendingVersions.values().stream()
+                    .mapToLong(pending -> pending.activationNanos - now)
+                    .filter(remainingNanos -> remainingNanos > 0)
+                    .reduce(TICK_NANOS, Math::min);
+            tick = replica.getLoop().schedule(delayNanos, this::update);
         }
     }
 
@@ -192,20 +209,23 @@ final class Activator {
             }
         }
         long elapsedNanos = now - pending.startNanos;
+        Capacity capacity = sumCapacity(version, now);
+        boolean hasReadyShare = readyCount >= READY_SHARE * healthyCount || capacity.exceedsShare(READY_SHARE);
         // Until the straggler timeout, silence of most workers is more likely a pause of this replica than their
         // failure.
         boolean hasEnoughWorkers = elapsedNanos < STRAGGLER_TIMEOUT_NANOS
-                ? readyCount >= READY_SHARE * healthyCount && readyCount >= MIN_READY_SHARE * workerCount
+                ? hasReadyShare && readyCount >= MIN_READY_SHARE * workerCount
                 : readyCount >= MIN_READY_SHARE * healthyCount && readyCount > 0;
-        if (hasEnoughWorkers && (elapsedNanos >= CAPACITY_TIMEOUT_NANOS || hasEnoughCapacity(version, now))) {
-            long graceNanos =
-                    readyCount == healthyCount ? 0 : Math.clamp(elapsedNanos / 4, MIN_GRACE_NANOS, MAX_GRACE_NANOS);
+        if (hasEnoughWorkers && (elapsedNanos >= CAPACITY_TIMEOUT_NANOS || capacity.isEnough())) {
+            long graceNanos = readyCount == healthyCount || capacity.isNearlyComplete()
+                    ? 0
+                    : Math.clamp(elapsedNanos / 4, MIN_GRACE_NANOS, MAX_GRACE_NANOS);
             pending.activationNanos = Math.min(pending.activationNanos, now + graceNanos);
         }
         return now >= pending.activationNanos;
     }
 
-    private boolean hasEnoughCapacity(long version, long now) {
+    private Capacity sumCapacity(long version, long now) {
         double busyCores = 0;
         double healthyCores = 0;
         double readyCores = 0;
@@ -216,7 +236,7 @@ final class Activator {
                 readyCores += worker.readyVersion >= version ? worker.capacityCores : 0;
             }
         }
-        return readyCores >= Math.min(busyCores / MAX_READY_UTILIZATION, (1 - TOLERATED_CAPACITY_LOSS) * healthyCores);
+        return new Capacity(busyCores, healthyCores, readyCores);
     }
 
     private void activate(long version) {

@@ -17,11 +17,13 @@ import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.PinReply;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +40,15 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     /** The limit of a request without its rules, which travel as a blob. */
     private static final int MAX_HEADER_BYTES = 64 << 10;
 
+    private static final long SWEEP_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
+
     private final NodeContext context;
     private final Consumer<Topology> onNewTopology;
     private final BlobTransfers blobs;
     private @Nullable QuorumPinner pinner;
     private @Nullable RequestForwarder forwarder;
     private QuorumPinner.@Nullable Round refreshRound;
+    private LongPredicate hasSweepBefore = _ -> true;
     private boolean hasPinned;
     private boolean hasPinnedSinceRefresh;
 
@@ -76,6 +81,11 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     }
 
     @Override
+    public void setSweepMonitor(LongPredicate monitor) {
+        hasSweepBefore = monitor;
+    }
+
+    @Override
     public void forward(
             CatalogRequest request, TokenGrant grant, long timeoutNanos, Consumer<CatalogResponse> onResponse) {
         List<TokenRole> permittedRoles = switch (request.getKindCase()) {
@@ -102,6 +112,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
         switch (message.getKindCase()) {
             case PIN_REPLY -> requireNonNull(pinner).onReply(sender, message.getPinReply());
+            case HANDOVER_NOTICE -> onHandoverNotice(sender, message.getHandoverNotice());
             case FORWARDED_REPLY -> requireNonNull(forwarder).onReply(sender, message.getForwardedReply());
             default -> blobs.onMessage(sender, message);
         }
@@ -120,6 +131,24 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         return pinner != null && pinner.hasSeenOtherCatalog()
                 ? "the catalog was created anew after this node started; restart the node"
                 : "waiting for a majority of catalog replicas";
+    }
+
+    /** The pinner learns the successor first, so that no later sweep needs the handover. */
+    private void onHandoverNotice(Peer leader, PinReply notice) {
+        requireNonNull(pinner).onReply(leader, notice);
+        consentAfterSweeps(
+                leader, notice.getSuccessor().getVersion(), context.loop().nanoTime() + notice.getHandoverNanos());
+    }
+
+    private void consentAfterSweeps(Peer leader, long successorVersion, long handoverEndNanos) {
+        if (!hasSweepBefore.test(successorVersion)) {
+            CatalogMessages.send(leader, CatalogMessage.newBuilder().setHandoverConsent(successorVersion));
+        } else if (context.loop().nanoTime() < handoverEndNanos) {
+            context.loop()
+                    .schedule(
+                            SWEEP_POLL_INTERVAL_NANOS,
+                            () -> consentAfterSweeps(leader, successorVersion, handoverEndNanos));
+        }
     }
 
     private void refresh() {

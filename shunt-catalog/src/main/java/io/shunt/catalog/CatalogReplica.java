@@ -115,6 +115,7 @@ public final class CatalogReplica implements Component {
         CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
         switch (message.getKindCase()) {
             case PIN_REQUEST -> answerPin(sender, message.getPinRequest());
+            case HANDOVER_CONSENT -> onHandoverConsent(sender, message.getHandoverConsent());
             case FORWARDED_REQUEST -> requestServer.onRequest(sender, message.getForwardedRequest());
             case FETCH_VERSION -> versionServer.onFetch(sender, message.getFetchVersion());
             case READINESS -> activator.onReadiness(sender.getId(), message.getReadiness());
@@ -133,6 +134,7 @@ public final class CatalogReplica implements Component {
     @Override
     public void onDisconnect(Peer peer) {
         subscriberById.remove(peer.getId(), peer);
+        replica.handover().onDisconnect(peer);
         subscription.onDisconnect(peer);
         log.onDisconnect(peer);
     }
@@ -149,11 +151,17 @@ public final class CatalogReplica implements Component {
         pinCounter.increment();
         CatalogPosition position = request.getPosition();
         learn(position);
-        replica.handover().recordRequest(request.getHandoverNanos());
+        replica.handover().recordRequest(coordinator, request.getHandoverNanos());
         learnAppliedVersion();
+        PinReply.Builder reply =
+                createPinReply(request.getSequence(), position.getActiveVersion(), position.getEpoch());
+        CatalogMessages.send(coordinator, CatalogMessage.newBuilder().setPinReply(reply));
+    }
+
+    private PinReply.Builder createPinReply(long sequence, long receiverVersion, long receiverEpoch) {
         PinReply.Builder reply = PinReply.newBuilder()
-                .setSequence(request.getSequence())
-                .setPosition(Positions.encode(known, position.getActiveVersion(), position.getEpoch()))
+                .setSequence(sequence)
+                .setPosition(Positions.encode(known, receiverVersion, receiverEpoch))
                 .setAddressHash(addressHash);
         if (applied.getActiveVersion() > known.ruleVersion()) {
             reply.setSuccessor(VersionId.newBuilder()
@@ -161,7 +169,14 @@ public final class CatalogReplica implements Component {
                             .setContentHash(applied.getContentHash()))
                     .setHandoverNanos(replica.handover().getRemainingNanos());
         }
-        CatalogMessages.send(coordinator, CatalogMessage.newBuilder().setPinReply(reply));
+        return reply;
+    }
+
+    private void onHandoverConsent(Peer coordinator, long version) {
+        if (replica.handover().recordConsent(coordinator.getId(), version) && version == applied.getActiveVersion()) {
+            replica.handover().finish();
+            update();
+        }
     }
 
     private void learn(CatalogPosition position) {
@@ -181,15 +196,27 @@ public final class CatalogReplica implements Component {
     /** A replica that is catching up may have reported the version before it restarted, so it has no handover. */
     private void learnAppliedState(CatalogState state, boolean wasCurrent) {
         learnAppliedVersion();
+        boolean isNewVersion = state.activeVersion() > applied.getActiveVersion();
         if (!wasCurrent) {
             replica.handover().finish();
-        } else if (state.activeVersion() > applied.getActiveVersion()) {
+        } else if (isNewVersion) {
             replica.handover().start();
         }
         CatalogPosition position = state.getPosition(known.topology().getEpoch());
         applied = position.toBuilder().clearTopology().build();
         learn(position.toBuilder().clearActiveVersion().build());
         learnAppliedVersion();
+        long remainingNanos = replica.handover().getRemainingNanos();
+        if (isNewVersion && remainingNanos > 0) {
+            // Responses to writes wait for the end of the handover.
+            replica.getLoop().schedule(remainingNanos, this::update);
+            if (replica.isLeader()) {
+                PinReply.Builder notice = createPinReply(0, 0, Long.MAX_VALUE);
+                // An epoch is valid only together with its topology, which the notice omits.
+                notice.getPositionBuilder().clearEpoch();
+                replica.handover().requestConsent(notice.build());
+            }
+        }
     }
 
     private void update() {

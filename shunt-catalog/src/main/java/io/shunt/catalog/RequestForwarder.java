@@ -59,7 +59,10 @@ final class RequestForwarder {
     void forward(CatalogRequest request, String author, long timeoutNanos, Consumer<CatalogResponse> onResponse) {
         if (callById.size() >= MAX_CALL_COUNT
                 || (payloadBytes > 0 && payloadBytes + request.getPayload().size() > Limits.MAX_REQUEST_BYTES)) {
-            String message = "the coordinator has %d catalog requests in progress".formatted(callById.size());
+            String message =
+                    ("the request was not sent: the coordinator has %d catalog requests with %d bytes of rules in"
+                                    + " progress, and allows %d requests and %d bytes")
+                            .formatted(callById.size(), payloadBytes, MAX_CALL_COUNT, Limits.MAX_REQUEST_BYTES);
             loop.execute(() -> onResponse.accept(createFailure(ErrorCode.OVERLOADED, message)));
             return;
         }
@@ -92,6 +95,7 @@ final class RequestForwarder {
         private String replicaId = preferredReplicaId;
         private int silentPollCount;
         private boolean isSent;
+        private boolean isRedirected;
         private boolean hasResponse;
         private int responseBytes;
         private Cancellable timeout = () -> {};
@@ -138,7 +142,9 @@ final class RequestForwarder {
                             && !reply.getRedirect().equals(replicaId);
                     replicaId = namesOther ? reply.getRedirect() : getNextReplicaId();
                     silentPollCount = 0;
-                    schedulePoll(REDIRECT_DELAY_NANOS);
+                    // Only repeated redirects suggest an election.
+                    schedulePoll(isRedirected ? REDIRECT_DELAY_NANOS : 0);
+                    isRedirected = true;
                 }
             } else {
                 replicaId = sender.getId();
@@ -154,10 +160,8 @@ final class RequestForwarder {
             CatalogResponse response = reply.getResponse();
             if (CatalogCodec.isWrite(request)) {
                 preferredReplicaId = sender.getId();
-                step = loop.schedule(reply.getHandoverNanos(), () -> {
-                    pinner.raise(reply.getPosition());
-                    step = pinner.startRound(_ -> finish(response));
-                });
+                pinner.raise(reply.getPosition());
+                step = pinner.startRound(_ -> finish(response));
                 return;
             }
             responseBytes = reply.getPayload().getSize();

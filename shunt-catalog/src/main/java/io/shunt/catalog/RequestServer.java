@@ -49,7 +49,7 @@ final class RequestServer {
         final ForwardedRequest forwarded;
         Peer coordinator;
 
-        /** The acknowledgement of a committed write, held until its version is active. */
+        /** The acknowledgement of a committed write, held until its version is active and no handover is running. */
         @Nullable
         CatalogResponse heldResponse;
 
@@ -75,9 +75,13 @@ final class RequestServer {
         } else if (call != null) {
             call.coordinator = coordinator;
             sendReply(coordinator, progress.build());
-        } else if (canAccept(forwarded)) {
+        } else if (canServe(forwarded) && hasCapacity(forwarded)) {
             sendReply(coordinator, progress.build());
             accept(new Call(forwarded, coordinator));
+        } else if (canServe(forwarded) && CatalogCodec.isWrite(forwarded.getRequest())) {
+            // No other replica can serve it, and a refusal could hide an attempt at an earlier leader. The coordinator
+            // repeats the request until there is capacity.
+            sendReply(coordinator, progress.build());
         } else {
             progress.setRedirect(Objects.requireNonNullElse(replica.log().getLeaderId(), ""));
             sendReply(coordinator, progress.build());
@@ -87,8 +91,10 @@ final class RequestServer {
     /** Called after each change of the state or of the leader. */
     void update() {
         long activeVersion = replica.getState().activeVersion();
+        // The coordinator writes the response's position back, which would cut a handover short.
+        boolean isHandingOver = replica.handover().getRemainingNanos() > 0;
         for (Call call : List.copyOf(unfinishedCallById.values())) {
-            if (call.heldResponse != null && call.heldResponse.getVersion() <= activeVersion) {
+            if (!isHandingOver && call.heldResponse != null && call.heldResponse.getVersion() <= activeVersion) {
                 finish(call, call.heldResponse);
             } else if (CatalogCodec.isWrite(call.forwarded.getRequest()) && !replica.isLeader()) {
                 forget(call);
@@ -104,16 +110,19 @@ final class RequestServer {
         }
     }
 
-    private boolean canAccept(ForwardedRequest forwarded) {
+    private boolean canServe(ForwardedRequest forwarded) {
         CatalogState state = replica.getState();
-        long payloadBytes = unfinishedCallById.values().stream()
-                .mapToLong(call -> call.forwarded.getPayload().getSize())
-                .sum();
         return replica.isCurrent()
                 && (replica.isLeader() || !CatalogCodec.isWrite(forwarded.getRequest()))
                 && state.activeVersion() >= forwarded.getPinnedVersion()
-                && state.topology().getEpoch() >= forwarded.getPinnedEpoch()
-                && unfinishedCallById.size() < MAX_UNFINISHED_CALL_COUNT
+                && state.topology().getEpoch() >= forwarded.getPinnedEpoch();
+    }
+
+    private boolean hasCapacity(ForwardedRequest forwarded) {
+        long payloadBytes = unfinishedCallById.values().stream()
+                .mapToLong(call -> call.forwarded.getPayload().getSize())
+                .sum();
+        return unfinishedCallById.size() < MAX_UNFINISHED_CALL_COUNT
                 && payloadBytes + forwarded.getPayload().getSize() <= Limits.MAX_REQUEST_BYTES;
     }
 
@@ -182,8 +191,7 @@ final class RequestServer {
                 .setResponse(response.toBuilder().clearPayload())
                 .setPayload(replica.blobs().offer(replica.getLoop().random().nextLong(), response.getPayload()));
         if (CatalogCodec.isWrite(call.forwarded.getRequest())) {
-            builder.setPosition(replica.getState().getPosition(call.forwarded.getPinnedEpoch()))
-                    .setHandoverNanos(replica.handover().getRemainingNanos());
+            builder.setPosition(replica.getState().getPosition(call.forwarded.getPinnedEpoch()));
             replyById.put(id, builder.build());
             replica.getLoop().schedule(RESPONSE_LIFETIME_NANOS, () -> replyById.remove(id));
         }

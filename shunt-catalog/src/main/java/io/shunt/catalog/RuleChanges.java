@@ -102,7 +102,8 @@ final class RuleChanges {
             return;
         }
         RuleValidator.validate(rule, scorerNames);
-        ByteString canonical = canonicalRule != null ? requestedRule : RuleCodec.encode(rule).toByteString();
+        ByteString canonical =
+                canonicalRule != null ? requestedRule : RuleCodec.encode(rule).toByteString();
         changedRules.add(new ChangedRule(rule.id(), canonical));
         addedCount += previous.isEmpty() ? 1 : 0;
         byteCount += canonical.size() - previous.size();

@@ -161,8 +161,12 @@ public final class RuleSubscription implements Component, RuleVersions {
         isInstalling = true;
         HeldVersions.Entry base = isFull ? null : held.find(newestVersion);
         List<String> scorerNames = topology.getState().getScorerNamesList();
+        double utilization = loadSource.get().getUtilization();
+        Runnable checkpoint = () -> background.pace(utilization);
         Consumer<ByteString> build = delta -> background.submit(
-                () -> buildEntry(transfer, delta, base, scorerNames), entry -> install(source, entry), exception -> {
+                () -> buildEntry(transfer, delta, base, scorerNames, checkpoint),
+                entry -> install(source, entry),
+                exception -> {
                     LOG.warn("cannot install rule version={} from {}", version, source.getId(), exception);
                     retry(source, MAX_FETCH_TIMEOUT_NANOS);
                 });
@@ -170,7 +174,11 @@ public final class RuleSubscription implements Component, RuleVersions {
     }
 
     private HeldVersions.Entry buildEntry(
-            VersionTransfer transfer, ByteString content, HeldVersions.@Nullable Entry base, List<String> scorerNames) {
+            VersionTransfer transfer,
+            ByteString content,
+            HeldVersions.@Nullable Entry base,
+            List<String> scorerNames,
+            Runnable checkpoint) {
         ByteString contentHash = transfer.getId().getContentHash();
         boolean isIntact = transfer.getFullChecksum().isEmpty()
                 ? ContentHashes.extend(
@@ -185,7 +193,7 @@ public final class RuleSubscription implements Component, RuleVersions {
             // Without a base, the worker is starting or lagging, and has no queries to leave CPU for.
             return base == null
                     ? RuleIndex.build(CatalogCodec.viewUpserts(delta), scorerNames)
-                    : base.index().apply(CatalogCodec.viewUpserts(delta), delta.getDeletedIdsList(), background::pace);
+                    : base.index().apply(CatalogCodec.viewUpserts(delta), delta.getDeletedIdsList(), checkpoint);
         });
         return new HeldVersions.Entry(transfer.getId(), index, content.size());
     }

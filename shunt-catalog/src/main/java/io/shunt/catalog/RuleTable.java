@@ -103,7 +103,8 @@ final class RuleTable {
             encoded = null;
             RuleDelta delta = CatalogCodec.parse(
                     RuleDelta.parser(), state.getVersion(version + 1).getDelta());
-            int maxOverlaySize = Math.max(MAX_OVERLAY_SIZE, isReplay ? base.getIds().size() / 4 : 0);
+            int maxOverlaySize =
+                    Math.max(MAX_OVERLAY_SIZE, isReplay ? base.getIds().size() / 4 : 0);
             if (overlay.size() + delta.getUpsertsCount() + delta.getDeletedIdsCount() > maxOverlaySize) {
                 mergeOverlay();
                 merge(delta.getUpsertsList(), delta.getDeletedIdsList());

@@ -11,15 +11,19 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.RuleCodec;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetHistory;
 import io.shunt.protocol.wire.GetRules;
+import io.shunt.protocol.wire.RuleDelta;
+import io.shunt.protocol.wire.RuleRecord;
 import io.shunt.protocol.wire.TokenRole;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.testkit.VirtualScheduler;
@@ -84,6 +88,75 @@ class RuleChangeTest {
                             .rules())
                     .isEqualTo(expectedVersions.get((int) info.getVersion() - 1))
                     .hasSize(info.getRuleCount());
+        }
+    }
+
+    @Test
+    void findsRulesWhoseIdsHaveEqualHashCodes() {
+        List<Rule> rules = new ArrayList<>(createRules("rule", 3_000));
+        Stream.of("AaAa", "AaBB", "BBAa").forEach(id -> rules.add(createRule(id, "ivory")));
+        cluster.change(rules, List.of());
+
+        assertInvalid(List.of(), List.of("BBBB"), "id='BBBB'");
+        cluster.change(List.of(createRule("AaAa", "horn")), List.of("AaBB", "BBAa"));
+
+        assertThat(getHistory(GetHistory.newBuilder()).getFirst())
+                .extracting(VersionInfo::getAddedCount, VersionInfo::getModifiedCount, VersionInfo::getDeletedCount)
+                .containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void storesCanonicalEncodingOfRuleWithReorderedFields() {
+        RuleRecord rule = RuleCodec.encode(createRule("a", "ivory"));
+        ByteString reordered = rule.toBuilder()
+                .clearId()
+                .build()
+                .toByteString()
+                .concat(RuleRecord.newBuilder().setId("a").build().toByteString());
+
+        cluster.callSuccessfully(createUpsert("a").toBuilder()
+                .setPayload(RuleDelta.newBuilder().addUpserts(reordered).build().toByteString())
+                .build());
+
+        CatalogResponse read = cluster.callSuccessfully(CatalogRequest.newBuilder()
+                .setGetRules(GetRules.getDefaultInstance())
+                .build());
+        assertThat(CatalogCodec.parse(RuleDelta.parser(), read.getPayload()).getUpsertsList())
+                .containsExactly(rule.toByteString());
+    }
+
+    @Test
+    void secondLargeImportWaitsAtTheLeaderOrIsRefusedByTheSameCoordinator() {
+        List<Rule> rules = IntStream.range(0, 8_500)
+                .mapToObj(index -> new Rule(
+                        "rule-" + index,
+                        Action.BLOCK,
+                        "x".repeat(4_000),
+                        Conditions.builder().origin("GB").build()))
+                .toList();
+        CatalogRequest change = CatalogCodec.encodeChange(RuleChange.of(rules, List.of()));
+        assertThat((long) change.getPayload().size()).isGreaterThan(Limits.MAX_REQUEST_BYTES / 2);
+        Cancellable delay = cluster.network.hold((_, _, envelope) -> RuleSubscription.getCarriedVersion(envelope) > 0);
+        CompletableFuture<CatalogResponse> first = cluster.startCall(change);
+        cluster.runUntil(() -> cluster.readMetric("catalog-0", "catalog_head_version") == 1);
+
+        CompletableFuture<CatalogResponse> second = cluster.startCall("coordinator-1", change, TestCluster.ADMIN);
+        cluster.assertRefused(change, ErrorCode.OVERLOADED, "the request was not sent");
+        cluster.scheduler.runFor(Duration.ofSeconds(6));
+        assertThat(second).isNotDone();
+        delay.cancel();
+
+        assertThat(cluster.await(first).getVersion()).isEqualTo(1);
+        assertThat(cluster.await(second).getVersion()).isEqualTo(2);
+    }
+
+    @Test
+    void followsFirstRedirectWithoutDelay() {
+        for (String leaderId : List.of("catalog-1", "catalog-2")) {
+            cluster.log.setLeader(leaderId);
+            cluster.scheduler.runFor(Duration.ofMillis(10));
+
+            assertThat(cluster.measure(() -> cluster.upsert(leaderId))).isLessThan(Duration.ofMillis(10));
         }
     }
 

@@ -62,15 +62,25 @@ class RuleDistributionTest {
     @CsvSource({"0.55, 1, 0, 50", "0.62, 1, 8000, 8400", "0.95, 0.2, 0, 50", "0.3, 20, 8000, 8400"})
     void activationWaitsForCapacityThatCarriesTheLoadUntilItsTimeout(
             float utilization, float stragglerCores, long minMillis, long maxMillis) {
-        setWorkerLoads(utilization, stragglerCores);
+        setWorkerLoads(utilization, 1, stragglerCores);
         cluster.network.drop(withholdFrom(1));
+
+        assertThat(cluster.measure(() -> cluster.upsert("first")).toMillis()).isBetween(minMillis, maxMillis);
+    }
+
+    /** Three of ten workers lack the version, and have {@code stragglerCores} each. */
+    @ParameterizedTest
+    @CsvSource({"0.05, 0, 9", "0.3, 10, 19", "1, 2000, 2400"})
+    void slowStragglersDelayActivationLess(float stragglerCores, long minMillis, long maxMillis) {
+        setWorkerLoads(0.3f, 3, stragglerCores);
+        cluster.network.drop(withholdFrom(3));
 
         assertThat(cluster.measure(() -> cluster.upsert("first")).toMillis()).isBetween(minMillis, maxMillis);
     }
 
     @Test
     void activatesAsSoonAsEnoughCapacityIsReady() {
-        setWorkerLoads(0.8f, 1);
+        setWorkerLoads(0.8f, 1, 1);
         Cancellable fault = cluster.network.hold(withholdFrom(1));
         CompletableFuture<CatalogResponse> response = cluster.startCall(createUpsert("first"));
         cluster.scheduler.runFor(Duration.ofSeconds(3));
@@ -261,17 +271,21 @@ class RuleDistributionTest {
         assertThat((double) chunkBytes.get() / 600 / deltaBytes.get()).isLessThan(1.1);
     }
 
-    private void setWorkerLoads(float utilization, float firstWorkerCores) {
+    private void setWorkerLoads(float utilization, int stragglerCount, float stragglerCores) {
         cluster.workerById.forEach((id, worker) -> worker.setLoadSource(() -> WorkerLoad.newBuilder()
-                .setSpeed(id.equals("rule-0") ? firstWorkerCores : 1)
+                .setSpeed(getWorkerIndex(id) < stragglerCount ? stragglerCores : 1)
                 .setParallelism(1)
                 .setUtilization(utilization)
                 .build()));
     }
 
     private static MessageFilter withholdFrom(int workerCount) {
-        return (_, receiver, envelope) -> RuleSubscription.getCarriedVersion(envelope) > 0
-                && Integer.parseInt(receiver.substring("rule-".length())) < workerCount;
+        return (_, receiver, envelope) ->
+                RuleSubscription.getCarriedVersion(envelope) > 0 && getWorkerIndex(receiver) < workerCount;
+    }
+
+    private static int getWorkerIndex(String workerId) {
+        return Integer.parseInt(workerId.substring("rule-".length()));
     }
 
     private static List<String> match(RuleSubscription worker, Pin pin, String description) {

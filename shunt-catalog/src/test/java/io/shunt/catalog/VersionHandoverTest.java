@@ -11,6 +11,7 @@ import io.shunt.protocol.wire.GetRules;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,65 @@ class VersionHandoverTest {
 
         assertThat(cluster.measure(() -> cluster.upsert("third")).toMillis())
                 .isBetween(expectedMillis, expectedMillis + 10);
+    }
+
+    @Test
+    void endsWhenNoCoordinatorRunsASweepOnAnEarlierVersion() {
+        var sweepVersion = new AtomicLong(1);
+        monitorSweeps(sweepVersion);
+        requestHandover(250);
+        CompletableFuture<CatalogResponse> response = activate(createUpsert("second"), 2);
+        runFor(100);
+        assertThat(pin().ruleVersion()).isEqualTo(1);
+        assertThat(response).isNotDone();
+
+        sweepVersion.set(2);
+
+        assertThat(cluster.measure(() -> cluster.await(response))).isLessThan(Duration.ofMillis(10));
+        assertThat(pin().ruleVersion()).isEqualTo(2);
+    }
+
+    @Test
+    void consentToOneSuccessorDoesNotEndHandoverToTheNext() {
+        monitorSweeps(new AtomicLong(2));
+        requestHandover(250);
+        Cancellable delay =
+                cluster.network.hold((_, _, envelope) -> envelope.getCatalog().hasHandoverConsent());
+        var _ = activate(createUpsert("second"), 2);
+        var _ = activate(createUpsert("third"), 3);
+
+        delay.cancel();
+        runFor(50);
+
+        assertThat(pin().ruleVersion()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 200", "true, 0"})
+    void waitsForPausedCoordinatorButNotForCrashedOne(boolean isCrashed, long expectedMillis) {
+        monitorSweeps(new AtomicLong(2));
+        requestHandover(200);
+        if (isCrashed) {
+            cluster.nodeById.get("coordinator-1").crash();
+        } else {
+            cluster.getLoop("coordinator-1").pause();
+        }
+
+        assertThat(cluster.measure(() -> cluster.upsert("second")).toMillis())
+                .isBetween(expectedMillis, expectedMillis + 10);
+    }
+
+    @Test
+    void consentingCoordinatorKnowsSuccessorThatItsMajorityLacks() {
+        requestHandover(200);
+        cluster.getLog(1).holdApply();
+        cluster.getLog(2).holdApply();
+        cluster.network.drop((sender, _, envelope) ->
+                sender.equals("catalog-0") && envelope.getCatalog().hasPinReply());
+
+        var _ = activate(createUpsert("second"), 2);
+
+        assertThat(pin().successor().ruleVersion()).isEqualTo(2);
     }
 
     @Test
@@ -142,6 +202,12 @@ class VersionHandoverTest {
     private void freezeLeaderAndItsCaller() {
         cluster.getLoop("catalog-0").pause();
         cluster.getLoop("coordinator-0").pause();
+    }
+
+    /** Coordinator 0 runs no sweep, and coordinator 1 runs one on {@code sweepVersion}. */
+    private void monitorSweeps(AtomicLong sweepVersion) {
+        cluster.clientById.get("coordinator-0").setSweepMonitor(_ -> false);
+        cluster.clientById.get("coordinator-1").setSweepMonitor(version -> sweepVersion.get() < version);
     }
 
     private void requestHandover(long millis) {

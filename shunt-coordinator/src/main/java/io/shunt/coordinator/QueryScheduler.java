@@ -60,6 +60,14 @@ final class QueryScheduler {
         this.loop = engine.loop;
         this.pins = new PinRounds(pinner, loop, this::onPinned);
         this.observers = observers;
+        pinner.setSweepMonitor(this::hasSweepBefore);
+    }
+
+    private boolean hasSweepBefore(long ruleVersion) {
+        return startedQueries.stream()
+                .filter(query -> query.isSweep() && !query.isEnded())
+                .map(Query::getPin)
+                .anyMatch(pin -> pin != null && pin.ruleVersion() < ruleVersion);
     }
 
     boolean isRunning(ClientRequest.Key key) {

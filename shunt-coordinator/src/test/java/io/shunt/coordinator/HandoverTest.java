@@ -44,6 +44,20 @@ class HandoverTest {
     }
 
     @Test
+    void reportsOnlyRunningSweepsOnEarlierVersions() {
+        cluster.screen(createScans(4), 1_000);
+        cluster.scheduler.runFor(Duration.ofMillis(2));
+        assertThat(cluster.hasSweepBefore.test(2)).isFalse();
+
+        long requestId = cluster.sweep(400);
+        cluster.scheduler.runUntil(() -> cluster.hasSweepBefore.test(2), Duration.ofMillis(100));
+        assertThat(cluster.hasSweepBefore.test(1)).isFalse();
+
+        cluster.await(requestId);
+        assertThat(cluster.hasSweepBefore.test(2)).isFalse();
+    }
+
+    @Test
     void refusesSweepWhoseSuccessorNoPinReaches() {
         startHandover(200);
         long requestId = cluster.sweep(400);

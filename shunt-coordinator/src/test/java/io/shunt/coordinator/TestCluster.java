@@ -64,6 +64,7 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -87,6 +88,7 @@ final class TestCluster {
     Pin.Successor successor;
     long requestedHandoverNanos;
     int pinRoundCount;
+    LongPredicate hasSweepBefore;
     boolean catalogAvailable = true;
     boolean confirmsWrites = true;
     BiConsumer<Scan, Processor> beforeScoring = (_, _) -> {};
@@ -175,18 +177,28 @@ final class TestCluster {
         }
         coordinatorNode = network.addNode("coordinator-0");
         EventLoop loop = coordinatorNode.getLoop();
-        VersionPinner pinner = (handoverNanos, onPinned) -> loop.schedule(1_000_000, () -> {
-            pinRoundCount++;
-            requestedHandoverNanos = handoverNanos;
-            if (catalogAvailable) {
-                if (!topology.equals(pinnedTopology)) {
-                    pinnedTopology = topology;
-                    coordinator.onTopology(topology);
-                }
-                onPinned.accept(
-                        new Pin(activeVersion, ByteString.copyFromUtf8("hash-" + activeVersion), topology, successor));
+        VersionPinner pinner = new VersionPinner() {
+            @Override
+            public Cancellable requestPin(long handoverNanos, Consumer<Pin> onPinned) {
+                return loop.schedule(1_000_000, () -> {
+                    pinRoundCount++;
+                    requestedHandoverNanos = handoverNanos;
+                    if (catalogAvailable) {
+                        if (!topology.equals(pinnedTopology)) {
+                            pinnedTopology = topology;
+                            coordinator.onTopology(topology);
+                        }
+                        onPinned.accept(new Pin(
+                                activeVersion, ByteString.copyFromUtf8("hash-" + activeVersion), topology, successor));
+                    }
+                });
             }
-        });
+
+            @Override
+            public void setSweepMonitor(LongPredicate monitor) {
+                hasSweepBefore = monitor;
+            }
+        };
         coordinator = new Coordinator(
                 coordinatorNode.getContext(),
                 new CoordinatorSettings(policy, tuning),

@@ -8,6 +8,10 @@ public interface BackgroundExecutor {
     /** Runs {@code work}, then exactly one of the callbacks on the event loop. */
     <T> void submit(Callable<T> work, Consumer<T> onSuccess, Consumer<Exception> onFailure);
 
-    /** Long work calls this between short steps. An executor that limits its share of the CPU pauses in it. */
-    default void pace() {}
+    /**
+     * Long work calls this between short steps. An executor that limits its share of the CPU pauses in it.
+     *
+     * @param queryUtilization the share of the node's CPU that queries used when the work was submitted
+     */
+    default void pace(double queryUtilization) {}
 }

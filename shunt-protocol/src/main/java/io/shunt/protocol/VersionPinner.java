@@ -1,6 +1,7 @@
 package io.shunt.protocol;
 
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** Reads the active rule version from a majority of catalog replicas. Only the event loop calls it. */
 public interface VersionPinner {
@@ -12,4 +13,11 @@ public interface VersionPinner {
      * @param handoverNanos how long a new version should remain a {@link Pin.Successor}
      */
     Cancellable requestPin(long handoverNanos, Consumer<Pin> onPinned);
+
+    /**
+     * Lets a handover end early. Without this call, it lasts as long as requested.
+     *
+     * @param hasSweepBefore tests whether a running sweep uses a version below the given one
+     */
+    default void setSweepMonitor(LongPredicate hasSweepBefore) {}
 }

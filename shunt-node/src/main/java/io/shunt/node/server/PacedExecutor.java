@@ -11,11 +11,15 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
- * Holds long work to a share of the node's CPU, so that it does not exhaust the quota that queries need. The limit is
+ * Holds long work to the CPU that queries leave idle, so that it does not exhaust the quota that queries need. The limit is
  * lifted once an item has been paused for {@link #MAX_TOTAL_PAUSE_NANOS}. See journal/rule-index.md.
  */
 final class PacedExecutor implements BackgroundExecutor {
-    static final double CPU_SHARE = 0.15;
+    static final double MIN_CPU_SHARE = 0.15;
+
+    /** The work may raise the node's utilization to this. */
+    static final double MAX_UTILIZATION = 0.9;
+
     static final long MAX_TOTAL_PAUSE_NANOS = MILLISECONDS.toNanos(800);
 
     /** Work that is shorter than this is never paused. */
@@ -28,7 +32,7 @@ final class PacedExecutor implements BackgroundExecutor {
     private static final int CALLS_PER_CHECK = 128;
 
     private final BackgroundExecutor delegate;
-    private final double allowedCores;
+    private final double cores;
     private final LongSupplier wallClock;
     private final LongSupplier cpuClock;
     private final LongConsumer sleeper;
@@ -55,7 +59,7 @@ final class PacedExecutor implements BackgroundExecutor {
             LongSupplier cpuClock,
             LongConsumer sleeper) {
         this.delegate = delegate;
-        this.allowedCores = CPU_SHARE * cores;
+        this.cores = cores;
         this.wallClock = wallClock;
         this.cpuClock = cpuClock;
         this.sleeper = sleeper;
@@ -75,10 +79,11 @@ final class PacedExecutor implements BackgroundExecutor {
     }
 
     @Override
-    public void pace() {
+    public void pace(double queryUtilization) {
         if (++callCount % CALLS_PER_CHECK != 0) {
             return;
         }
+        double allowedCores = cores * Math.max(MIN_CPU_SHARE, MAX_UTILIZATION - queryUtilization);
         long dueNanos = startNanos + (long) ((cpuClock.getAsLong() - startCpuNanos - BURST_CPU_NANOS) / allowedCores);
         long pauseNanos = Math.min(dueNanos - wallClock.getAsLong(), MAX_TOTAL_PAUSE_NANOS - pausedNanos);
         if (pauseNanos >= MIN_PAUSE_NANOS) {

@@ -10,10 +10,13 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PacedExecutorTest {
     private static final double CORES = 0.5;
 
+    private double queryUtilization = 1;
     private long cpuNanos;
     private long pausedNanos;
     private final PacedExecutor executor = new PacedExecutor(
@@ -31,11 +34,13 @@ class PacedExecutorTest {
         assertThat(measurePauseNanos(2)).isZero();
     }
 
-    @Test
-    void holdsLongWorkToItsShare() {
-        double workNanos = MILLISECONDS.toNanos(50);
-        assertThat(workNanos / (workNanos + measurePauseNanos(50)))
-                .isCloseTo(PacedExecutor.CPU_SHARE * CORES, withinPercentage(10));
+    @ParameterizedTest
+    @CsvSource({"1, 0.15", "0.75, 0.15", "0.5, 0.4"})
+    void holdsLongWorkToTheIdleShareOrTheMinimum(double utilization, double expectedShare) {
+        queryUtilization = utilization;
+        double workNanos = MILLISECONDS.toNanos(60);
+        assertThat(workNanos / (workNanos + measurePauseNanos(60)))
+                .isCloseTo(expectedShare * CORES, withinPercentage(10));
     }
 
     @Test
@@ -52,7 +57,7 @@ class PacedExecutorTest {
                 () -> {
                     for (int step = 0; step < 1_000 * workMillis; step++) {
                         cpuNanos += MICROSECONDS.toNanos(1);
-                        executor.pace();
+                        executor.pace(queryUtilization);
                     }
                     return workMillis;
                 },
