@@ -136,6 +136,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     /** The pinner learns the successor first, so that no later sweep needs the handover. */
     private void onHandoverNotice(Peer leader, PinReply notice) {
         requireNonNull(pinner).onReply(leader, notice);
+        requireNonNull(forwarder).onLeader(leader.getId());
         consentAfterSweeps(
                 leader, notice.getSuccessor().getVersion(), context.loop().nanoTime() + notice.getHandoverNanos());
     }

@@ -3,6 +3,7 @@ package io.shunt.catalog;
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.wire.CatalogCommand;
+import io.shunt.protocol.wire.CompiledDelta;
 import io.shunt.protocol.wire.SnapshotHeader;
 import io.shunt.protocol.wire.StoredVersion;
 import java.util.AbstractList;
@@ -12,6 +13,7 @@ import java.util.List;
 final class CatalogStateMachine implements ReplicatedLog.StateMachine {
     private final Runnable onChanged;
     private volatile CatalogState state = CatalogState.createEmpty();
+    private volatile CompiledDelta compiledDelta = CompiledDelta.getDefaultInstance();
 
     /** {@code onChanged} runs on the log's thread. */
     CatalogStateMachine(Runnable onChanged) {
@@ -22,10 +24,19 @@ final class CatalogStateMachine implements ReplicatedLog.StateMachine {
         return state;
     }
 
+    /** Returns that of the last command that had one. Its content hash may be of no version, if the command had no effect. */
+    CompiledDelta getCompiledDelta() {
+        return compiledDelta;
+    }
+
     @Override
     public void apply(ByteString command) {
         if (!command.isEmpty()) {
-            publish(state.apply(CatalogCodec.parse(CatalogCommand.parser(), command)));
+            CatalogCommand parsed = CatalogCodec.parse(CatalogCommand.parser(), command);
+            if (parsed.hasCompiledDelta()) {
+                compiledDelta = parsed.getCompiledDelta();
+            }
+            publish(state.apply(parsed));
         }
     }
 

@@ -62,8 +62,7 @@ final class RequestEvaluator {
     private Decision changeRules(CatalogState state, Request request) {
         StoredVersion original = state.findVersion(request.getKey());
         if (original == null || state.restoring()) {
-            StoredVersion version = RuleChanges.createVersion(state, table, request, clock.wallTimeMillis());
-            return append(CatalogState.createCommand().addVersions(version));
+            return append(RuleChanges.createCommand(state, table, request, clock.wallTimeMillis()));
         }
         long version = original.getInfo().getVersion();
         if (!original.getRequestHash().equals(request.getContentHash())) {

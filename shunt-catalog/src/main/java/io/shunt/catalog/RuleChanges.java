@@ -8,11 +8,13 @@ import io.shunt.api.ShuntException;
 import io.shunt.protocol.CanonicalRuleParser;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.RuleCodec;
+import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.ChangeRules;
+import io.shunt.protocol.wire.CompiledDelta;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
-import io.shunt.rules.RuleValidator;
+import io.shunt.rules.CompiledRules;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +32,7 @@ final class RuleChanges {
     private final int baseRuleCount;
     private final List<String> scorerNames;
     private final Set<String> upsertedIds;
+    private final CompiledRules compiledRules;
     private final List<ChangedRule> changedRules = new ArrayList<>();
     private final RuleDelta.Builder delta = RuleDelta.newBuilder();
     private int addedCount;
@@ -48,10 +51,12 @@ final class RuleChanges {
         baseRuleCount = state.getVersion(state.headVersion()).getInfo().getRuleCount();
         byteCount = base.getByteCount();
         scorerNames = state.topology().getScorerNamesList();
+        compiledRules = new CompiledRules(scorerNames, upsertCount);
     }
 
-    /** Returns the version that follows {@code state.headVersion()}, or throws {@link ShuntException}. */
-    static StoredVersion createVersion(CatalogState state, RuleTable table, Request request, long wallTimeMillis) {
+    /** Returns the command for the version that follows {@code state.headVersion()}, or throws {@link ShuntException}. */
+    static CatalogCommand.Builder createCommand(
+            CatalogState state, RuleTable table, Request request, long wallTimeMillis) {
         ChangeRules options = request.getHeader().getChangeRules();
         checkLength("comment", options.getComment(), MAX_COMMENT_LENGTH);
         checkLength("idempotency_key", options.getIdempotencyKey(), MAX_IDEMPOTENCY_KEY_LENGTH);
@@ -73,8 +78,10 @@ final class RuleChanges {
         changes.delete(requested.getDeletedIdsList(), options.getReplaceAll());
         changes.checkResult(head, options.getAllowMassDelete());
 
-        ByteString encodedDelta = changes.delta.build().toByteString();
-        return StoredVersion.newBuilder()
+        RuleDelta delta = changes.delta.build();
+        ByteString encodedDelta = delta.toByteString();
+        ByteString contentHash = ContentHashes.extend(state.getContentHash(head), encodedDelta);
+        StoredVersion version = StoredVersion.newBuilder()
                 .setInfo(VersionInfo.newBuilder()
                         .setVersion(head + 1)
                         .setAuthor(request.getAuthor())
@@ -84,11 +91,15 @@ final class RuleChanges {
                         .setAddedCount(changes.addedCount)
                         .setModifiedCount(changes.delta.getUpsertsCount() - changes.addedCount)
                         .setDeletedCount(changes.delta.getDeletedIdsCount())
-                        .setContentHash(ContentHashes.extend(state.getContentHash(head), encodedDelta)))
+                        .setContentHash(contentHash))
                 .setDelta(encodedDelta)
                 .setRequestKey(request.getKey())
                 .setRequestHash(request.getContentHash())
                 .build();
+        CatalogCommand.Builder command = CatalogState.createCommand().addVersions(version);
+        CompiledDelta compiled = CompiledDeltas.create(
+                state.getContentHash(head), contentHash, delta, changes.compiledRules, changes.scorerNames);
+        return compiled == null ? command : command.setCompiledDelta(compiled);
     }
 
     private void upsert(ByteString requestedRule) {
@@ -101,7 +112,7 @@ final class RuleChanges {
         if (!previous.isEmpty() && requestedRule.equals(previous)) {
             return;
         }
-        RuleValidator.validate(rule, scorerNames);
+        compiledRules.add(rule);
         ByteString canonical =
                 canonicalRule != null ? requestedRule : RuleCodec.encode(rule).toByteString();
         changedRules.add(new ChangedRule(rule.id(), canonical));

@@ -1,5 +1,6 @@
 package io.shunt.catalog;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -15,10 +16,13 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Announcement;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.FetchVersion;
 import io.shunt.protocol.wire.Readiness;
 import io.shunt.protocol.wire.RuleDelta;
+import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.VersionTransfer;
 import io.shunt.protocol.wire.WorkerLoad;
+import io.shunt.rules.CompiledRules;
 import io.shunt.rules.RuleIndex;
 import java.util.List;
 import java.util.function.Consumer;
@@ -54,7 +58,11 @@ public final class RuleSubscription implements Component, RuleVersions {
     /** Present while a fetch awaits its answer. */
     private @Nullable Cancellable fetchTimeout;
 
-    private boolean isInstalling;
+    /** The version that is being downloaded or built, or 0. */
+    private long installingVersion;
+
+    /** After a failure, the worker fetches the delta, in case its compiled form is damaged on every replica. */
+    private boolean hasInstallFailed;
 
     public RuleSubscription(NodeContext context, BackgroundExecutor background, IndexCache indexCache) {
         this.indexCache = indexCache;
@@ -131,14 +139,22 @@ public final class RuleSubscription implements Component, RuleVersions {
 
     private void catchUp(String sourceId) {
         hasCaughtUp |= hasHeardCurrentReplica && getNewestVersion() >= activeVersion;
-        if (getNewestVersion() < headVersion && fetchTimeout == null && !isInstalling) {
+        if (getNewestVersion() < headVersion && fetchTimeout == null && installingVersion == 0) {
             fetch(sourceId, MIN_FETCH_TIMEOUT_NANOS);
         }
     }
 
     private void fetch(String sourceId, long timeoutNanos) {
+        VersionId newest = held.getNewestId();
+        FetchVersion.Builder request =
+                FetchVersion.newBuilder().setVersion(newest.getVersion()).setContentHash(newest.getContentHash());
+        // The first version is compiled here, which warms the code that later small changes run.
+        HeldVersions.Entry base = held.find(newest.getVersion());
+        if (base != null && !hasInstallFailed) {
+            request.setCompiledFormat(CompiledRules.getFormat(base.index().getScorerNames()));
+        }
         CatalogMessages.send(
-                context.network().getPeer(sourceId), CatalogMessage.newBuilder().setFetchVersion(held.getNewestId()));
+                context.network().getPeer(sourceId), CatalogMessage.newBuilder().setFetchVersion(request));
         scheduleNextFetch(sourceId, timeoutNanos);
     }
 
@@ -158,7 +174,7 @@ public final class RuleSubscription implements Component, RuleVersions {
         }
         fetchTimeout.cancel();
         fetchTimeout = null;
-        isInstalling = true;
+        installingVersion = version;
         HeldVersions.Entry base = isFull ? null : held.find(newestVersion);
         List<String> scorerNames = topology.getState().getScorerNamesList();
         double utilization = loadSource.get().getUtilization();
@@ -168,6 +184,7 @@ public final class RuleSubscription implements Component, RuleVersions {
                 entry -> install(source, entry),
                 exception -> {
                     LOG.warn("cannot install rule version={} from {}", version, source.getId(), exception);
+                    hasInstallFailed = true;
                     retry(source, MAX_FETCH_TIMEOUT_NANOS);
                 });
         blobs.download(source, transfer.getDelta(), build, () -> retry(source, MIN_FETCH_TIMEOUT_NANOS));
@@ -180,15 +197,14 @@ public final class RuleSubscription implements Component, RuleVersions {
             List<String> scorerNames,
             Runnable checkpoint) {
         ByteString contentHash = transfer.getId().getContentHash();
-        boolean isIntact = transfer.getFullChecksum().isEmpty()
-                ? ContentHashes.extend(
-                                base == null ? ByteString.EMPTY : base.id().getContentHash(), content)
-                        .equals(contentHash)
-                : ContentHashes.extend(contentHash, content).equals(transfer.getFullChecksum());
-        if (!isIntact) {
+        if (!isIntact(
+                transfer, content, base == null ? ByteString.EMPTY : base.id().getContentHash())) {
             throw new IllegalStateException("the %d bytes do not match their hash".formatted(content.size()));
         }
         RuleIndex index = indexCache.getIndex(contentHash, () -> {
+            if (transfer.hasCompiledChecksum()) {
+                return CompiledDeltas.apply(requireNonNull(base).index(), content, checkpoint);
+            }
             RuleDelta delta = CatalogCodec.parse(RuleDelta.parser(), content);
             // Without a base, the worker is starting or lagging, and has no queries to leave CPU for.
             return base == null
@@ -198,15 +214,26 @@ public final class RuleSubscription implements Component, RuleVersions {
         return new HeldVersions.Entry(transfer.getId(), index, content.size());
     }
 
+    private static boolean isIntact(VersionTransfer transfer, ByteString content, ByteString baseHash) {
+        ByteString contentHash = transfer.getId().getContentHash();
+        if (transfer.hasCompiledChecksum()) {
+            return CompiledDeltas.computeChecksum(baseHash, contentHash, content) == transfer.getCompiledChecksum();
+        }
+        return transfer.getFullChecksum().isEmpty()
+                ? ContentHashes.extend(baseHash, content).equals(contentHash)
+                : ContentHashes.extend(contentHash, content).equals(transfer.getFullChecksum());
+    }
+
     private void install(Peer source, HeldVersions.Entry entry) {
-        isInstalling = false;
+        installingVersion = 0;
+        hasInstallFailed = false;
         held.add(entry, activeVersion, context.loop().nanoTime());
         reportReadiness();
         catchUp(source.getId());
     }
 
     private void retry(Peer failedSource, long delayNanos) {
-        isInstalling = false;
+        installingVersion = 0;
         scheduleNextFetch(failedSource.getId(), delayNanos);
     }
 
@@ -214,12 +241,14 @@ public final class RuleSubscription implements Component, RuleVersions {
         if (leader != null) {
             WorkerLoad load = loadSource.get();
             float capacityCores = load.getSpeed() * load.getParallelism();
+            // The speed of a worker without queries drifts to its nominal one, but this shows that it is far slower.
+            boolean isOutpaced = installingVersion != 0 && installingVersion <= activeVersion;
             CatalogMessages.send(
                     leader,
                     CatalogMessage.newBuilder()
                             .setReadiness(Readiness.newBuilder()
                                     .setNewestVersion(getNewestVersion())
-                                    .setCapacityCores(capacityCores)
+                                    .setCapacityCores(isOutpaced ? 0 : capacityCores)
                                     .setBusyCores(capacityCores * load.getUtilization())));
         }
     }

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.Blob;
 import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.CompiledDelta;
+import io.shunt.protocol.wire.FetchVersion;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.VersionTransfer;
@@ -26,7 +28,7 @@ final class VersionServer {
         this.replica = replica;
     }
 
-    void onFetch(Peer worker, VersionId held) {
+    void onFetch(Peer worker, FetchVersion held) {
         CatalogState state = replica.getState();
         long version = held.getVersion();
         if (version < 0 || version >= state.getPublishedVersion() || !worker.isWritable()) {
@@ -40,7 +42,16 @@ final class VersionServer {
                     .setVersion(version + 1)
                     .setContentHash(hash)
                     .build();
-            send(worker, VersionTransfer.newBuilder().setId(id).setDelta(offer(hash, next.getDelta())));
+            VersionTransfer.Builder transfer = VersionTransfer.newBuilder().setId(id);
+            CompiledDelta compiled = replica.stateMachine().getCompiledDelta();
+            if (compiled.getContentHash().equals(hash) && compiled.getFormat().equals(held.getCompiledFormat())) {
+                long blobId = ~ContentHashes.toBlobId(hash) + compiled.getChecksum();
+                transfer.setCompiledChecksum(compiled.getChecksum())
+                        .setDelta(replica.blobs().offer(blobId, compiled.getContent()));
+            } else {
+                transfer.setDelta(offer(hash, next.getDelta()));
+            }
+            send(worker, transfer);
         } else if (lag > 0) {
             if (waitingWorkerById.isEmpty()) {
                 replica.background().submit(this::encodeActiveVersion, this::sendFullVersion, exception -> {

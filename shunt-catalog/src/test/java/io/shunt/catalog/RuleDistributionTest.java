@@ -4,14 +4,17 @@ import static io.shunt.catalog.TestCluster.createRules;
 import static io.shunt.catalog.TestCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.Limits;
 import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogResponse;
+import io.shunt.protocol.wire.CompiledDelta;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.WorkerLoad;
@@ -25,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,6 +80,16 @@ class RuleDistributionTest {
         cluster.network.drop(withholdFrom(3));
 
         assertThat(cluster.measure(() -> cluster.upsert("first")).toMillis()).isBetween(minMillis, maxMillis);
+    }
+
+    @Test
+    void workerThatStillInstallsTheActiveVersionDoesNotDelayTheNext() {
+        cluster.network.drop((_, receiver, envelope) ->
+                receiver.equals("rule-0") && envelope.getCatalog().hasChunk());
+        cluster.change(createRules("rule", 1_000), List.of());
+        setWorkerLoads(0.8f, 1, 1);
+
+        assertThat(cluster.measure(() -> cluster.upsert("ivory"))).isLessThan(Duration.ofMillis(10));
     }
 
     @Test
@@ -186,6 +200,62 @@ class RuleDistributionTest {
         fault.cancel();
         cluster.runUntil(() -> worker.getNewestVersion() == 2);
         assertThat(match(worker, cluster.pin("coordinator-0"), "ivory horn")).containsExactly("horn", "ivory");
+    }
+
+    @Test
+    void workersApplyLargeChangeInCompiledForm() {
+        assertThat(distributeLargeChange(_ -> {})).containsExactly(true);
+    }
+
+    @Test
+    void workersCompileLargeChangeWhoseCompiledFormHasAnotherFormat() {
+        assertThat(distributeLargeChange(compiled -> compiled.setFormat("0"))).containsExactly(false);
+    }
+
+    @Test
+    void workersCompileLargeChangeWhoseCompiledFormIsDamaged() {
+        assertThat(distributeLargeChange(compiled -> {
+                    byte[] content = compiled.getContent().toByteArray();
+                    content[content.length / 2] ^= 1;
+                    compiled.setContent(ByteString.copyFrom(content));
+                }))
+                .containsExactly(true, false);
+    }
+
+    /** Returns whether each transfer to the first worker was compiled, after {@code edit} on every replica. */
+    private List<Boolean> distributeLargeChange(Consumer<CompiledDelta.Builder> edit) {
+        cluster.change(
+                List.of(TestCluster.createRule("rule1", "horn"), TestCluster.createRule("ivory", "ivory")), List.of());
+        Cancellable loss =
+                cluster.network.drop((_, _, envelope) -> envelope.getCatalog().hasFetchVersion());
+        CompletableFuture<CatalogResponse> response = cluster.startCall(
+                CatalogCodec.encodeChange(RuleChange.of(createRules("rule", 1_000), List.of("ivory"))));
+        cluster.scheduler.runFor(Duration.ofMillis(100));
+        CatalogCommand.Builder command =
+                CatalogCodec.parse(CatalogCommand.parser(), cluster.log.commands.getLast()).toBuilder();
+        edit.accept(command.getCompiledDeltaBuilder());
+        // A repeated command has no effect on the state, but replaces the compiled delta.
+        cluster.log
+                .logById
+                .values()
+                .forEach(log -> log.getStateMachine().apply(command.build().toByteString()));
+        List<Boolean> isCompiledByTransfer = new ArrayList<>();
+        cluster.network.drop((_, receiver, envelope) -> {
+            if (receiver.equals("rule-0") && RuleSubscription.getCarriedVersion(envelope) > 0) {
+                isCompiledByTransfer.add(
+                        envelope.getCatalog().getVersionTransfer().hasCompiledChecksum());
+            }
+            return false;
+        });
+
+        loss.cancel();
+        cluster.await(response);
+
+        Pin pin = cluster.pin("coordinator-0");
+        assertThat(cluster.workerById.values())
+                .allSatisfy(worker -> assertThat(match(worker, pin, "ivory horn word7 word999"))
+                        .containsExactly("rule7", "rule999"));
+        return isCompiledByTransfer;
     }
 
     @Test

@@ -9,7 +9,9 @@ import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetRules;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -115,6 +117,25 @@ class VersionHandoverTest {
         var _ = activate(createUpsert("second"), 2);
 
         assertThat(pin().successor().ruleVersion()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"catalog-0", "catalog-1", "catalog-2"})
+    void coordinatorSendsNextChangeToTheLeaderOfTheLastHandover(String leaderId) {
+        cluster.log.setLeader(leaderId);
+        requestHandover(50);
+        cluster.upsert("second");
+        Set<String> receiverIds = new HashSet<>();
+        cluster.network.drop((_, receiver, envelope) -> {
+            if (envelope.getCatalog().hasForwardedRequest()) {
+                receiverIds.add(receiver);
+            }
+            return false;
+        });
+
+        cluster.await(cluster.startCall("coordinator-1", createUpsert("third"), TestCluster.ADMIN));
+
+        assertThat(receiverIds).containsExactly(leaderId);
     }
 
     @Test

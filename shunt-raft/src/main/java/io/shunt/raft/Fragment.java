@@ -9,7 +9,9 @@ import java.nio.ByteBuffer;
  * import in one entry would cause an election.
  */
 record Fragment(long commandId, int offset, int commandSize, ByteString data) {
-    private static final int MAX_DATA_BYTES = 256 << 10;
+    /** With its headers, an entry fits in two chunks of a blob, and in half of Ratis's append buffer. */
+    private static final int MAX_DATA_BYTES = 496 << 10;
+
     private static final byte FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = Byte.BYTES + Long.BYTES + 2 * Integer.BYTES;
 

@@ -14,7 +14,7 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.junit.jupiter.api.Test;
 
 class RatisStateMachineTest {
-    private static final ByteString LARGE_COMMAND = ByteString.copyFromUtf8("0123456789".repeat(60_000));
+    private static final ByteString LARGE_COMMAND = ByteString.copyFromUtf8("0123456789".repeat(120_000));
     private static final ByteString SMALL_COMMAND = ByteString.copyFromUtf8("activate");
 
     private final List<ByteString> appliedCommands = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.shunt.rules;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** A growable list of unboxed integers. */
@@ -13,6 +14,25 @@ final class IntList {
 
     IntList(int capacity) {
         values = new int[Math.max(capacity, 8)];
+    }
+
+    /** Reads what {@link #writeTo} wrote. */
+    static IntList readFrom(ByteBuffer input) {
+        int size = input.getInt();
+        var list = new IntList(size);
+        list.size = size;
+        input.asIntBuffer().get(list.values, 0, size);
+        input.position(input.position() + size * Integer.BYTES);
+        return list;
+    }
+
+    void writeTo(ByteBuffer output) {
+        output.putInt(size).asIntBuffer().put(values, 0, size);
+        output.position(output.position() + size * Integer.BYTES);
+    }
+
+    int getEncodedSize() {
+        return Integer.BYTES + size * Integer.BYTES;
     }
 
     int size() {

@@ -1,5 +1,6 @@
 package io.shunt.rules;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** A growable list of unboxed longs. */
@@ -9,6 +10,25 @@ final class LongList {
 
     LongList(int capacity) {
         values = new long[Math.max(capacity, 8)];
+    }
+
+    /** Reads what {@link #writeTo} wrote. */
+    static LongList readFrom(ByteBuffer input) {
+        int size = input.getInt();
+        var list = new LongList(size);
+        list.size = size;
+        input.asLongBuffer().get(list.values, 0, size);
+        input.position(input.position() + size * Long.BYTES);
+        return list;
+    }
+
+    void writeTo(ByteBuffer output) {
+        output.putInt(size).asLongBuffer().put(values, 0, size);
+        output.position(output.position() + size * Long.BYTES);
+    }
+
+    int getEncodedSize() {
+        return Integer.BYTES + size * Long.BYTES;
     }
 
     int size() {

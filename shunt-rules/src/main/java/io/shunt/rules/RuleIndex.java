@@ -1,6 +1,6 @@
 package io.shunt.rules;
 
-import io.shunt.api.Action;
+import com.google.protobuf.ByteString;
 import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
 import io.shunt.api.Verdict;
@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The immutable index of one rule version. Thread-safe.
@@ -75,21 +76,37 @@ public final class RuleIndex implements RowMatcher {
      * @param checkpoint runs between short steps, and may pause the thread
      */
     public RuleIndex apply(Collection<Rule> upserts, Collection<String> deletedIds, Runnable checkpoint) {
-        BitSet deletedOrdinals = (BitSet) deletedBaseOrdinals.clone();
-        BitSet deletedDeltaOrdinals = new BitSet();
-        for (String id : deletedIds) {
-            checkpoint.run();
-            base.markRule(id, deletedOrdinals);
-            delta.markRule(id, deletedDeltaOrdinals);
-        }
-        var rules = new RuleStore(upserts.size() + delta.rules.size());
+        var compiled = new CompiledRules(scorerNames, upserts.size() + delta.rules.size());
         for (Rule rule : upserts) {
             checkpoint.run();
-            CompiledConditions conditions = RuleValidator.compile(rule, scorerNames);
-            rules.add(rule.id(), rule.action() == Action.BLOCK, conditions);
-            base.markRule(rule.id(), deletedOrdinals);
-            delta.markRule(rule.id(), deletedDeltaOrdinals);
+            compiled.add(rule);
         }
+        return apply(compiled.store, deletedIds, checkpoint);
+    }
+
+    /**
+     * Like {@link #apply(Collection, Collection, Runnable)}.
+     *
+     * @param upserts intact bytes from {@link CompiledRules#encode}, in the format for this index's scorers
+     */
+    public RuleIndex applyCompiled(ByteString upserts, Collection<String> deletedIds, Runnable checkpoint) {
+        return apply(new RuleStore(upserts.asReadOnlyByteBuffer()), deletedIds, checkpoint);
+    }
+
+    /** The new index takes over {@code rules}, which are the upserts. */
+    private RuleIndex apply(RuleStore rules, Collection<String> deletedIds, Runnable checkpoint) {
+        BitSet deletedOrdinals = (BitSet) deletedBaseOrdinals.clone();
+        BitSet deletedDeltaOrdinals = new BitSet();
+        ObjIntConsumer<String> deleteRule = (id, idHash) -> {
+            checkpoint.run();
+            base.markRule(id, idHash, deletedOrdinals);
+            delta.markRule(id, idHash, deletedDeltaOrdinals);
+        };
+        deletedIds.forEach(id -> deleteRule.accept(id, RuleStore.hashId(id)));
+        for (int ordinal = 0; ordinal < rules.size(); ordinal++) {
+            deleteRule.accept(rules.getId(ordinal), rules.getIdHash(ordinal));
+        }
+
         // A threshold proportional to the square root balances the delta's rebuild against the amortized merge.
         double mergeThreshold = Math.max(MIN_MERGE_THRESHOLD, 8 * Math.sqrt(base.rules.size()));
         int deltaSize = rules.size() + delta.rules.size() - deletedDeltaOrdinals.cardinality();
@@ -101,6 +118,10 @@ public final class RuleIndex implements RowMatcher {
         }
         base.copyRules(deletedOrdinals, rules, checkpoint);
         return new RuleIndex(scorerNames, rules, checkpoint);
+    }
+
+    public List<String> getScorerNames() {
+        return scorerNames;
     }
 
     public int getRuleCount() {

@@ -1,5 +1,9 @@
 package io.shunt.rules;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +52,34 @@ final class RuleStore {
         keys = new IntList(2 * expectedRuleCount);
         records.reserve(RECORD_SIZE);
         stringOffsets.add(0);
+    }
+
+    /** Reads what {@link #encode} returned. */
+    RuleStore(ByteBuffer encoded) {
+        encoded.order(ByteOrder.LITTLE_ENDIAN);
+        records = IntList.readFrom(encoded);
+        stringOffsets = IntList.readFrom(encoded);
+        words = LongList.readFrom(encoded);
+        keys = IntList.readFrom(encoded);
+        byte[] textBytes = new byte[encoded.remaining()];
+        encoded.get(textBytes);
+        text = new StringBuilder(new String(textBytes, UTF_8));
+        size = records.size() / RECORD_SIZE - 1;
+    }
+
+    byte[] encode() {
+        byte[] textBytes = text.toString().getBytes(UTF_8);
+        ByteBuffer encoded = ByteBuffer.allocate(records.getEncodedSize()
+                        + stringOffsets.getEncodedSize()
+                        + words.getEncodedSize()
+                        + keys.getEncodedSize()
+                        + textBytes.length)
+                .order(ByteOrder.LITTLE_ENDIAN);
+        records.writeTo(encoded);
+        stringOffsets.writeTo(encoded);
+        words.writeTo(encoded);
+        keys.writeTo(encoded);
+        return encoded.put(textBytes).array();
     }
 
     static int hashId(String id) {

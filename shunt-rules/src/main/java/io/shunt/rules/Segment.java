@@ -33,9 +33,8 @@ final class Segment {
         idSlots[slot] = ordinal + 1;
     }
 
-    /** Sets the ordinal of the rule with {@code id}, if there is one, in {@code ordinals}. */
-    void markRule(String id, BitSet ordinals) {
-        int hash = RuleStore.hashId(id);
+    /** Sets the ordinal of the rule with {@code id} and its {@code hash}, if there is one, in {@code ordinals}. */
+    void markRule(String id, int hash, BitSet ordinals) {
         for (int slot = hash & (idSlots.length - 1); idSlots[slot] != 0; slot = (slot + 1) & (idSlots.length - 1)) {
             if (rules.getIdHash(idSlots[slot] - 1) == hash
                     && rules.getId(idSlots[slot] - 1).equals(id)) {

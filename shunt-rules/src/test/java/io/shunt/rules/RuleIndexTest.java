@@ -69,7 +69,11 @@ class RuleIndexTest {
                     drawIds(random, 20).stream().map(generator::createRule).toList();
             deletedIds.forEach(rules::remove);
             upserts.forEach(rule -> rules.put(rule.id(), rule));
-            index = index.apply(upserts, deletedIds);
+            var compiled = new CompiledRules(SCORERS, 0);
+            upserts.forEach(compiled::add);
+            index = version % 2 == 0
+                    ? index.apply(upserts, deletedIds)
+                    : index.applyCompiled(compiled.encode(), deletedIds, () -> {});
             versions.add(Map.entry(index, List.copyOf(rules.values())));
         }
         versions.forEach(version -> assertEqualsLinearScan(version.getKey(), version.getValue(), generator, 20));

@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
  * lifted once an item has been paused for {@link #MAX_TOTAL_PAUSE_NANOS}. See journal/rule-index.md.
  */
 final class PacedExecutor implements BackgroundExecutor {
-    static final double MIN_CPU_SHARE = 0.15;
+    static final double MIN_CPU_SHARE = 0.25;
 
     /** The work may raise the node's utilization to this. */
     static final double MAX_UTILIZATION = 0.9;

@@ -35,7 +35,7 @@ class PacedExecutorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 0.15", "0.75, 0.15", "0.5, 0.4"})
+    @CsvSource({"1, 0.25", "0.65, 0.25", "0.5, 0.4"})
     void holdsLongWorkToTheIdleShareOrTheMinimum(double utilization, double expectedShare) {
         queryUtilization = utilization;
         double workNanos = MILLISECONDS.toNanos(60);

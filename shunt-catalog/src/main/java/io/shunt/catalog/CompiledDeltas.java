@@ -1,0 +1,64 @@
+package io.shunt.catalog;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.wire.CompiledDelta;
+import io.shunt.protocol.wire.RuleDelta;
+import io.shunt.rules.CompiledRules;
+import io.shunt.rules.RuleIndex;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A large delta with its upserts compiled. The leader compiles them anyway when it validates them, and a worker that gets
+ * the result needs about a third of the CPU. It is a cache: without it, a worker compiles the delta itself. See
+ * journal/rule-distribution.md.
+ */
+final class CompiledDeltas {
+    private static final int MIN_UPSERT_COUNT = 500;
+
+    /** Bounds what the log and each replica's heap hold in addition to the delta. */
+    private static final int MAX_BYTES = 16 << 20;
+
+    private CompiledDeltas() {}
+
+    /** Returns null if the change is too small to gain from it, or too large. */
+    static @Nullable CompiledDelta create(
+            ByteString baseHash,
+            ByteString contentHash,
+            RuleDelta delta,
+            CompiledRules upserts,
+            List<String> scorerNames) {
+        if (delta.getUpsertsCount() < MIN_UPSERT_COUNT) {
+            return null;
+        }
+        ByteString content = RuleDelta.newBuilder()
+                .addUpserts(upserts.encode())
+                .addAllDeletedIds(delta.getDeletedIdsList())
+                .build()
+                .toByteString();
+        return content.size() > MAX_BYTES
+                ? null
+                : CompiledDelta.newBuilder()
+                        .setContentHash(contentHash)
+                        .setFormat(CompiledRules.getFormat(scorerNames))
+                        .setContent(content)
+                        .setChecksum(computeChecksum(baseHash, contentHash, content))
+                        .build();
+    }
+
+    /** Ties {@code content} to both versions. Unlike SHA-256, CRC-32C is fast under the C1 compiler. */
+    static int computeChecksum(ByteString baseHash, ByteString contentHash, ByteString content) {
+        var checksum = new CRC32C();
+        for (ByteString part : List.of(baseHash, contentHash, content)) {
+            part.asReadOnlyByteBufferList().forEach(checksum::update);
+        }
+        return (int) checksum.getValue();
+    }
+
+    static RuleIndex apply(RuleIndex base, ByteString content, Runnable checkpoint) {
+        RuleDelta delta = CatalogCodec.parse(RuleDelta.parser(), content);
+        return base.applyCompiled(delta.getUpserts(0), delta.getDeletedIdsList(), checkpoint);
+    }
+}

@@ -1,0 +1,43 @@
+package io.shunt.rules;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.shunt.api.Action;
+import io.shunt.api.Rule;
+import io.shunt.api.ShuntException;
+import java.util.List;
+
+/**
+ * Validated and normalized rules, which one process can compile for {@link RuleIndex#applyCompiled} in others. Not
+ * thread-safe.
+ */
+public final class CompiledRules {
+    /**
+     * Raise it with every change of the encoded bytes or their meaning: the layout, the normalization, the legal forms, the
+     * terms or a hash. A process that used another release's compiled rules would miss matches.
+     */
+    static final int FORMAT_VERSION = 1;
+
+    final RuleStore store;
+    private final List<String> scorerNames;
+
+    public CompiledRules(List<String> scorerNames, int expectedRuleCount) {
+        this.scorerNames = scorerNames;
+        store = new RuleStore(expectedRuleCount);
+    }
+
+    /** Returns a name that is equal in processes that compile alike. The Java release decides the Unicode tables. */
+    public static String getFormat(List<String> scorerNames) {
+        return FORMAT_VERSION + "/" + Runtime.version().feature() + "/" + scorerNames;
+    }
+
+    /** Throws {@link ShuntException} if {@link RuleValidator} rejects {@code rule}. */
+    public void add(Rule rule) {
+        CompiledConditions conditions = RuleValidator.compile(rule, scorerNames);
+        store.add(rule.id(), rule.action() == Action.BLOCK, conditions);
+    }
+
+    public ByteString encode() {
+        return UnsafeByteOperations.unsafeWrap(store.encode());
+    }
+}

@@ -1,0 +1,38 @@
+package io.shunt.rules;
+
+import static io.shunt.rules.RandomRules.SCORERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.Action;
+import io.shunt.api.Conditions;
+import io.shunt.api.Rule;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+
+class CompiledRulesTest {
+    @Test
+    void encodingChangesOnlyTogetherWithFormatVersion() {
+        var compiled = new CompiledRules(SCORERS, 0);
+        new RandomRules(1).createRules(1_000).forEach(compiled::add);
+        LegalForms.FORMS.stream().sorted().forEach(form -> compiled.add(createPartyRule("Acme " + form)));
+        IntStream.range(0, 0x500).forEach(codePoint -> compiled.add(createPartyRule("ab" + (char) codePoint + "cd")));
+        var checksum = new CRC32C();
+        checksum.update(compiled.encode().toByteArray());
+
+        assertThat(List.of(CompiledRules.FORMAT_VERSION, (int) checksum.getValue()))
+                .as("raise FORMAT_VERSION if the checksum changes")
+                .containsExactly(1, -1076377476);
+    }
+
+    @Test
+    void formatDependsOnOrderOfScorers() {
+        assertThat(CompiledRules.getFormat(SCORERS)).isNotEqualTo(CompiledRules.getFormat(SCORERS.reversed()));
+    }
+
+    private static Rule createPartyRule(String party) {
+        return new Rule(
+                "party", Action.BLOCK, "", Conditions.builder().party(party).build());
+    }
+}
