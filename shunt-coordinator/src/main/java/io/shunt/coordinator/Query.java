@@ -52,6 +52,9 @@ abstract sealed class Query permits Screen, Sweep {
     private int openRequestCount;
     private Cancellable pinRequest = () -> {};
     private @Nullable Pin pin;
+    /** The version that joins use until the pin confirms it. No result depends on it before that. */
+    private @Nullable Pin assumedPin;
+
     private long pinnedAtNanos = -1;
     private long progressReportedAtNanos;
     private long reservedBytes;
@@ -103,6 +106,24 @@ abstract sealed class Query permits Screen, Sweep {
             pinRequest = pins.add(this::setPin);
             onStart(nowNanos);
         });
+    }
+
+    /** Starts the query, and lets its joins overlap with its pin, which is expected to equal {@code expectedPin}. */
+    final void startAhead(PinRounds pins, Pin expectedPin, long nowNanos) {
+        assumedPin = expectedPin;
+        start(pins, nowNanos);
+    }
+
+    /** Starts the query with the pin that its requests got in an earlier query. */
+    final void startPinned(Pin earlierPin, long nowNanos) {
+        pin = earlierPin;
+        pinnedAtNanos = nowNanos;
+        runStep(nowNanos, () -> onStart(nowNanos));
+    }
+
+    /** Abandons a query whose joins used another version than that of {@code newPin}. */
+    void rerunWith(Pin newPin, long nowNanos) {
+        throw new IllegalStateException("only a screen can start ahead of its pin");
     }
 
     final void tick(long nowNanos) {
@@ -218,6 +239,12 @@ abstract sealed class Query permits Screen, Sweep {
                 throw new ShuntException(
                         ErrorCode.NO_RULE_VERSION, "the catalog has no rule version yet; import rules first");
             }
+            if (assumedPin != null
+                    && (assumedPin.ruleVersion() != newPin.ruleVersion()
+                            || !assumedPin.contentHash().equals(newPin.contentHash()))) {
+                rerunWith(newPin, nowNanos);
+                return;
+            }
             pin = chooseVersion(newPin, nowNanos);
             pinnedAtNanos = nowNanos;
             onPinned(pin, nowNanos);
@@ -228,16 +255,22 @@ abstract sealed class Query permits Screen, Sweep {
         return pin;
     }
 
+    /** Returns the version for joins, or null if they have to wait. */
+    final @Nullable Pin getJoinPin() {
+        return pin == null ? assumedPin : pin;
+    }
+
     final long getSlackNanos(long nowNanos) {
         return deadlineNanos - nowNanos;
     }
 
     final PlanContext createPlanContext(long nowNanos, @Nullable NodeModel replacedNode, int moveCount) {
+        Pin joinPin = getJoinPin();
         return new PlanContext(
                 nowNanos,
                 getSlackNanos(nowNanos),
                 isSweep(),
-                getRuleVersion(),
+                joinPin == null ? 0 : joinPin.ruleVersion(),
                 getHomeReplicas(),
                 replacedNode,
                 moveCount,

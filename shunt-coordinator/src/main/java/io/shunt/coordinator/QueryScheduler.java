@@ -1,5 +1,7 @@
 package io.shunt.coordinator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.Cancellable;
@@ -35,6 +37,9 @@ final class QueryScheduler {
      */
     private static final long FLEET_PIN_INTERVAL_NANOS = 200_000;
 
+    private static final double MAX_SPARE_LOOP_LOAD = 0.8;
+    private static final long SPARE_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
     private final Engine engine;
     private final EventLoop loop;
     private final PinRounds pins;
@@ -45,6 +50,10 @@ final class QueryScheduler {
     /** The screen among the arrivals that further requests may share. */
     private @Nullable Screen openScreen;
 
+    private @Nullable Pin newestPin;
+    /** Whether screens have started ahead of the next batch, which sends their pin requests and writes. */
+    private boolean awaitsBatch;
+
     private boolean ticking;
     private boolean hasNewSweep;
     private Cancellable batchTimer = () -> {};
@@ -52,6 +61,10 @@ final class QueryScheduler {
     private long lastBatchNanos;
     private long successorVersion;
     private boolean defersInput;
+    /** Whether ticks are twice as frequent and screens are joined ahead of their pin. See journal/real-machines.md. */
+    private boolean favorsLatency;
+
+    private long busyAtNanos;
     /** The recent share of queries that arrived while another one was running. */
     private double overlapShare;
 
@@ -114,6 +127,13 @@ final class QueryScheduler {
     void startSoon(Query query) {
         arrivals.add(query);
         requestBatch(0);
+    }
+
+    /** Starts a query for requests that are already registered and pinned. */
+    void startPinned(Query query, Pin pin) {
+        startedQueries.add(query);
+        query.startPinned(pin, loop.nanoTime());
+        startTicking();
     }
 
     private void requireCapacity() {
@@ -188,6 +208,7 @@ final class QueryScheduler {
 
     private void onPinned(Pin pin) {
         recordEvent(loop.nanoTime());
+        newestPin = pin;
         engine.setTopology(pin.topology());
         if (pin.ruleVersion() > engine.newestRuleVersion) {
             engine.newestRuleVersion = pin.ruleVersion();
@@ -214,7 +235,6 @@ final class QueryScheduler {
 
     private void tick() {
         long nowNanos = loop.nanoTime();
-        long tickNanos = engine.settings.tickNanos();
         recordEvent(nowNanos);
         engine.health.tick(nowNanos, engine.newestRuleVersion);
         // Running queries go first, in order of arrival, so that the work with the least slack moves first.
@@ -224,24 +244,31 @@ final class QueryScheduler {
             query.tick(nowNanos);
             shortestTimeoutNanos = Math.min(shortestTimeoutNanos, query.getSlackNanos(query.arrivalNanos));
         }
-        if (batchDueNanos <= nowNanos + tickNanos / 2) {
+        if (batchDueNanos <= nowNanos + getTickNanos() / 2) {
             startBatch(nowNanos);
+        } else {
+            startArrivalsAhead(nowNanos);
         }
         flush();
 
         ticking = !startedQueries.isEmpty() || pins.hasUnsentCallers() || engine.health.isProbing();
         defersInput = ticking
                 && overlapShare >= MIN_DEFERRAL_OVERLAP_SHARE
-                && shortestTimeoutNanos >= MIN_TICKS_PER_DEADLINE * tickNanos;
+                && shortestTimeoutNanos >= MIN_TICKS_PER_DEADLINE * engine.settings.tickNanos();
+        favorsLatency = checkSpareCapacity(nowNanos) && defersInput;
         if (defersInput) {
-            loop.deferInput(loop.nanoTime() + tickNanos);
+            loop.deferInput(loop.nanoTime() + getTickNanos());
         }
         if (ticking) {
-            loop.schedule(tickNanos, this::tick);
+            loop.schedule(getTickNanos(), this::tick);
         }
         if (batchDueNanos != Long.MAX_VALUE) {
             scheduleBatch(nowNanos);
         }
+    }
+
+    private long getTickNanos() {
+        return engine.settings.tickNanos() / (favorsLatency ? 2 : 1);
     }
 
     private void runBatch() {
@@ -256,12 +283,48 @@ final class QueryScheduler {
         batchTimer.cancel();
         lastBatchNanos = nowNanos;
         batchDueNanos = Long.MAX_VALUE;
+        awaitsBatch = false;
+        startArrivals(findExpectedPin(), nowNanos);
+    }
+
+    private void startArrivalsAhead(long nowNanos) {
+        Pin expectedPin = arrivals.isEmpty() ? null : findExpectedPin();
+        if (expectedPin != null && arrivals.stream().noneMatch(Query::isSweep)) {
+            awaitsBatch = true;
+            startArrivals(expectedPin, nowNanos);
+        }
+    }
+
+    /** Returns the version with which screens are joined while they wait for their batch and pin, or null. */
+    private @Nullable Pin findExpectedPin() {
+        return favorsLatency && engine.newestRuleVersion != 0 && successorVersion <= engine.newestRuleVersion
+                ? newestPin
+                : null;
+    }
+
+    /** Returns whether this coordinator and the join workers have had CPU time for more packets for a while. */
+    private boolean checkSpareCapacity(long nowNanos) {
+        if (Screen.hasCheapRows(engine.model)
+                || engine.load.getLoad(nowNanos) >= MAX_SPARE_LOOP_LOAD
+                || engine.model.getJoinPool().getUtilization() >= engine.settings.spareUtilization()) {
+            busyAtNanos = nowNanos;
+        }
+        return nowNanos - busyAtNanos >= SPARE_DELAY_NANOS;
+    }
+
+    private void startArrivals(@Nullable Pin expectedPin, long nowNanos) {
         openScreen = null;
         List<Query> batch = arrivals;
         arrivals = new ArrayList<>();
         startedQueries.addAll(batch);
-        hasNewSweep |= batch.stream().anyMatch(Query::isSweep);
-        batch.forEach(query -> query.start(pins, nowNanos));
+        for (Query query : batch) {
+            hasNewSweep |= query.isSweep();
+            if (expectedPin == null || query.isSweep()) {
+                query.start(pins, nowNanos);
+            } else {
+                query.startAhead(pins, expectedPin, nowNanos);
+            }
+        }
     }
 
     private void flush() {
@@ -272,7 +335,11 @@ final class QueryScheduler {
         // Sweeps are few, and cannot read before their pin.
         long minIntervalNanos = hasNewSweep || isExemptWhileIdle ? 0 : intervalNanos;
         hasNewSweep = false;
-        pins.flush(engine.handover.getHandoverNanos(loop.nanoTime()), minIntervalNanos);
-        engine.scanWriter.flush();
+        if (!awaitsBatch || minIntervalNanos > engine.settings.batchIntervalNanos()) {
+            pins.flush(engine.handover.getHandoverNanos(loop.nanoTime()), minIntervalNanos);
+        }
+        if (!awaitsBatch) {
+            engine.scanWriter.flush();
+        }
     }
 }

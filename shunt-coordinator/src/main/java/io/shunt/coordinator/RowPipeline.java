@@ -104,7 +104,7 @@ final class RowPipeline {
 
     /** Plans and starts as many pending rows as the window allows. */
     void dispatch(long nowNanos) {
-        if (!deferredRows.isEmpty() && query.getPin() != null) {
+        if (!deferredRows.isEmpty() && query.getJoinPin() != null) {
             deferredRows.forEach(row -> addPending(row, nowNanos - MAX_GATHER_NANOS));
             deferredRows.clear();
         }
@@ -213,7 +213,7 @@ final class RowPipeline {
         Task.Builder task = Task.newBuilder()
                 .setEstimatedRowCpuNanos(fragment.cpuNanos() / fragment.rows().size());
         if (fragment.operator().joins()) {
-            Pin pin = requireNonNull(query.getPin(), "a join was planned before the pin");
+            Pin pin = requireNonNull(query.getJoinPin(), "a join was planned before the pin");
             task.setRuleVersion(pin.ruleVersion()).setContentHash(pin.contentHash());
         }
         int shippedScoreCount = 0;
@@ -261,7 +261,7 @@ final class RowPipeline {
 
     private void commitChunk(Attempt attempt, TaskOutput output, long nowNanos) {
         Chunk chunk = new Chunk(
-                attempt, output, query.getPin(), engine.topology.getState().getScorerNamesCount());
+                attempt, output, query.getJoinPin(), engine.topology.getState().getScorerNamesCount());
         chunk.recordCosts(engine.model);
         for (int index = 0; index < output.getRowCount(); index++) {
             Row row = chunk.getRow(index);

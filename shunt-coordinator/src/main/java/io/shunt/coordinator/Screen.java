@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
+import io.shunt.planner.CostModel;
 import io.shunt.planner.NodeModel;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.Failures;
@@ -43,13 +44,20 @@ final class Screen extends Query {
 
     /** Returns whether this query, which has not started, can take a further request with that many scans. */
     boolean hasRoomFor(int scanCount) {
-        long rowCpuNanos = engine.model.getScoreCosts().getMeanCpuNanos()
-                + engine.model.getJoinCosts().getMeanCpuNanos();
         int rowCount = payloadCount + scanCount;
         return isRunning()
-                && rowCpuNanos <= MAX_SHARED_ROW_CPU_NANOS
-                && rowCount * rowCpuNanos <= MAX_SHARED_CPU_NANOS
+                && hasCheapRows(engine.model)
+                && rowCount * estimateRowCpuNanos(engine.model) <= MAX_SHARED_CPU_NANOS
                 && Math.max(rowCount, requests.size()) <= MAX_SHARED_ROW_COUNT;
+    }
+
+    /** Returns whether a row costs less than a plan and its messages. */
+    static boolean hasCheapRows(CostModel model) {
+        return estimateRowCpuNanos(model) <= MAX_SHARED_ROW_CPU_NANOS;
+    }
+
+    private static long estimateRowCpuNanos(CostModel model) {
+        return model.getScoreCosts().getMeanCpuNanos() + model.getJoinCosts().getMeanCpuNanos();
     }
 
     void addRequest(ScreenRequest request) {
@@ -178,12 +186,21 @@ final class Screen extends Query {
         super.fail(failure, nowNanos);
     }
 
+    @Override
+    void rerunWith(Pin newPin, long nowNanos) {
+        moveRequests(screen -> scheduler.startPinned(screen, newPin), nowNanos);
+    }
+
     private void rerunRequestsAlone(long nowNanos) {
+        moveRequests(scheduler::startSoon, nowNanos);
+    }
+
+    private void moveRequests(Consumer<Screen> starter, long nowNanos) {
         forEachWaitingRequest(request -> {
             var screen = new Screen(engine, scheduler, request.client);
             request.moveTo(screen);
             screen.addRequest(request);
-            scheduler.startSoon(screen);
+            starter.accept(screen);
             uncountRequest(nowNanos);
         });
         requests.removeIf(request -> !equals(request.query));

@@ -1,0 +1,91 @@
+package io.shunt.coordinator;
+
+import static io.shunt.coordinator.TestCluster.assertExactResult;
+import static io.shunt.coordinator.TestCluster.createScans;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.wire.Task;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class JoinAheadTest {
+    /** Versions 1 and 2 give this scan different verdicts. */
+    private static final List<EncodedScan> SCANS = createScans(2).subList(1, 2);
+
+    private final List<Long> joinedVersions = new ArrayList<>();
+
+    @Test
+    void sendsNeitherResultNorProgressWithoutAPin() {
+        TestCluster cluster = createBusyCluster(Map.of());
+        cluster.catalogAvailable = false;
+
+        long requestId = cluster.screen(SCANS, 300);
+
+        assertThat(cluster.await(requestId).getFailure().getCode()).isEqualTo("CATALOG_UNAVAILABLE");
+        assertThat(joinedVersions).containsExactly(1L);
+        assertThat(cluster.getReportedVersions(requestId)).isEmpty();
+    }
+
+    @Test
+    void joinsAgainButWritesOnceWhenThePinHasANewerVersion() {
+        TestCluster cluster = createBusyCluster(Map.of());
+        cluster.workers.values().forEach(worker -> worker.versions.add(2L));
+        long requestId = cluster.screen(SCANS, 300);
+        cluster.runUntilTask(JoinAheadTest::hasScan);
+
+        cluster.activeVersion = 2;
+
+        assertExactResult(cluster.await(requestId), SCANS, 2);
+        assertThat(joinedVersions).containsExactly(1L, 2L);
+        assertThat(cluster.writtenScans).containsOnlyOnce(SCANS.getFirst());
+    }
+
+    @Test
+    void startsNoMorePinRoundsThanBatches() {
+        TestCluster cluster = createBusyCluster(Map.of());
+        cluster.pinRoundCount = 0;
+
+        sendScreens(cluster);
+
+        assertThat(cluster.pinRoundCount).isBetween(55, 70);
+    }
+
+    @Test
+    void waitsForThePinWithoutSpareCapacity() {
+        TestCluster cluster = createBusyCluster(Map.of("spare_utilization", "0.01"));
+        cluster.catalogAvailable = false;
+
+        cluster.await(cluster.screen(SCANS, 300));
+
+        assertThat(joinedVersions).isEmpty();
+    }
+
+    private TestCluster createBusyCluster(Map<String, String> tuning) {
+        TestCluster cluster = TestCluster.createWarm("adaptive", tuning);
+        sendScreens(cluster);
+        cluster.network.drop((_, _, envelope) -> {
+            Task task = envelope.getExecution().getTask();
+            if (hasScan(task) && task.getRuleVersion() != 0) {
+                joinedVersions.add(task.getRuleVersion());
+            }
+            return false;
+        });
+        return cluster;
+    }
+
+    /** Sends overlapping screens for one second. */
+    private static void sendScreens(TestCluster cluster) {
+        for (int index = 0; index < 1_000; index++) {
+            cluster.screen(createScans(1), 300);
+            cluster.scheduler.runFor(Duration.ofMillis(1));
+        }
+    }
+
+    private static boolean hasScan(Task task) {
+        return task.getPayloadsList().contains(SCANS.getFirst().payload());
+    }
+}
