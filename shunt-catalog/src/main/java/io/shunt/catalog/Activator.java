@@ -61,6 +61,7 @@ final class Activator {
     private Map<String, JoinWorker> workerById = new LinkedHashMap<>();
     private List<String> replicaIds = List.of();
     private long announceUntilNanos;
+    private boolean wasFollower;
     private boolean isActivating;
     private Cancellable tick = () -> {};
 
@@ -143,7 +144,13 @@ final class Activator {
         if (state.getPublishedVersion() > state.activeVersion()) {
             announceUntilNanos = now + FOLLOW_UP_NANOS;
         }
-        if (!replica.isLeader() || !replica.isCurrent() || now >= announceUntilNanos) {
+        boolean isLeader = replica.isLeader() && replica.isCurrent();
+        // A replica that leads from its start is busy with the workers' subscriptions.
+        if (isLeader && wasFollower) {
+            connectToWorkers(state);
+        }
+        wasFollower = !isLeader && replica.isCurrent();
+        if (!isLeader || now >= announceUntilNanos) {
             pendingVersions.clear();
             return;
         }
@@ -172,6 +179,20 @@ final class Activator {
         }
     }
 
+    /** Opening the connections would otherwise delay a new leader's first change. Workers do not answer this message. */
+    private void connectToWorkers(CatalogState state) {
+        Announcement.Builder announcement = state.createAnnouncement(
+                        replica.node().nodeId(), Long.MAX_VALUE)
+                .setIsCurrent(true);
+        workerById.keySet().forEach(id -> send(id, announcement));
+    }
+
+    private void send(String workerId, Announcement.Builder announcement) {
+        CatalogMessages.send(
+                replica.node().network().getPeer(workerId),
+                CatalogMessage.newBuilder().setAnnouncement(announcement));
+    }
+
     private void announce(CatalogState state, long now) {
         long head = state.headVersion();
         // The leader is sure to have the delta; a large one is worth a retry at a follower that does not have it yet.
@@ -190,9 +211,7 @@ final class Activator {
             Announcement.Builder announcement = state.createAnnouncement(sourceId, Long.MAX_VALUE)
                     .setIsCurrent(true)
                     .setReadinessRequested(true);
-            CatalogMessages.send(
-                    replica.node().network().getPeer(id),
-                    CatalogMessage.newBuilder().setAnnouncement(announcement));
+            send(id, announcement);
         });
     }
 

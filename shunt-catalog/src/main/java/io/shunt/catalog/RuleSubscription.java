@@ -134,17 +134,19 @@ public final class RuleSubscription implements Component, RuleVersions {
             leader = sender;
             reportReadiness();
         }
-        catchUp(announcement.getSourceId());
+        // A new leader's announcement opened a connection, so the fetch needs no second one.
+        String sourceId = announcement.getSourceId();
+        catchUp(sourceId.equals(sender.getId()) ? sender : context.network().getPeer(sourceId));
     }
 
-    private void catchUp(String sourceId) {
+    private void catchUp(Peer source) {
         hasCaughtUp |= hasHeardCurrentReplica && getNewestVersion() >= activeVersion;
         if (getNewestVersion() < headVersion && fetchTimeout == null && installingVersion == 0) {
-            fetch(sourceId, MIN_FETCH_TIMEOUT_NANOS);
+            fetch(source, MIN_FETCH_TIMEOUT_NANOS);
         }
     }
 
-    private void fetch(String sourceId, long timeoutNanos) {
+    private void fetch(Peer source, long timeoutNanos) {
         VersionId newest = held.getNewestId();
         FetchVersion.Builder request =
                 FetchVersion.newBuilder().setVersion(newest.getVersion()).setContentHash(newest.getContentHash());
@@ -153,15 +155,18 @@ public final class RuleSubscription implements Component, RuleVersions {
         if (base != null && !hasInstallFailed) {
             request.setCompiledFormat(CompiledRules.getFormat(base.index().getScorerNames()));
         }
-        CatalogMessages.send(
-                context.network().getPeer(sourceId), CatalogMessage.newBuilder().setFetchVersion(request));
-        scheduleNextFetch(sourceId, timeoutNanos);
+        CatalogMessages.send(source, CatalogMessage.newBuilder().setFetchVersion(request));
+        scheduleNextFetch(source.getId(), timeoutNanos);
     }
 
     private void scheduleNextFetch(String failedSourceId, long delayNanos) {
         String sourceId = replicaIds.get((replicaIds.indexOf(failedSourceId) + 1) % replicaIds.size());
         fetchTimeout = context.loop()
-                .schedule(delayNanos, () -> fetch(sourceId, Math.min(2 * delayNanos, MAX_FETCH_TIMEOUT_NANOS)));
+                .schedule(
+                        delayNanos,
+                        () -> fetch(
+                                context.network().getPeer(sourceId),
+                                Math.min(2 * delayNanos, MAX_FETCH_TIMEOUT_NANOS)));
     }
 
     /** Accepts the answer to any earlier fetch, however late, if it extends what the worker holds. */
@@ -229,7 +234,7 @@ public final class RuleSubscription implements Component, RuleVersions {
         hasInstallFailed = false;
         held.add(entry, activeVersion, context.loop().nanoTime());
         reportReadiness();
-        catchUp(source.getId());
+        catchUp(source);
     }
 
     private void retry(Peer failedSource, long delayNanos) {

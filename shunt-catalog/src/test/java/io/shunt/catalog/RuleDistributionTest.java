@@ -24,7 +24,9 @@ import io.shunt.testkit.NetworkCosts;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -103,6 +105,23 @@ class RuleDistributionTest {
         fault.cancel();
 
         assertThat(cluster.measure(() -> cluster.await(response))).isLessThan(Duration.ofMillis(10));
+    }
+
+    @Test
+    void newLeaderContactsEveryWorkerBeforeItsFirstChange() {
+        cluster.upsert("first");
+        Set<String> receiverIds = new HashSet<>();
+        cluster.network.drop((sender, receiver, _) -> {
+            if (sender.equals("catalog-1")) {
+                receiverIds.add(receiver);
+            }
+            return false;
+        });
+
+        cluster.log.setLeader("catalog-1");
+        cluster.scheduler.runFor(Duration.ofMillis(10));
+
+        assertThat(receiverIds).containsAll(cluster.workerById.keySet());
     }
 
     @Test
