@@ -24,6 +24,9 @@ final class AttemptSupervisor {
     /** No more of a stall is attributed to a costly row, so that large fragments keep their estimates. */
     private static final long MAX_ROW_STALL_NANOS = MILLISECONDS.toNanos(60);
 
+    /** Below this utilization of the join workers, a duplicate costs less than the wait for a worker's suspicion. */
+    private static final double MAX_SPARE_UTILIZATION = 0.5;
+
     private final Engine engine;
     private final Query query;
     private final RowPipeline pipeline;
@@ -101,9 +104,34 @@ final class AttemptSupervisor {
         } else {
             if (attempt.isQuiet(nowNanos, slackNanos)) {
                 engine.health.probe(attempt.link, nowNanos);
+                if (attempt.moveCount == 0
+                        && engine.model.getJoinPool().getUtilization() < MAX_SPARE_UTILIZATION
+                        && engine.health.isProbeLate(attempt.link, nowNanos)) {
+                    duplicate(attempt, nowNanos);
+                    return;
+                }
             }
             checkValidityRange(attempt, nowNanos, slackNanos);
         }
+    }
+
+    private void duplicate(Attempt attempt, long nowNanos) {
+        List<Row> rows = attempt.getOwnedRows();
+        Plan<Row> plan = rows.isEmpty() ? null : planAlternative(attempt, rows, createContext(attempt, nowNanos));
+        if (plan != null && isUsable(plan, attempt, nowNanos)) {
+            pipeline.rewrite(
+                    attempt, rows, plan, Trigger.TIME, attempt.describe() + " and its probe are overdue", nowNanos);
+        }
+    }
+
+    /** Returns whether an alternative avoids the attempt's worker, and those that are suspect or lack the version. */
+    private boolean isUsable(Plan<Row> plan, Attempt attempt, long nowNanos) {
+        return plan.fragments().stream()
+                .noneMatch(fragment -> fragment.node().equals(attempt.link.node)
+                        || fragment.node().isSuspect()
+                        || (fragment.operator().joins()
+                                && engine.policy.routesByVersion()
+                                && fragment.node().lacksVersion(query.getRuleVersion(), nowNanos)));
     }
 
     /** Re-optimizes a fragment that is later than its plan allowed, or so late that the deadline is at risk. */
@@ -123,12 +151,7 @@ final class AttemptSupervisor {
         }
         PlanContext context = createContext(attempt, nowNanos);
         Plan<Row> plan = planAlternative(attempt, rows, context);
-        if (plan.fragments().stream()
-                .anyMatch(fragment -> fragment.node().equals(attempt.link.node)
-                        || fragment.node().isSuspect()
-                        || (fragment.operator().joins()
-                                && engine.policy.routesByVersion()
-                                && fragment.node().lacksVersion(context.ruleVersion(), nowNanos)))) {
+        if (!isUsable(plan, attempt, nowNanos)) {
             return;
         }
         long stayNanos = remainingNanos + (attempt.joins() ? 0 : engine.planner.predictDownstreamNanos(rows, context));

@@ -242,6 +242,16 @@ final class HealthMonitor {
         }
     }
 
+    /** Returns whether a probe has gone unanswered for longer than most do, although not long enough for suspicion. */
+    boolean isProbeLate(WorkerLink link, long nowNanos) {
+        return probedLinks.contains(link)
+                && getUnansweredNanos(link, nowNanos) > roundTripP90.getEstimate() + settings.tickNanos() / 2.0;
+    }
+
+    private long getUnansweredNanos(WorkerLink link, long nowNanos) {
+        return nowNanos - stalledNanos - link.unansweredSinceNanos;
+    }
+
     boolean isProbing() {
         return !probedLinks.isEmpty();
     }
@@ -249,7 +259,7 @@ final class HealthMonitor {
     void tick(long nowNanos, long ruleVersion) {
         if (!probedLinks.isEmpty()) {
             for (WorkerLink link : List.copyOf(probedLinks)) {
-                if (nowNanos - stalledNanos - link.unansweredSinceNanos > getSilenceTimeoutNanos()) {
+                if (getUnansweredNanos(link, nowNanos) > getSilenceTimeoutNanos()) {
                     markSilent(link, nowNanos);
                 } else {
                     probe(link, nowNanos);

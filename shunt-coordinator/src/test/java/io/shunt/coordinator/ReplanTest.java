@@ -40,6 +40,15 @@ class ReplanTest {
     }
 
     @Test
+    void duplicatesAnOverdueJoinBeforeSuspectingItsWorkerWhileOthersAreIdle() {
+        long requestId = cluster.screen(createScans(2), 150);
+        cluster.runUntilTask(JOINS).node.getLoop().pause();
+
+        assertThat(getTriggers(assertExactResult(cluster.await(requestId), createScans(2), 1)))
+                .containsExactly("initial", "time");
+    }
+
+    @Test
     void missesTheDeadlineWithoutReplanning() {
         TestCluster staticCluster = TestCluster.createWarm("static", Map.of());
         long requestId = staticCluster.screen(createScans(2), 150);

@@ -28,6 +28,7 @@ public final class Planner {
     /** On congested workers, smaller pieces would spend much of the remaining CPU on their packets. */
     private static final double MIN_PIECE_CPU_NANOS = MILLISECONDS.toNanos(2);
 
+    private static final double FULL_PIECE_UTILIZATION = 0.6;
     private static final int MAX_PIECE_ROW_COUNT = 512;
 
     /** Pieces together may exceed their size by this share of one piece. */
@@ -223,8 +224,10 @@ public final class Planner {
         return pieces;
     }
 
-    private static long getPieceNanos(PlanContext context) {
-        return Math.clamp(context.slackNanos() / 20, MIN_PIECE_NANOS, MAX_PIECE_NANOS);
+    /** Idle workers can spare the packets of short pieces, which finish sooner and reveal a straggler sooner. */
+    private long getPieceNanos(PlanContext context) {
+        double idleLimitNanos = model.getJoinPool().getUtilization() / FULL_PIECE_UTILIZATION * MAX_PIECE_NANOS;
+        return Math.clamp(Math.min(context.slackNanos() / 20, (long) idleLimitNanos), MIN_PIECE_NANOS, MAX_PIECE_NANOS);
     }
 
     /** Predicts the time from when {@code rows} are scored until they are joined. */
