@@ -16,14 +16,17 @@ import org.jspecify.annotations.Nullable;
  * "progress"; at all other times the event loop owns it.
  */
 final class ActiveTask {
-    /** A sweep's deadline counts as this much later, so that screens go first unless their deadline is far away. */
-    private static final long SWEEP_HANDICAP_NANOS = MILLISECONDS.toNanos(400);
+    /**
+     * A screen is due after this share of its timeout, and a sweep at its deadline. So screens go first, except that a
+     * sweep that is about to miss can delay one by at most this share.
+     */
+    private static final double SCREEN_DUE_SHARE = 1.0 / 3;
 
     private static final long MIN_REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(8);
     private static final long MAX_REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(40);
 
-    static final Comparator<ActiveTask> EARLIEST_DEADLINE_FIRST =
-            Comparator.<ActiveTask>comparingLong(task -> task.priorityNanos).thenComparingLong(task -> task.sequence);
+    static final Comparator<ActiveTask> EARLIEST_DUE_FIRST =
+            Comparator.<ActiveTask>comparingLong(task -> task.dueNanos).thenComparingLong(task -> task.sequence);
 
     /** Task ids are unique for each coordinator. */
     record Key(Peer coordinator, long taskId) {}
@@ -34,7 +37,7 @@ final class ActiveTask {
     /** When the coordinator sent the task, apart from the usual network delay. */
     final long sentAtNanos;
 
-    private final long priorityNanos;
+    private final long dueNanos;
     private final long sequence;
 
     List<ByteString> payloads;
@@ -58,7 +61,7 @@ final class ActiveTask {
         this.request = request;
         this.arrivalNanos = arrivalNanos;
         this.sentAtNanos = arrivalNanos - delayNanos;
-        this.priorityNanos = getDeadlineNanos() + (request.getSweep() ? SWEEP_HANDICAP_NANOS : 0);
+        this.dueNanos = sentAtNanos + (long) (request.getTimeoutNanos() * (request.getSweep() ? 1 : SCREEN_DUE_SHARE));
         this.sequence = sequence;
         this.payloads = request.getPayloadsList();
         this.reportedAtNanos = arrivalNanos;

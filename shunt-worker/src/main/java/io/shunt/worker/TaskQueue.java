@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The tasks of a worker in order of deadline, and their predicted CPU time. */
 final class TaskQueue {
     private final Map<ActiveTask.Key, ActiveTask> taskByKey = new LinkedHashMap<>();
-    private final NavigableSet<ActiveTask> runnableTasks = new TreeSet<>(ActiveTask.EARLIEST_DEADLINE_FIRST);
+    private final NavigableSet<ActiveTask> runnableTasks = new TreeSet<>(ActiveTask.EARLIEST_DUE_FIRST);
     private final Set<ActiveTask> suspendedTasks = new LinkedHashSet<>();
     private long requestBytes;
     private long screenBacklogNanos;
@@ -86,7 +86,7 @@ final class TaskQueue {
     void forEachTaskOf(Peer coordinator, ObjLongConsumer<ActiveTask> visitor) {
         long precedingNanos = 0;
         for (ActiveTask task : taskByKey.values().stream()
-                .sorted(ActiveTask.EARLIEST_DEADLINE_FIRST)
+                .sorted(ActiveTask.EARLIEST_DUE_FIRST)
                 .toList()) {
             if (task.key.coordinator().equals(coordinator)) {
                 visitor.accept(task, precedingNanos);

@@ -78,7 +78,16 @@ class WorkerTest {
 
     @Test
     void runsScreensBeforeSweepsAndEarlierDeadlinesFirst() {
-        run(100, createTask(1, 3, 100).setSweep(true), createTask(2, 3, 300), createTask(3, 3, 200));
+        run(100, createTask(1, 3, 110).setSweep(true), createTask(2, 3, 300), createTask(3, 3, 200));
+
+        assertThat(outputs.stream().filter(output -> output.getRemainingNanos() == 0))
+                .extracting(TaskOutput::getTaskId)
+                .containsExactly(3L, 2L, 1L);
+    }
+
+    @Test
+    void runsASweepFirstWhoseDeadlineIsWithinAThirdOfAScreensTimeout() {
+        run(100, createTask(1, 3, 300), createTask(2, 3, 90).setSweep(true), createTask(3, 3, 200));
 
         assertThat(outputs.stream().filter(output -> output.getRemainingNanos() == 0))
                 .extracting(TaskOutput::getTaskId)
