@@ -124,3 +124,63 @@ Also in the simulator, on slow at 7,300 scans/s with three seeds, 107 missed swe
 share of screens, 76 when screens avoided long sweep queues more strongly, and 65 with both and no such term for sweeps. The seeds differ by more than that.
 
 Pacing pins by their measured latency was removed again: a lagging coordinator measures its own lag, and pins less just when it needs to finish queries.
+
+## The floor of one ideal queue
+
+A throwaway model served `rack-stampede`'s arrivals during the slow rack from one fluid queue: screens first, then the earliest deadline, and the largest sweep
+dropped when the set was infeasible. It has no stale views, no pieces and no other faults. "Lead" is the time that a sweep spends outside that queue, on its pin,
+reads and replies. Each cell is the share of 150,000 sweeps that missed.
+
+| Scans/s | Join cores | Lead 0 | 60 ms | 120 ms |
+| --- | --- | --- | --- | --- |
+| 6,500 (T2) | 12.1: the stand-ins alone | 0 | 0 | 0 |
+| 6,500 | 11.5: less the real work on each row | 0 | 0 | 0.004% |
+| 6,500 | 10.9: less the packets too, as under `cgroup` limits | 0.005% | 0.015% | 0.057% |
+| 7,150 (T3) | 12.1 | 0.003% | 0.009% | 0.035% |
+| 7,150 | 11.5 | 0.048% | 0.11% | 0.24% |
+| 7,150 | 10.9 | 0.54% | 0.80% | 1.2% |
+
+So T3's 0.01% needs an engine that costs the join workers nothing, and T2's is at the floor under `cgroup` limits.
+
+## Sweeps that starve behind screens
+
+In overload, about a sixth of the admitted sweeps timed out with nearly all their rows joined. Screens took half of the join capacity, but all the time of
+some workers, and a sweep's deadline counted as 400 ms later than a screen's. Simulator, four seeds each; "t3" is slow at 7,150 scans/s.
+
+| Order on a worker | over: admitted sweeps that timed out | over: rows/s | over: screens missed | t3: sweeps missed, of 4,790 |
+| --- | --- | --- | --- | --- |
+| A sweep's deadline counts 400 ms later | 112 | 29,888 | 0 | 8 |
+| 130 ms later | 2 | 32,327 | 0 | 4 |
+| 60 ms later | 99 | 28,031 | 16,706 | 6 |
+| A screen is due after 30% of its timeout | 7 | 32,448 | 0 | 3 |
+| After 42% | 3 | 32,468 | 0 | 4 |
+
+A fixed offset works only between two cliffs that depend on the workload's deadlines. The share bounds a screen's delay for any deadlines, and is a third.
+**Wrong guess, earlier: that admission was too lax.** No setting of it had changed the goodput.
+
+## 120 random workloads
+
+A throwaway generator drew clusters of 3 to 20 join workers, costs, deadlines, round trips and two timed faults each, at 40 to 72% of the capacity that a failed rack leaves.
+100 of 120 simulated runs of 11 s had no miss. Most of the other 128 misses involved a row that cost 10 to 60 times the mean. Such a row looks like a slowed worker, so it was
+moved from one weak node to the next, and each move burned it again.
+
+| Change, on top of the row above | Screens missed | Sweeps missed | Mean `sweep` p99, ms |
+| --- | --- | --- | --- |
+| None | 54 | 74 | 228 |
+| A costly score raises the row's join estimate; a worker counts an overdue slice in its backlog | 55 | 68 | 225 |
+| A stall raises the rows' estimates; rows that are too slow on intake nodes are fused | 51 | 52 | 222 |
+| Short pieces and early duplicates on idle workers, and the limit below | 37 | 54 | 219 |
+
+The counts come in clumps, so only the whole gain is clear. The first three rows, with the scoring window and the smallest piece, took t3 from 16 missed sweeps to 8.
+Attributing a whole stall to its rows inflated the backlog of large fragments threefold, and made admission refuse small sweeps, so at most 60 ms count.
+Not built: a worker that reports its running slice's CPU time, which would tell a costly row from a slow processor at once.
+
+## The tail of `fanout-tail`
+
+A paused join worker cost a sweep about 65 ms: its piece's 20 ms, 10 of grace, and 28 until the probe's timeout, which is long because workers answer between slices.
+
+| Simulator, four or five seeds of 20 s | `sweep` p50 | p99 | Packets/s |
+| --- | --- | --- | --- |
+| Before | 57 | 122 | 32,700 |
+| A duplicate once the probe is later than nine in ten are | 57 | 114 | 32,800 |
+| Also pieces that shrink with the utilization | 48 | 89 | 33,600 |

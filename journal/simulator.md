@@ -117,3 +117,11 @@ One-line defects in the engine, 150 seeds each:
 | A pin from one replica | 21 (P3, P7) |
 | A worker joins with its newest version | 75 (P1, invariants) |
 | A pin without write-back | **0**, and 0 of 500 with lagging followers. Only a scripted test can cover it |
+
+## The bound for excused misses
+
+The liveness check first excused a `lookback` miss above a join load of 0.85, a bound that had been lowered from 0.9 to pass seed 8029. A review rejected that: only a load above 1
+shows that no schedule could have met the deadline, so anything less loosened the test. With a bound of 1, seed 8029 failed, and its trace showed a defect. Scoring and the join shared
+one window, so the intake node idled while a join was queued, and the join worker then idled during scoring. Each stage now has its own window.
+
+Neither check had noticed a worker that stays suspect, because the others can carry the load. Each seed now checks that too.
