@@ -255,6 +255,9 @@ final class RowPipeline {
             }
             attempt.end(Attempt.State.COMPLETED, nowNanos);
             engine.metrics.recordCompletion(attempt.fragment, nowNanos - attempt.startNanos);
+            if (!attempt.fragment.rows().isEmpty()) {
+                engine.model.recordCompletion(attempt.fragment, nowNanos - attempt.startNanos, query.isSweep());
+            }
             supervisor.recordFirstAttempt(attempt, nowNanos);
         }
     }

@@ -1,15 +1,27 @@
 package io.shunt.planner;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.List;
 
 /** Everything that one coordinator has learned about its workers and about the cost of rows. */
 public final class CostModel {
+    private static final double RESIDUAL_GAIN = 1.0 / 256;
+
+    /** A larger error is a straggler, which must not make others look on time. */
+    private static final long MAX_RESIDUAL_NANOS = MILLISECONDS.toNanos(15);
+
     private final RowCostModel scoreCosts;
     private final RowCostModel joinCosts;
     private NodePool intakePool = new NodePool(List.of(), 0, 1);
     private NodePool joinPool = new NodePool(List.of(), 0, 1);
 
     private final boolean spreadsCoordinators;
+
+    /** The time that fragments take beyond their other estimates, such as a reply's wait for the coordinator's tick. */
+    private double screenResidualNanos;
+
+    private double sweepResidualNanos;
 
     public CostModel(Policy policy) {
         spreadsCoordinators = policy.selection() != Policy.Selection.GLOBAL_MINIMUM;
@@ -60,6 +72,16 @@ public final class CostModel {
         return node.getMachineClass() == MachineClass.INTAKE ? intakePool : joinPool;
     }
 
+    /** Learns the systematic error of the predicted durations from a fragment that took {@code actualNanos}. */
+    public void recordCompletion(Fragment<?> fragment, long actualNanos, boolean sweep) {
+        double stepNanos = RESIDUAL_GAIN * Math.min(actualNanos - fragment.durationNanos(), MAX_RESIDUAL_NANOS);
+        if (sweep) {
+            sweepResidualNanos = Math.clamp(sweepResidualNanos + stepNanos, 0, MAX_RESIDUAL_NANOS);
+        } else {
+            screenResidualNanos = Math.clamp(screenResidualNanos + stepNanos, 0, MAX_RESIDUAL_NANOS);
+        }
+    }
+
     /** Estimates the CPU time of the stages that {@code row} still needs, with or without its join. */
     public long estimateCpuNanos(PlannedRow row, boolean joins) {
         long usualNanos = (row.isScored() ? 0 : scoreCosts.estimateCpuNanos(row.getStreamHash()))
@@ -80,6 +102,7 @@ public final class CostModel {
         NodePool pool = getPool(node);
         double share = context.sweep() ? pool.getPrecedingShare(context.slackNanos()) : 1;
         return node.predictRoundTripNanos(context.nowNanos())
+                + (long) (context.sweep() ? sweepResidualNanos : screenResidualNanos)
                 + (long) (share * pool.predictWaitNanos(node, context.nowNanos(), context.sweep()));
     }
 

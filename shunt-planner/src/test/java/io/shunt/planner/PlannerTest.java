@@ -112,6 +112,18 @@ class PlannerTest {
     }
 
     @Test
+    void learnsAConstantErrorOfItsPredictions() {
+        List<TestRow> rows = createRows(2, true);
+        long actualNanos = planner.plan(rows, createContext(1)).durationNanos() + 3_000_000;
+        for (int sample = 0; sample < 2_000; sample++) {
+            model.recordCompletion(
+                    planner.plan(rows, createContext(1)).fragments().getFirst(), actualNanos, true);
+        }
+
+        assertThat(planner.plan(rows, createContext(1)).durationNanos()).isCloseTo(actualNanos, within(50_000L));
+    }
+
+    @Test
     void learnsTheCostOfAHeavyStream() {
         for (int sample = 0; sample < 20; sample++) {
             model.getJoinCosts().record(7, 8_000_000);
