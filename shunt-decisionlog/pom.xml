@@ -21,6 +21,10 @@
       <artifactId>shunt-json</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-storage</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>

@@ -34,7 +34,7 @@ public final class DecisionLog implements QueryObserver {
 
     private static final Logger LOG = LoggerFactory.getLogger(DecisionLog.class);
     private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final int WRITE_SIZE_BYTES = 256 << 10;
+    private static final int WRITE_SIZE_BYTES = 512 << 10;
 
     /** Retaining small screens made young collections the coordinator's largest cost. See journal/roofline.md. */
     private static final int MAX_INLINE_ROW_COUNT = 32;

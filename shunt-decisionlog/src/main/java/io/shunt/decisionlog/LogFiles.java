@@ -2,8 +2,8 @@ package io.shunt.decisionlog;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.shunt.storage.BulkFileWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,7 +24,7 @@ final class LogFiles implements Closeable {
     private final Path directory;
     private final long maxBytes;
     private final Supplier<byte[]> header;
-    private @Nullable FileChannel channel;
+    private @Nullable BulkFileWriter writer;
 
     /** {@code header} supplies the first line of each file. */
     LogFiles(Path directory, long maxBytes, Supplier<byte[]> header) {
@@ -57,25 +57,24 @@ final class LogFiles implements Closeable {
 
     /** Appends all of {@code lines}, or throws and appends none. */
     void append(ByteBuffer lines) throws IOException {
-        if (channel != null && channel.position() + lines.remaining() > maxBytes / FILES_PER_LOG) {
+        if (writer != null && writer.getChannel().size() + lines.remaining() > maxBytes / FILES_PER_LOG) {
             close();
         }
-        if (channel == null) {
-            channel = createFile();
+        if (writer == null) {
+            writer = createFile();
         }
-        long validSize = channel.position();
+        long validSize = writer.getChannel().size();
         try {
-            ByteBuffer[] buffers = {ByteBuffer.wrap(validSize == 0 ? header.get() : new byte[0]), lines};
-            while (lines.hasRemaining()) {
-                channel.write(buffers);
-            }
+            byte[] prefix = validSize == 0 ? header.get() : new byte[0];
+            writer.write(ByteBuffer.wrap(prefix), validSize);
+            writer.write(lines, validSize + prefix.length);
         } catch (IOException e) {
-            channel.truncate(validSize);
+            writer.getChannel().truncate(validSize);
             throw e;
         }
     }
 
-    private FileChannel createFile() throws IOException {
+    private BulkFileWriter createFile() throws IOException {
         Files.createDirectories(directory);
         List<Path> files = list(directory);
         long totalBytes = maxBytes / FILES_PER_LOG;
@@ -91,17 +90,17 @@ final class LogFiles implements Closeable {
             sequence = Long.parseLong(name, PREFIX.length(), name.length() - SUFFIX.length(), 10) + 1;
         }
         String digits = Long.toString(sequence);
-        return FileChannel.open(
-                directory.resolve(PREFIX + "0".repeat(10 - digits.length()) + digits + SUFFIX), CREATE_NEW, WRITE);
+        return new BulkFileWriter(
+                directory.resolve(PREFIX + "0".repeat(10 - digits.length()) + digits + SUFFIX), CREATE_NEW);
     }
 
     /** Syncs and closes the current file. The next append starts another. */
     @Override
     public void close() throws IOException {
-        try (FileChannel closing = channel) {
-            channel = null;
+        try (BulkFileWriter closing = writer) {
+            writer = null;
             if (closing != null) {
-                closing.force(false);
+                closing.getChannel().force(false);
             }
         }
     }

@@ -46,11 +46,19 @@ final class Blocks {
         byte[] blocks = new byte[buffer.getSize() + maxBlockCount * HEADER_BYTES];
         int blockOffset = 0;
         for (int start = 0; start < buffer.getSize(); ) {
+            // The copy streams rows that another thread wrote into the cache, where following their lengths is cheap.
+            int copiedLength = Math.min(TARGET_CONTENT_BYTES, buffer.getSize() - start);
+            System.arraycopy(rows, start, blocks, blockOffset + HEADER_BYTES, copiedLength);
             int end = start;
-            while (end < buffer.getSize() && end - start < TARGET_CONTENT_BYTES) {
+            while (end - start < copiedLength) {
                 end += Rows.getLength(rows, end);
             }
-            System.arraycopy(rows, start, blocks, blockOffset + HEADER_BYTES, end - start);
+            System.arraycopy(
+                    rows,
+                    start + copiedLength,
+                    blocks,
+                    blockOffset + HEADER_BYTES + copiedLength,
+                    end - start - copiedLength);
             Bytes.putInt(blocks, blockOffset + COMMIT_OFFSET, commitOffset);
             writeHeader(blocks, blockOffset, HEADER_BYTES + end - start, timestamp);
             blockOffset += getLength(blocks, blockOffset);

@@ -2,7 +2,6 @@ package io.shunt.storage;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -21,12 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileDisk implements Disk {
     private static final int MAX_EXTENSION_BYTES = 256 << 10;
-    /** Bounds the native buffer that the JDK keeps for each writing thread. */
-    private static final int MAX_WRITE_BYTES = 256 << 10;
 
     private final ByteBuffer zeros = ByteBuffer.allocateDirect(MAX_EXTENSION_BYTES);
     private final Path directory;
-    private @Nullable FileChannel openChannel;
+    private @Nullable BulkFileWriter openWriter;
     private String openName = "";
     private long openLength;
     private boolean directorySynced;
@@ -56,23 +53,19 @@ public final class FileDisk implements Disk {
 
     @Override
     public void write(String name, int offset, byte[] content) throws IOException {
-        FileChannel channel = openFile(name);
-        for (int start = 0; start < content.length; ) {
-            int length = Math.min(MAX_WRITE_BYTES, content.length - start);
-            start += channel.write(ByteBuffer.wrap(content, start, length), (long) offset + start);
-        }
+        BulkFileWriter writer = openFile(name);
+        writer.write(ByteBuffer.wrap(content), offset);
         int end = offset + content.length;
-        if (end > openLength && content.length > MAX_EXTENSION_BYTES / 4) {
-            // The zeros would double the bytes, and save few of these syncs their metadata.
-            openLength = end;
-        } else if (end > openLength) {
-            openLength = (long) end + channel.write(zeros.clear().limit(Math.min(end, MAX_EXTENSION_BYTES)), end);
+        if (end > openLength) {
+            // After a large write, zeros would double the bytes and spare few syncs their metadata.
+            int zeroCount = content.length >= BulkFileWriter.MIN_DIRECT_BYTES ? 0 : Math.min(end, MAX_EXTENSION_BYTES);
+            openLength = (long) end + writer.getChannel().write(zeros.clear().limit(zeroCount), end);
         }
     }
 
     @Override
     public void sync(String name) throws IOException {
-        openFile(name).force(false);
+        openFile(name).getChannel().force(false);
         if (!directorySynced) {
             syncDirectory(directory);
             directorySynced = true;
@@ -85,22 +78,22 @@ public final class FileDisk implements Disk {
         Files.deleteIfExists(directory.resolve(name));
     }
 
-    private FileChannel openFile(String name) throws IOException {
-        if (openChannel == null || !openName.equals(name)) {
+    private BulkFileWriter openFile(String name) throws IOException {
+        if (openWriter == null || !openName.equals(name)) {
             closeFile();
-            openChannel = FileChannel.open(directory.resolve(name), CREATE, WRITE);
+            openWriter = new BulkFileWriter(directory.resolve(name), CREATE);
             openName = name;
             directorySynced = false;
-            openLength = openChannel.size();
+            openLength = openWriter.getChannel().size();
         }
-        return openChannel;
+        return openWriter;
     }
 
     private void closeFile() throws IOException {
-        FileChannel channel = openChannel;
-        openChannel = null;
-        if (channel != null) {
-            channel.close();
+        BulkFileWriter writer = openWriter;
+        openWriter = null;
+        if (writer != null) {
+            writer.close();
         }
     }
 

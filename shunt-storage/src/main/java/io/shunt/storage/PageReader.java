@@ -82,27 +82,15 @@ final class PageReader {
     private static RowPage readCache(NavigableMap<Long, Bucket> buckets, RowCursor cursor, RowFilter filter) {
         var output = new RowBuffer();
         for (Map.Entry<Long, Bucket> entry : buckets.entrySet()) {
-            RowSet cachedRows = requireNonNull(entry.getValue().cachedRows);
-            byte[] rows = cachedRows.getBuffer().getArray();
-            int offset = entry.getKey() == cursor.getSecond() ? cursor.getCacheOffset() : 0;
-            for (int zoneIndex = 0; zoneIndex < cachedRows.getZoneCount(); zoneIndex++) {
-                int endOffset = cachedRows.getZoneEndOffset(zoneIndex);
-                if (!cachedRows.mayMatch(zoneIndex, filter)) {
-                    offset = Math.max(offset, endOffset);
-                }
-                for (; offset < endOffset; offset += Rows.getLength(rows, offset)) {
-                    if (filter.matches(rows, offset)) {
-                        if (output.getSize() >= TARGET_PAGE_BYTES) {
-                            return RowPage.newBuilder()
-                                    .setRows(output.asByteString())
-                                    .setNextCursor(RowCursor.newBuilder()
-                                            .setSecond(entry.getKey())
-                                            .setCacheOffset(offset))
-                                    .build();
-                        }
-                        output.append(rows, offset);
-                    }
-                }
+            int startPosition = entry.getKey() == cursor.getSecond() ? cursor.getCacheOffset() : 0;
+            int nextPosition = requireNonNull(entry.getValue().cachedRows)
+                    .copyMatches(filter, startPosition, output, TARGET_PAGE_BYTES);
+            if (nextPosition >= 0) {
+                return RowPage.newBuilder()
+                        .setRows(output.asByteString())
+                        .setNextCursor(
+                                RowCursor.newBuilder().setSecond(entry.getKey()).setCacheOffset(nextPosition))
+                        .build();
             }
         }
         return RowPage.newBuilder().setRows(output.asByteString()).build();

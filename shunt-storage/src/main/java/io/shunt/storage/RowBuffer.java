@@ -6,8 +6,16 @@ import java.util.Arrays;
 
 /** A growable sequence of {@link Rows}. */
 final class RowBuffer {
-    private byte[] array = new byte[0];
+    private byte[] array;
     private int size;
+
+    RowBuffer() {
+        this(0);
+    }
+
+    RowBuffer(int capacityBytes) {
+        array = new byte[capacityBytes];
+    }
 
     /** Returns the backing array, which the next append can replace. */
     byte[] getArray() {

@@ -1,31 +1,47 @@
 package io.shunt.storage;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
-/** Distinct rows in order of insertion. It has no object per row, so it adds nothing to a collector's pause. */
+/**
+ * Distinct rows in order of insertion. It has no object per row, so it adds nothing to a collector's pause, and it grows
+ * by chunks, so it copies no large array. A row's position is its chunk's index times the chunk size, plus its offset.
+ */
 final class RowSet {
+    private static final int MIN_SLOT_COUNT = 16;
     private static final int ZONE_ROW_COUNT = 64;
     private static final int ZONE_FIELD_COUNT = 3;
 
-    private final RowBuffer buffer = new RowBuffer();
+    private final CacheMemory memory;
+
+    /** The first chunk grows from nothing. A row that is larger than a chunk extends the one that it starts. */
+    private final List<RowBuffer> chunks = new ArrayList<>(List.of(new RowBuffer()));
 
     /**
      * An open-addressing table. A slot has 32 bits of the key, so that a probe rarely reads a row, and then the row's
-     * offset plus 1. 0 is a free slot.
+     * position plus 1. 0 is a free slot.
      */
-    private long[] slots = new long[16];
+    private long[] slots;
 
-    /** For each run of {@link #ZONE_ROW_COUNT} rows: the offset after it, and its lowest and highest {@code scanned_at}. */
+    /** For each run of rows in one chunk: the position of its first row, and its lowest and highest {@code scanned_at}. */
     private long[] zones = new long[ZONE_FIELD_COUNT];
 
+    private int zoneCount;
     private int rowCount;
+    private long chunkBytes;
 
-    RowBuffer getBuffer() {
-        return buffer;
+    RowSet(CacheMemory memory, int expectedRowCount) {
+        this.memory = memory;
+        this.slots = memory.takeSlots(Math.max(MIN_SLOT_COUNT, 4 * Integer.highestOneBit(expectedRowCount)));
+    }
+
+    int getRowCount() {
+        return rowCount;
     }
 
     long getMemoryBytes() {
-        return buffer.getArray().length + (long) Long.BYTES * (slots.length + zones.length);
+        return chunkBytes + (long) Long.BYTES * (slots.length + zones.length);
     }
 
     /** Copies the row at {@code offset} of {@code rows} and returns true, unless the set has its key. */
@@ -39,56 +55,106 @@ final class RowSet {
                 return false;
             }
         }
-        slots[index] = keyHigh << Integer.SIZE | (buffer.append(rows, offset) + 1);
-        extendZone(Rows.getEpochNanos(rows, offset));
+        int position = appendRow(rows, offset);
+        slots[index] = keyHigh << Integer.SIZE | (position + 1);
+        extendZones(position, Rows.getEpochNanos(rows, offset));
         if (++rowCount > slots.length / 2) {
             growTable();
         }
         return true;
     }
 
-    int getZoneCount() {
-        return Math.ceilDiv(rowCount, ZONE_ROW_COUNT);
+    /**
+     * Reads the first slot of each of {@code rows}, and returns a value that only keeps the reads from being optimized
+     * away. Their cache misses overlap here, and would follow one another in {@link #add}.
+     */
+    long prefetchSlots(byte[] rows) {
+        long sum = 0;
+        for (int offset = 0; offset < rows.length; offset += Rows.getLength(rows, offset)) {
+            sum += slots[(int) Rows.getKeyHigh(rows, offset) & (slots.length - 1)];
+        }
+        return sum;
     }
 
-    int getZoneEndOffset(int zoneIndex) {
-        return (int) zones[ZONE_FIELD_COUNT * zoneIndex];
+    /**
+     * Appends the rows from {@code startPosition} on that match {@code filter}, while {@code output} is below
+     * {@code targetBytes}. Returns the position of the first matching row that is left, or -1 if there is none.
+     */
+    int copyMatches(RowFilter filter, int startPosition, RowBuffer output, int targetBytes) {
+        for (int zone = 0; zone < ZONE_FIELD_COUNT * zoneCount; zone += ZONE_FIELD_COUNT) {
+            if (!filter.overlaps(zones[zone + 1], zones[zone + 2])) {
+                continue;
+            }
+            RowBuffer chunk = chunks.get((int) zones[zone] / CacheMemory.CHUNK_BYTES);
+            byte[] rows = chunk.getArray();
+            int offset = (int) zones[zone] % CacheMemory.CHUNK_BYTES;
+            int chunkPosition = (int) zones[zone] - offset;
+            long nextZonePosition = zone + ZONE_FIELD_COUNT < ZONE_FIELD_COUNT * zoneCount
+                    ? zones[zone + ZONE_FIELD_COUNT]
+                    : Long.MAX_VALUE;
+            long endOffset = Math.min(chunk.getSize(), nextZonePosition - chunkPosition);
+            for (offset = Math.max(offset, startPosition - chunkPosition);
+                    offset < endOffset;
+                    offset += Rows.getLength(rows, offset)) {
+                if (filter.matches(rows, offset)) {
+                    if (output.getSize() >= targetBytes) {
+                        return chunkPosition + offset;
+                    }
+                    output.append(rows, offset);
+                }
+            }
+        }
+        return -1;
     }
 
-    /** Returns false if no row of the zone can match {@code filter}. */
-    boolean mayMatch(int zoneIndex, RowFilter filter) {
-        return filter.overlaps(zones[ZONE_FIELD_COUNT * zoneIndex + 1], zones[ZONE_FIELD_COUNT * zoneIndex + 2]);
-    }
-
-    void clear() {
-        buffer.clear();
-        Arrays.fill(slots, 0);
-        rowCount = 0;
+    /** Returns the arrays for reuse. The set must not be used afterwards. */
+    void release() {
+        chunks.forEach(memory::returnChunk);
+        memory.returnSlots(slots);
     }
 
     private static int getHash(long slot) {
         return (int) (slot >>> Integer.SIZE);
     }
 
-    private boolean hasKey(int offset, long keyHigh, long keyLow) {
-        return Rows.getKeyHigh(buffer.getArray(), offset) == keyHigh
-                && Rows.getKeyLow(buffer.getArray(), offset) == keyLow;
+    private boolean hasKey(int position, long keyHigh, long keyLow) {
+        byte[] rows = chunks.get(position / CacheMemory.CHUNK_BYTES).getArray();
+        int offset = position % CacheMemory.CHUNK_BYTES;
+        return Rows.getKeyHigh(rows, offset) == keyHigh && Rows.getKeyLow(rows, offset) == keyLow;
     }
 
-    private void extendZone(long epochNanos) {
-        int start = rowCount / ZONE_ROW_COUNT * ZONE_FIELD_COUNT;
-        if (start == zones.length) {
-            zones = Arrays.copyOf(zones, 2 * zones.length);
+    private int appendRow(byte[] rows, int offset) {
+        RowBuffer chunk = chunks.getLast();
+        if (chunk.getSize() > 0 && chunk.getSize() + Rows.getLength(rows, offset) > CacheMemory.CHUNK_BYTES) {
+            chunk = memory.takeChunk();
+            chunks.add(chunk);
+            chunkBytes += chunk.getArray().length;
         }
-        boolean isFirstRow = rowCount % ZONE_ROW_COUNT == 0;
-        zones[start] = buffer.getSize();
-        zones[start + 1] = isFirstRow ? epochNanos : Math.min(zones[start + 1], epochNanos);
-        zones[start + 2] = isFirstRow ? epochNanos : Math.max(zones[start + 2], epochNanos);
+        chunkBytes -= chunk.getArray().length;
+        int chunkOffset = chunk.append(rows, offset);
+        chunkBytes += chunk.getArray().length;
+        return (chunks.size() - 1) * CacheMemory.CHUNK_BYTES + chunkOffset;
+    }
+
+    private void extendZones(int position, long epochNanos) {
+        if (rowCount % ZONE_ROW_COUNT == 0 || position % CacheMemory.CHUNK_BYTES == 0) {
+            int zone = ZONE_FIELD_COUNT * zoneCount++;
+            if (zone == zones.length) {
+                zones = Arrays.copyOf(zones, 2 * zones.length);
+            }
+            zones[zone] = position;
+            zones[zone + 1] = epochNanos;
+            zones[zone + 2] = epochNanos;
+        } else {
+            int zone = ZONE_FIELD_COUNT * (zoneCount - 1);
+            zones[zone + 1] = Math.min(zones[zone + 1], epochNanos);
+            zones[zone + 2] = Math.max(zones[zone + 2], epochNanos);
+        }
     }
 
     private void growTable() {
         long[] oldSlots = slots;
-        slots = new long[2 * oldSlots.length];
+        slots = memory.takeSlots(2 * oldSlots.length);
         int mask = slots.length - 1;
         for (long slot : oldSlots) {
             if (slot != 0) {

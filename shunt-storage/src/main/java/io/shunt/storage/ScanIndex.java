@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The buckets of every group, and the cache of their rows. A bucket is cached from its creation until it is evicted, and
@@ -19,17 +18,17 @@ final class ScanIndex {
     static final long MAX_CACHE_BYTES = 32 << 20;
     static final long MAX_CACHE_IDLE_NANOS = SECONDS.toNanos(30);
 
-    /** Bounds the copy that growing a bucket's buffer makes. */
-    private static final int MAX_CACHED_BUCKET_BYTES = 12 << 20;
-
     private final EventLoop loop;
+    private final CacheMemory memory = new CacheMemory();
     private final Map<Integer, NavigableMap<Long, Bucket>> bucketsByGroup = new TreeMap<>();
     private final NavigableMap<Bucket.Id, Bucket> cachedBuckets =
             new TreeMap<>(Comparator.comparingLong(Bucket.Id::epochSecond).thenComparingInt(Bucket.Id::groupId));
     private long cacheBytes;
     private long rowCount;
-    /** The last evicted set. The next second reuses it, so that steady traffic promotes no garbage. */
-    private @Nullable RowSet spareRows;
+
+    /** Only keeps {@link #prefetch} from being optimized away. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchedSum;
 
     ScanIndex(EventLoop loop) {
         this.loop = loop;
@@ -54,18 +53,22 @@ final class ScanIndex {
         Bucket bucket = buckets.get(epochSecond);
         if (bucket == null) {
             bucket = new Bucket();
-            if (spareRows != null && buckets.containsKey(epochSecond - 1) && isNearPresent(epochSecond)) {
-                bucket.cachedRows = spareRows;
-                spareRows = null;
-            } else {
-                bucket.cachedRows = new RowSet();
-            }
+            Bucket previous = isNearPresent(epochSecond) ? buckets.get(epochSecond - 1) : null;
+            bucket.cachedRows = new RowSet(
+                    memory, previous == null || previous.cachedRows == null ? 0 : previous.cachedRows.getRowCount());
             cacheBytes += bucket.cachedRows.getMemoryBytes();
             buckets.put(epochSecond, bucket);
             cachedBuckets.put(new Bucket.Id(epochSecond, groupId), bucket);
         }
         bucket.lastWriteNanos = loop.nanoTime();
         return bucket;
+    }
+
+    /** Prepares {@code bucket} for {@link #addRow} with each of {@code rows}. */
+    void prefetch(Bucket bucket, byte[] rows) {
+        if (bucket.cachedRows != null) {
+            prefetchedSum += bucket.cachedRows.prefetchSlots(rows);
+        }
     }
 
     /** Caches a row if its bucket is cached. Returns false if the bucket is known to have the row already. */
@@ -77,9 +80,6 @@ final class ScanIndex {
         cacheBytes -= cachedRows.getMemoryBytes();
         boolean added = cachedRows.add(rows, offset);
         cacheBytes += cachedRows.getMemoryBytes();
-        if (cachedRows.getBuffer().getSize() > MAX_CACHED_BUCKET_BYTES) {
-            evict(new Bucket.Id(Rows.getEpochSecond(rows, offset), Rows.getGroupId(rows, offset)));
-        }
         while (cacheBytes > MAX_CACHE_BYTES) {
             // Sweeps read near the present, so a backfill or a scanner with a fast clock must not displace it.
             long nowSecond = MILLISECONDS.toSeconds(loop.wallTimeMillis());
@@ -110,6 +110,7 @@ final class ScanIndex {
     }
 
     void evictIdleBuckets() {
+        memory.shrink();
         long nowNanos = loop.nanoTime();
         cachedBuckets.entrySet().stream()
                 .filter(entry -> nowNanos - entry.getValue().lastWriteNanos > MAX_CACHE_IDLE_NANOS)
@@ -138,12 +139,7 @@ final class ScanIndex {
             RowSet rows = requireNonNull(bucket.cachedRows);
             bucket.cachedRows = null;
             cacheBytes -= rows.getMemoryBytes();
-            // A set that was mostly empty is oversized for the current rate.
-            if (rows.getMemoryBytes()
-                    <= Math.min(MAX_CACHE_BYTES / 2, 4L * rows.getBuffer().getSize())) {
-                rows.clear();
-                spareRows = rows;
-            }
+            rows.release();
         }
     }
 }

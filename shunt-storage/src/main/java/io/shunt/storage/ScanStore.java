@@ -158,7 +158,11 @@ final class ScanStore implements SegmentWriter.Owner {
                 continue;
             }
             if (bucket == null || epochSecond != bucketSecond) {
+                boolean isFirstBucket = bucket == null;
                 bucket = index.openBucket(Rows.getGroupId(rows, offset), epochSecond);
+                if (isFirstBucket) {
+                    index.prefetch(bucket, rows);
+                }
                 bucketSecond = epochSecond;
             }
             if (index.addRow(bucket, rows, offset)) {

@@ -3,6 +3,7 @@ package io.shunt.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -36,6 +37,24 @@ class DiskTest {
         disk.delete("b");
         disk.delete("b");
         assertThatThrownBy(() -> disk.read("b", 0, 1)).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void readsBackLargeAndSmallAppendsAtAnyAlignment() throws IOException {
+        var disk = new FileDisk(directory);
+        var random = new SplittableRandom(1);
+        var expected = new ByteArrayOutputStream();
+        for (int length : new int[] {128 << 10, 70_001, 1_500_000, 10, 300_000, 65_536, 4_096, 900_000}) {
+            byte[] content = new byte[length];
+            random.nextBytes(content);
+
+            disk.write("a", expected.size(), content);
+            disk.sync("a");
+
+            expected.write(content);
+            assertThat(Arrays.mismatch(disk.read("a", 0, expected.size()), expected.toByteArray()))
+                    .isEqualTo(-1);
+        }
     }
 
     @Test

@@ -1,0 +1,47 @@
+package io.shunt.storage;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+
+/**
+ * The arrays that evicted {@link RowSet}s have returned. The next seconds reuse them, so that steady traffic promotes
+ * no garbage. A chunk is created only while none is free, so the limit on the cache bounds the free ones too.
+ */
+final class CacheMemory {
+    static final int CHUNK_BYTES = 64 << 10;
+
+    private final Deque<RowBuffer> freeChunks = new ArrayDeque<>();
+    private long[] freeSlots = {};
+
+    RowBuffer takeChunk() {
+        return freeChunks.isEmpty() ? new RowBuffer(CHUNK_BYTES) : freeChunks.removeLast();
+    }
+
+    void returnChunk(RowBuffer chunk) {
+        if (chunk.getArray().length == CHUNK_BYTES) {
+            chunk.clear();
+            freeChunks.add(chunk);
+        }
+    }
+
+    /** Returns an array of zeros. */
+    long[] takeSlots(int length) {
+        if (freeSlots.length != length) {
+            return new long[length];
+        }
+        long[] slots = freeSlots;
+        freeSlots = new long[0];
+        Arrays.fill(slots, 0);
+        return slots;
+    }
+
+    void returnSlots(long[] slots) {
+        freeSlots = slots;
+    }
+
+    /** Drops a free chunk, so that the memory of a burst is released over some minutes. */
+    void shrink() {
+        freeChunks.pollFirst();
+    }
+}
