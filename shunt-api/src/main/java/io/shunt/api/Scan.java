@@ -72,12 +72,13 @@ public record Scan(
                     .formatted(field, value.length(), Limits.MAX_SCAN_FIELD_LENGTH));
         }
         // UTF-8 cannot encode an unpaired surrogate, so two different scans would share a row key.
-        for (int index = 0; index < value.length(); ) {
-            int codePoint = value.codePointAt(index);
-            if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
-                throw ShuntException.invalidArgument(field + " has an unpaired surrogate at index=" + index);
+        for (int index = 0; index < value.length(); index++) {
+            if (Character.isSurrogate(value.charAt(index))) {
+                if (Character.isBmpCodePoint(value.codePointAt(index))) {
+                    throw ShuntException.invalidArgument(field + " has an unpaired surrogate at index=" + index);
+                }
+                index++;
             }
-            index += Character.charCount(codePoint);
         }
         return value;
     }

@@ -3,7 +3,6 @@ package io.shunt.decisionlog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.shunt.api.Verdict;
 import io.shunt.coordinator.EndedQuery;
 import io.shunt.json.JsonOutput;
@@ -11,8 +10,10 @@ import io.shunt.json.ResultJson;
 import io.shunt.protocol.ScanFields;
 import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.wire.ScanRecord;
-import io.shunt.protocol.wire.Time;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -29,6 +30,9 @@ import tools.jackson.core.JsonGenerator;
  */
 final class RecordEncoder {
     static final int FORMAT = 1;
+
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long ONES = 0x0101_0101_0101_0101L;
 
     private static final byte[] SCREEN = encode("{\"type\":\"screen\",\"at\":");
     private static final byte[] SWEEP = encode("{\"type\":\"sweep\",\"at\":");
@@ -63,7 +67,7 @@ final class RecordEncoder {
                 // The leading 1 keeps the zeros, and becomes the point.
                 int pointOffset = size;
                 int divisor = nano % 1_000_000 == 0 ? 1_000_000 : nano % 1_000 == 0 ? 1_000 : 1;
-                appendAscii(Integer.toString((1_000_000_000 + nano) / divisor));
+                appendNumber((1_000_000_000 + nano) / divisor);
                 buffer[pointOffset] = '.';
             }
             appendAscii("Z\"");
@@ -101,9 +105,9 @@ final class RecordEncoder {
         appendBytes(query.isSweep() ? SWEEP : SCREEN);
         decisionTime.append(Math.floorDiv(atMillis, 1_000), Math.floorMod(atMillis, 1_000) * 1_000_000);
         appendBytes(QUERY_ID);
-        appendAscii(HexFormat.of().toHexDigits(query.getQueryId()));
+        appendHex(query.getQueryId());
         appendBytes(RULE_VERSION);
-        appendAscii(Long.toString(query.getRuleVersion()));
+        appendNumber(query.getRuleVersion());
         appendBytes(requireNonNull(VERDICTS.get(decision.match().verdict())));
         List<String> ruleIds = decision.match().ruleIds();
         for (int index = 0; index < ruleIds.size(); index++) {
@@ -112,7 +116,7 @@ final class RecordEncoder {
         appendBytes(SCORES);
         for (int index = 0; index < scorerNames.size(); index++) {
             appendBytes(scorerNames.get(index));
-            appendAscii(decision.scores().get(index).toString());
+            appendNumber(decision.scores().get(index));
         }
         appendBytes(SCAN);
         for (int mask = scan.getPresenceMask(); mask != 0; mask &= mask - 1) {
@@ -141,38 +145,70 @@ final class RecordEncoder {
     private void appendScanField(ScanFields scan, int fieldNumber) {
         appendBytes(SCAN_FIELD_NAMES.get(fieldNumber - 1));
         switch (fieldNumber) {
-            case ScanRecord.SCANNED_AT_FIELD_NUMBER ->
-                appendScanTime(scan, scan.getStart(fieldNumber), scan.getEnd(fieldNumber));
-            case ScanRecord.WEIGHT_G_FIELD_NUMBER -> appendAscii(Long.toString(scan.getWeightG()));
-            case ScanRecord.VALUE_CENTS_FIELD_NUMBER -> appendAscii(Long.toString(scan.getValueCents()));
+            case ScanRecord.SCANNED_AT_FIELD_NUMBER -> {
+                Instant time = parser.decodeTime();
+                scanTime.append(time.getEpochSecond(), time.getNano());
+            }
+            case ScanRecord.WEIGHT_G_FIELD_NUMBER -> appendNumber(scan.getWeightG());
+            case ScanRecord.VALUE_CENTS_FIELD_NUMBER -> appendNumber(scan.getValueCents());
             case ScanRecord.COST_FACTOR_FIELD_NUMBER -> appendAscii(Double.toString(scan.getCostFactor()));
             default -> appendScanText(scan, fieldNumber);
         }
     }
 
-    private void appendScanTime(ScanFields scan, int start, int end) {
-        try {
-            Time time = Time.parser().parseFrom(scan.getBytes(), start, end - start);
-            scanTime.append(time.getEpochSecond(), time.getNano());
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("scanned_at of a validated scan is malformed", e);
-        }
-    }
-
+    /** Copies and examines 8 bytes at a time, which the padding of the scan allows. */
     private void appendScanText(ScanFields scan, int fieldNumber) {
         byte[] bytes = scan.getBytes();
         int start = scan.getStart(fieldNumber);
-        int end = scan.getEnd(fieldNumber);
-        for (int index = start; index < end; index++) {
-            if ((bytes[index] & 0xFF) < ' ' || bytes[index] == '"' || bytes[index] == '\\') {
+        int length = scan.getEnd(fieldNumber) - start;
+        reserve(length + 1 + Long.BYTES);
+        for (int offset = 0; offset < length; offset += Long.BYTES) {
+            long word = (long) WORD.get(bytes, start + offset);
+            if (findEscapedByte(word) < Math.min(Long.BYTES, length - offset)) {
                 appendBytes(encode(quote(scan.getText(fieldNumber))));
                 return;
             }
+            WORD.set(buffer, size + 1 + offset, word);
         }
-        reserve(end - start + 2);
-        buffer[size++] = '"';
-        appendBytes(bytes, start, end - start);
-        buffer[size++] = '"';
+        buffer[size] = '"';
+        buffer[size + 1 + length] = '"';
+        size += length + 2;
+    }
+
+    /** Returns the index of the first control character, quote or backslash in {@code word}, or 8. */
+    private static int findEscapedByte(long word) {
+        long flags = flagBytesBelow(word, ' ')
+                | flagBytesBelow(word ^ ONES * '"', 1)
+                | flagBytesBelow(word ^ ONES * '\\', 1);
+        return Long.numberOfTrailingZeros(flags) / Byte.SIZE;
+    }
+
+    /** Sets the high bit of the first byte that is below {@code limit}, and perhaps of later ones. */
+    private static long flagBytesBelow(long word, int limit) {
+        return (word - ONES * limit) & ~word & ONES << 7;
+    }
+
+    private void appendNumber(long value) {
+        if (value < 0 || value > Integer.MAX_VALUE) {
+            appendAscii(Long.toString(value));
+            return;
+        }
+        int digitCount = 1;
+        for (long limit = 10; limit <= value; limit *= 10) {
+            digitCount++;
+        }
+        reserve(digitCount);
+        for (int index = digitCount - 1, rest = (int) value; index >= 0; index--, rest /= 10) {
+            buffer[size + index] = (byte) ('0' + rest % 10);
+        }
+        size += digitCount;
+    }
+
+    private void appendHex(long value) {
+        reserve(Long.SIZE / 4);
+        for (int shift = Long.SIZE - 4; shift >= 0; shift -= 4) {
+            buffer[size++] = (byte) HexFormat.of().toLowHexDigit((int) (value >>> shift));
+        }
     }
 
     private void appendAscii(String text) {

@@ -7,6 +7,7 @@ import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
 import io.shunt.coordinator.EndedQuery;
+import io.shunt.json.JsonOutput;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.wire.Failure;
@@ -92,6 +93,21 @@ class DecisionLogTest {
                         .contains(
                                 "\"scanned_at\":\"" + time + "\"",
                                 "\"at\":\"" + Instant.ofEpochMilli(time.toEpochMilli()) + "\"");
+            }
+        }
+    }
+
+    @Test
+    void escapesEachCharacterAtEachOffsetAsTheGeneratorDoes() {
+        var encoder = new RecordEncoder(List.of("risk"));
+        for (char character = 0; character < 0x100; character++) {
+            for (int offset = 0; offset < 10; offset++) {
+                String parcel = "p".repeat(offset) + character + "q".repeat(character % 3);
+                var query = new Query(false, createScan(parcel), BLOCKED, 1);
+                encoder.addDecision(0, query, query.getDecision(0));
+
+                assertThat(UTF_8.decode(encoder.takeLines()).toString())
+                        .contains("\"parcel\":" + JsonOutput.format(json -> json.writeString(parcel)) + "}");
             }
         }
     }

@@ -36,6 +36,14 @@ public final class ScanParser {
         return fields;
     }
 
+    /** Returns the time of the scan that {@link #locateFields} was last given. */
+    public Instant decodeTime() {
+        Instant time = readTime();
+        return time != null && isCanonical
+                ? time
+                : ScanCodec.decodeRecord(ByteString.copyFrom(bytes, 0, size)).scannedAt();
+    }
+
     /** Decodes and validates a scan, and throws {@link ShuntException} if it is malformed or invalid. */
     public Scan decode(ByteString payload) {
         Scan scan = load(payload) ? createScan() : null;
