@@ -128,6 +128,8 @@ public final class NodeCommandLine {
         if (cores < 1 || (cores == 1 && !(role == NodeRole.COORDINATOR && affordsCompilers))) {
             return List.of("-XX:TieredStopAtLevel=1", "-Dshunt.warmUpRounds=100");
         }
-        return List.of("-Dshunt.warmUpRounds=300");
+        // C2 otherwise omits the branches that have not run yet. The first rule change or failover then discards the
+        // code of the busiest methods, and the node stalls in the interpreter just when it has extra work.
+        return List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-Dshunt.warmUpRounds=300");
     }
 }
