@@ -66,6 +66,14 @@ final class Router {
             List<CoordinatorLink> order = new ArrayList<>(members);
             Collections.swap(order, 0, getPreferredIndex(group, order.size()));
             Collections.shuffle(order.subList(1, order.size()), new SplittableRandom(group.getId()));
+            // The calls that a busy coordinator loses go first to one that no group prefers, and that no other group
+            // overflows to. Each coordinator then writes to the replicas of one group only.
+            for (int index = members.size() - 1; index >= groups.size(); index--) {
+                if (index % groups.size() == group.getId()) {
+                    order.remove(members.get(index));
+                    order.add(1, members.get(index));
+                }
+            }
             links.stream().filter(link -> link.getMember() == null).forEach(order::add);
             groupOrders.add(order);
             group.getStationsList().forEach(station -> linksByStation.put(station, order));

@@ -53,6 +53,23 @@ class RoutingTest {
     }
 
     @Test
+    void divertsEachGroupToASpareCoordinatorOfItsOwn() {
+        var large = new TestCluster(48);
+        large.runScreens(2_400, index -> index % 24);
+        large.exchanges.forEach(exchange -> exchange.getCoordinator().loadPerRequest = 0.3f);
+
+        large.runScreens(12_000, index -> index % 24);
+
+        assertThat(large.coordinators)
+                .allSatisfy(coordinator -> assertThat(coordinator.exchanges.stream()
+                                .map(exchange -> ScanCodec.decode(
+                                                exchange.request.getScreen().getScans(0))
+                                        .station())
+                                .distinct())
+                        .hasSize(1));
+    }
+
+    @Test
     void movesMostOfAGroupAwayFromASlowCoordinator() {
         cluster.get(0).loadPerRequest = 0.25f;
         cluster.runScreens(12_000, index -> index % 6);

@@ -28,6 +28,9 @@ final class QueryScheduler {
     private static final double MIN_OVERLAP_SHARE = 0.1;
     private static final double MIN_DEFERRAL_OVERLAP_SHARE = 0.8;
 
+    /** After a batch this large, throughput limits the coordinator more than latency does, so batches are further apart. */
+    private static final int MIN_BULK_REQUEST_COUNT = 64;
+
     /** Input waits for a tick only while every deadline spans this many ticks. */
     private static final int MIN_TICKS_PER_DEADLINE = 25;
 
@@ -56,6 +59,8 @@ final class QueryScheduler {
 
     private boolean ticking;
     private boolean hasNewSweep;
+    private boolean isUnderBulkLoad;
+    private int arrivedRequestCount;
     private Cancellable batchTimer = () -> {};
     private long batchDueNanos = Long.MAX_VALUE;
     private long lastBatchNanos;
@@ -145,9 +150,10 @@ final class QueryScheduler {
     private void register(QueryRequest request) {
         overlapShare += ((requestByKey.isEmpty() ? 0 : 1) - overlapShare) / 16;
         // A sweep shares little with a batch, and has more stages ahead of it.
-        long maxIntervalNanos = request.client.getTimeoutNanos() / (request.isSweep() ? 100 : 12);
+        long maxIntervalNanos = request.client.getTimeoutNanos() / (request.isSweep() ? 100 : isUnderBulkLoad ? 8 : 12);
         requestBatch(Math.min(engine.settings.batchIntervalNanos(), maxIntervalNanos));
         requestByKey.put(request.client.key(), request);
+        arrivedRequestCount++;
     }
 
     Cancellable requestPin(Consumer<Pin> onPinned) {
@@ -283,6 +289,8 @@ final class QueryScheduler {
         batchTimer.cancel();
         lastBatchNanos = nowNanos;
         batchDueNanos = Long.MAX_VALUE;
+        isUnderBulkLoad = arrivedRequestCount >= MIN_BULK_REQUEST_COUNT;
+        arrivedRequestCount = 0;
         awaitsBatch = false;
         startArrivals(findExpectedPin(), nowNanos);
     }

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs slices on a pool of threads, and on the event loop when they cost less than the hand-off would. */
 public final class ThreadProcessor implements Processor {
-    public static final long MAX_INLINE_CPU_NANOS = MICROSECONDS.toNanos(300);
+    /** Below a full slice, so the pool takes over as soon as there is a backlog. */
+    public static final long MAX_INLINE_CPU_NANOS = MICROSECONDS.toNanos(2_000);
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private static final ThreadLocal<CpuClock> CPU_CLOCKS = ThreadLocal.withInitial(CpuClock::new);
