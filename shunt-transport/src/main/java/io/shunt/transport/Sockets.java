@@ -36,6 +36,9 @@ final class Sockets {
      */
     private static final int USER_TIMEOUT_MILLIS = 1_500;
 
+    /** A busy coordinator polls only once in a tick, which must be enough for a whole page of a sweep. */
+    private static final int MAX_READS_PER_POLL = 8;
+
     private static final int KEEPALIVE_IDLE_SECONDS = 30;
     private static final int KEEPALIVE_INTERVAL_SECONDS = 1;
 
@@ -85,7 +88,8 @@ final class Sockets {
         protected void initChannel(Channel channel) {
             ChannelConfig config = channel.config();
             config.setAllocator(ALLOCATOR);
-            config.setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 64 << 10));
+            config.setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 64 << 10)
+                    .maxMessagesPerRead(MAX_READS_PER_POLL));
             config.setOption(ChannelOption.TCP_NODELAY, true);
             config.setOption(ChannelOption.SO_KEEPALIVE, true);
             if (config instanceof EpollSocketChannelConfig epollConfig) {
