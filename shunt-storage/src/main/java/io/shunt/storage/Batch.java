@@ -43,13 +43,14 @@ final class Batch {
 
     int retryCount;
 
-    private final RowBuffer rows = new RowBuffer();
+    private final RowBuffer rows;
     private final List<Part> parts = new ArrayList<>();
     private final long[] highestIncarnations;
     private int acknowledgingReplicas;
     private @Nullable WriteBatch message;
 
-    Batch(long id, ReplicaGroup group) {
+    Batch(long id, ReplicaGroup group, int expectedBytes) {
+        this.rows = new RowBuffer(expectedBytes + expectedBytes / 4);
         this.id = id;
         this.group = group;
         this.sendNanos = new long[group.getReplicasCount()];

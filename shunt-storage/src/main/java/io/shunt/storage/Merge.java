@@ -231,12 +231,12 @@ final class Merge {
     }
 
     private void onRowPage(RowPage page) {
-        byte[] rows = page.getRows().toByteArray();
+        RowBuffer rows = new RowBuffer().load(page.getRows());
         if (!Rows.isWellFormed(rows, groupId) || !store.writer.hasCapacity()) {
             end(false);
             return;
         }
-        owner.onRowsMerged(store.append(rows, offset -> !localKeys.contains(Rows.getKey(rows, offset))));
+        owner.onRowsMerged(store.append(rows, offset -> !localKeys.contains(Rows.getKey(rows.getArray(), offset))));
         if (!page.hasNextCursor()) {
             localKeys.clear();
             runAfterCommit(this::finishPartition);

@@ -42,6 +42,9 @@ final class PageReader {
     private final BackgroundExecutor executor;
     private final LongAdder cachePageCounter;
     private final LongAdder diskPageCounter;
+    /** Collects a page from the cache, so that no page needs a growing buffer of its own. */
+    private final RowBuffer cachePage = new RowBuffer();
+
     private int queuedPageCount;
 
     PageReader(ScanStore store, Disk disk, BackgroundExecutor executor, Metrics metrics) {
@@ -79,21 +82,21 @@ final class PageReader {
         }
     }
 
-    private static RowPage readCache(NavigableMap<Long, Bucket> buckets, RowCursor cursor, RowFilter filter) {
-        var output = new RowBuffer();
+    private RowPage readCache(NavigableMap<Long, Bucket> buckets, RowCursor cursor, RowFilter filter) {
+        cachePage.clear();
+        RowPage.Builder page = RowPage.newBuilder();
         for (Map.Entry<Long, Bucket> entry : buckets.entrySet()) {
             int startPosition = entry.getKey() == cursor.getSecond() ? cursor.getCacheOffset() : 0;
             int nextPosition = requireNonNull(entry.getValue().cachedRows)
-                    .copyMatches(filter, startPosition, output, TARGET_PAGE_BYTES);
+                    .copyMatches(filter, startPosition, cachePage, TARGET_PAGE_BYTES);
             if (nextPosition >= 0) {
-                return RowPage.newBuilder()
-                        .setRows(output.asByteString())
-                        .setNextCursor(
-                                RowCursor.newBuilder().setSecond(entry.getKey()).setCacheOffset(nextPosition))
-                        .build();
+                page.setNextCursor(
+                        RowCursor.newBuilder().setSecond(entry.getKey()).setCacheOffset(nextPosition));
+                break;
             }
         }
-        return RowPage.newBuilder().setRows(output.asByteString()).build();
+        return page.setRows(ByteString.copyFrom(cachePage.getArray(), 0, cachePage.getSize()))
+                .build();
     }
 
     /** Reads in log order, so that each block is read once however many of the buckets it serves. */

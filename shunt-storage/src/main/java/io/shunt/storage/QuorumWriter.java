@@ -43,6 +43,8 @@ public final class QuorumWriter implements Component, ScanWriter {
 
         @Nullable
         Batch openBatch;
+        /** The size of the first batch of the last flush, which predicts the next one. */
+        int firstBatchBytes;
 
         Route(ReplicaGroup group, List<ReplicaLink> links) {
             this.group = group;
@@ -104,7 +106,10 @@ public final class QuorumWriter implements Component, ScanWriter {
             Station station = requireNonNull(stationByName.get(scan.station()));
             Route route = station.route();
             if (route.openBatch == null || route.openBatch.getSize() >= TARGET_BATCH_BYTES) {
-                route.openBatch = new Batch(nextBatchId++, route.group);
+                route.openBatch = new Batch(
+                        nextBatchId++,
+                        route.group,
+                        route.openBatch == null ? route.firstBatchBytes : TARGET_BATCH_BYTES / 4);
                 unsentBatches.add(new RoutedBatch(route.openBatch, route));
                 pendingBytes += BATCH_OVERHEAD_BYTES;
             }
@@ -116,7 +121,10 @@ public final class QuorumWriter implements Component, ScanWriter {
     @Override
     public void flush() {
         for (RoutedBatch routed : unsentBatches) {
-            routed.route().openBatch = null;
+            if (routed.route().openBatch != null) {
+                routed.route().openBatch = null;
+                routed.route().firstBatchBytes = routed.batch().getSize();
+            }
             sentBatchById.put(routed.batch().id, routed);
             for (int replicaIndex = 0; replicaIndex < routed.route().links.size(); replicaIndex++) {
                 enqueue(routed, replicaIndex);

@@ -43,6 +43,14 @@ final class RowBuffer {
         return targetOffset;
     }
 
+    /** Replaces the content by a copy of {@code rows}, and returns this buffer. */
+    RowBuffer load(ByteString rows) {
+        clear();
+        reserve(rows.size());
+        rows.copyTo(array, 0);
+        return this;
+    }
+
     void clear() {
         size = 0;
     }

@@ -65,12 +65,13 @@ final class RowSet {
     }
 
     /**
-     * Reads the first slot of each of {@code rows}, and returns a value that only keeps the reads from being optimized
+     * Reads the first slot of each row of {@code source}, and returns a value that only keeps the reads from being optimized
      * away. Their cache misses overlap here, and would follow one another in {@link #add}.
      */
-    long prefetchSlots(byte[] rows) {
+    long prefetchSlots(RowBuffer source) {
+        byte[] rows = source.getArray();
         long sum = 0;
-        for (int offset = 0; offset < rows.length; offset += Rows.getLength(rows, offset)) {
+        for (int offset = 0; offset < source.getSize(); offset += Rows.getLength(rows, offset)) {
             sum += slots[(int) Rows.getKeyHigh(rows, offset) & (slots.length - 1)];
         }
         return sum;

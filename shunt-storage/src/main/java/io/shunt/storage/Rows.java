@@ -50,10 +50,11 @@ final class Rows {
                 .build();
     }
 
-    /** Returns whether {@code rows} is a sequence of complete rows of {@code groupId}. */
-    static boolean isWellFormed(byte[] rows, int groupId) {
-        for (int offset = 0; offset < rows.length; offset += getLength(rows, offset)) {
-            int remaining = rows.length - offset;
+    /** Returns whether {@code buffer} is a sequence of complete rows of {@code groupId}. */
+    static boolean isWellFormed(RowBuffer buffer, int groupId) {
+        byte[] rows = buffer.getArray();
+        for (int offset = 0; offset < buffer.getSize(); offset += getLength(rows, offset)) {
+            int remaining = buffer.getSize() - offset;
             if (remaining < HEADER_BYTES
                     || getLength(rows, offset) < HEADER_BYTES
                     || getLength(rows, offset) > remaining

@@ -65,7 +65,7 @@ final class ScanIndex {
     }
 
     /** Prepares {@code bucket} for {@link #addRow} with each of {@code rows}. */
-    void prefetch(Bucket bucket, byte[] rows) {
+    void prefetch(Bucket bucket, RowBuffer rows) {
         if (bucket.cachedRows != null) {
             prefetchedSum += bucket.cachedRows.prefetchSlots(rows);
         }

@@ -47,6 +47,7 @@ public final class ScanReplica implements Component, ScanSource {
     private final NodeContext context;
     private final ScanStore store;
     private final PageReader reader;
+    private final RowBuffer incomingRows = new RowBuffer();
     private final Map<Integer, GroupReplica> replicaByGroupId = new TreeMap<>();
     /** The acknowledgements of the commit that has just ended. */
     private final Map<Peer, WriteReply.Builder> replyByWriter = new LinkedHashMap<>();
@@ -188,14 +189,14 @@ public final class ScanReplica implements Component, ScanSource {
         List<PendingAck> pendingAcks = new ArrayList<>(request.getBatchesCount());
         for (WriteBatch batch : request.getBatchesList()) {
             GroupReplica replica = replicaByGroupId.get(batch.getGroupId());
-            byte[] rows = batch.getRows().toByteArray();
+            RowBuffer rows = incomingRows.load(batch.getRows());
             if (replica == null || !store.writer.hasCapacity() || !Rows.isWellFormed(rows, batch.getGroupId())) {
                 droppedBatchCounter.increment();
                 continue;
             }
             WriteAck.Builder ack = WriteAck.newBuilder().setBatchId(batch.getBatchId());
             writtenRowCounter.add(store.append(rows, offset -> {
-                boolean accepted = RetentionWindow.contains(acceptedRange, Rows.getEpochNanos(rows, offset));
+                boolean accepted = RetentionWindow.contains(acceptedRange, Rows.getEpochNanos(rows.getArray(), offset));
                 if (!accepted) {
                     ack.setAcceptedRange(acceptedRange);
                 }

@@ -148,11 +148,12 @@ final class ScanStore implements SegmentWriter.Owner {
      * Appends the rows that {@code filter} selects by offset, except known duplicates, and returns their count. The
      * caller has checked {@link SegmentWriter#hasCapacity}.
      */
-    int append(byte[] rows, IntPredicate filter) {
+    int append(RowBuffer buffer, IntPredicate filter) {
+        byte[] rows = buffer.getArray();
         int appendedCount = 0;
         Bucket bucket = null;
         long bucketSecond = 0;
-        for (int offset = 0; offset < rows.length; offset += Rows.getLength(rows, offset)) {
+        for (int offset = 0; offset < buffer.getSize(); offset += Rows.getLength(rows, offset)) {
             long epochSecond = Rows.getEpochSecond(rows, offset);
             if (!filter.test(offset) || epochSecond < state.getWatermarkSecond()) {
                 continue;
@@ -161,7 +162,7 @@ final class ScanStore implements SegmentWriter.Owner {
                 boolean isFirstBucket = bucket == null;
                 bucket = index.openBucket(Rows.getGroupId(rows, offset), epochSecond);
                 if (isFirstBucket) {
-                    index.prefetch(bucket, rows);
+                    index.prefetch(bucket, buffer);
                 }
                 bucketSecond = epochSecond;
             }
