@@ -6,7 +6,6 @@ import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.wire.ResultSummary;
-import io.shunt.protocol.wire.RowVerdict;
 import java.time.Instant;
 import java.util.List;
 
@@ -22,7 +21,7 @@ final class CodecPreloader {
     private static void preload() {
         ResultSummary summary = ResultSummary.newBuilder()
                 .putRuleCounts("rule", 1)
-                .addRows(RowVerdict.getDefaultInstance())
+                .addRows(ByteString.EMPTY)
                 .build();
         ByteString encoded = summary.toByteString();
         var _ = new ResultAssembler()

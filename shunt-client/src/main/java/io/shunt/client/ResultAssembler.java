@@ -1,12 +1,12 @@
 package io.shunt.client;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.QueryResult;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.TraceCodec;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.ResultPage;
 import io.shunt.protocol.wire.ResultSummary;
-import io.shunt.protocol.wire.RowVerdict;
 import io.shunt.protocol.wire.StoreOutcome;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,7 +26,7 @@ final class ResultAssembler {
     private @Nullable StoreOutcome storeOutcome;
 
     /** A duplicated request can run twice under one request id, so pages are kept by query id. */
-    private final Map<Long, SortedMap<Integer, List<RowVerdict>>> pagesByQueryId = new HashMap<>();
+    private final Map<Long, SortedMap<Integer, List<ByteString>>> pagesByQueryId = new HashMap<>();
 
     void add(ClientMessage message) {
         if (message.hasResultPage()) {
@@ -53,7 +53,7 @@ final class ResultAssembler {
     }
 
     QueryResult buildResult(ResultSummary complete) {
-        List<RowVerdict> rows = complete.getRowsList();
+        List<ByteString> rows = complete.getRowsList();
         if (complete.getPageCount() > 0) {
             rows = new ArrayList<>();
             getPages(complete).forEach(rows::addAll);
@@ -75,7 +75,7 @@ final class ResultAssembler {
                 complete.hasTrace() ? TraceCodec.decode(complete.getTrace()) : null);
     }
 
-    private Collection<List<RowVerdict>> getPages(ResultSummary summary) {
+    private Collection<List<ByteString>> getPages(ResultSummary summary) {
         return pagesByQueryId
                 .getOrDefault(summary.getQueryId(), Collections.emptySortedMap())
                 .values();

@@ -1,8 +1,10 @@
 package io.shunt.client;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.ResultRow;
 import io.shunt.api.RowKey;
 import io.shunt.api.Verdict;
+import io.shunt.protocol.RowVerdictCodec;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.wire.RowVerdict;
 import java.util.AbstractList;
@@ -14,10 +16,10 @@ import java.util.RandomAccess;
 
 /** An immutable list that converts each row when it is read, so that a large result does not stall the event loop. */
 final class ResultRows extends AbstractList<ResultRow> implements RandomAccess {
-    private final List<RowVerdict> rows;
+    private final List<ByteString> rows;
     private final List<String> scorerNames;
 
-    ResultRows(List<RowVerdict> rows, List<String> scorerNames) {
+    ResultRows(List<ByteString> rows, List<String> scorerNames) {
         this.rows = rows;
         this.scorerNames = scorerNames;
     }
@@ -29,7 +31,7 @@ final class ResultRows extends AbstractList<ResultRow> implements RandomAccess {
 
     @Override
     public ResultRow get(int index) {
-        RowVerdict row = rows.get(index);
+        RowVerdict row = RowVerdictCodec.decode(rows.get(index));
         Verdict unblockedVerdict = row.getRuleIdsCount() == 0 ? Verdict.CLEAR : Verdict.INSPECT;
         return new ResultRow(
                 new RowKey(row.getKeyHigh(), row.getKeyLow()),

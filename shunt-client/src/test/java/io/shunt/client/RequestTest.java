@@ -52,7 +52,11 @@ class RequestTest {
                             .setInspectCount(1)
                             .setBlockCount(1)
                             .addScorerNames("risk")
-                            .addRows(createRow("c").addRuleIds("arms").setBlocked(true))));
+                            .addRows(createRow("c")
+                                    .addRuleIds("arms")
+                                    .setBlocked(true)
+                                    .build()
+                                    .toByteString())));
             exchange.runAfter(5, () -> sendPage(exchange, queryId, 0, createRow("a")));
         });
         var future = cluster.sweep();
@@ -272,6 +276,6 @@ class RequestTest {
                         .setRequestId(exchange.request.getId())
                         .setQueryId(queryId)
                         .setPageIndex(pageIndex)
-                        .addRows(row)));
+                        .addRows(row.build().toByteString())));
     }
 }

@@ -76,7 +76,9 @@ class SplitSweepTest {
                         .setReplanCount(2)
                         .putRuleCounts("ivory", 1)
                         .addRows(RowVerdict.newBuilder()
-                                .setId(exchange.request.getSweep().getStations(0))))));
+                                .setId(exchange.request.getSweep().getStations(0))
+                                .build()
+                                .toByteString()))));
         CompletableFuture<QueryResult> future = sweep(STATIONS, false);
         cluster.waitFor(future);
 

@@ -6,6 +6,7 @@ import io.shunt.planner.Planner;
 import io.shunt.planner.Policy;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.RowVerdictCodec;
 import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.ScanWriter;
 import io.shunt.protocol.Topology;
@@ -29,6 +30,7 @@ final class Engine {
     final Admission admission;
     final LoopLoad load;
     final ScanParser scanParser = new ScanParser();
+    final RowVerdictCodec rowCodec = new RowVerdictCodec();
     final HandoverEstimator handover = new HandoverEstimator();
 
     Topology topology = new Topology(ClusterState.getDefaultInstance());

@@ -3,18 +3,16 @@ package io.shunt.coordinator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Failures;
-import io.shunt.protocol.ScanFields;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultPage;
 import io.shunt.protocol.wire.ResultSummary;
-import io.shunt.protocol.wire.RowVerdict;
-import io.shunt.protocol.wire.ScanRecord;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -56,7 +54,7 @@ final class ResultSender {
             loop.schedule(BACKPRESSURE_POLL_NANOS, this::sendPages);
             return;
         }
-        List<RowVerdict> page = takePage();
+        List<ByteString> page = takePage();
         if (nextRowIndex == request.rows.size()) {
             client.respond(Response.newBuilder()
                     .setResult(summary.setRowCount(nextRowIndex).addAllRows(page)));
@@ -76,8 +74,8 @@ final class ResultSender {
     }
 
     /** Counts the next rows, and returns those that are listed. */
-    private List<RowVerdict> takePage() {
-        List<RowVerdict> page = new ArrayList<>();
+    private List<ByteString> takePage() {
+        List<ByteString> page = new ArrayList<>(Math.min(request.rows.size(), PAGE_ROW_COUNT));
         int endIndex = Math.min(request.rows.size(), nextRowIndex + MAX_VISITED_ROW_COUNT);
         long pageBytes = 0;
         while (nextRowIndex < endIndex && page.size() < PAGE_ROW_COUNT && pageBytes < TARGET_PAGE_BYTES) {
@@ -88,34 +86,16 @@ final class ResultSender {
                 case INSPECT -> summary.setInspectCount(summary.getInspectCount() + 1);
                 case CLEAR -> {}
             }
-            for (String ruleId : match.ruleIds()) {
+            for (int index = 0; index < match.ruleIds().size(); index++) {
+                String ruleId = match.ruleIds().get(index);
                 summary.putRuleCounts(ruleId, summary.getRuleCountsOrDefault(ruleId, 0) + 1);
             }
             if (query.listsClearRows() || match.verdict() != Verdict.CLEAR) {
-                page.add(encodeRow(row, match));
-                pageBytes += page.getLast().getSerializedSize();
+                page.add(query.engine.rowCodec.encode(
+                        row.getKey(), row.payload, requireNonNull(row.scores), match, query.includesScans()));
+                pageBytes += page.getLast().size();
             }
         }
         return page;
-    }
-
-    private RowVerdict encodeRow(Row row, RuleMatcher.Match match) {
-        ScanFields fields = query.engine.scanParser.locateFields(row.payload);
-        RowVerdict.Builder verdict = RowVerdict.newBuilder()
-                .setKeyHigh(row.keyHigh)
-                .setKeyLow(row.keyLow)
-                .setStation(fields.getText(ScanRecord.STATION_FIELD_NUMBER))
-                .setId(fields.getText(ScanRecord.ID_FIELD_NUMBER))
-                .setParcel(fields.getText(ScanRecord.PARCEL_FIELD_NUMBER));
-        if (match.verdict() != Verdict.CLEAR) {
-            verdict.setBlocked(match.verdict() == Verdict.BLOCK).addAllRuleIds(match.ruleIds());
-        }
-        for (int score : requireNonNull(row.scores)) {
-            verdict.addScores(score);
-        }
-        if (query.includesScans()) {
-            verdict.setScan(row.payload);
-        }
-        return verdict.build();
     }
 }

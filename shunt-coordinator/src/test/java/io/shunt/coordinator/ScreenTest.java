@@ -36,7 +36,7 @@ class ScreenTest {
                 cluster.await(cluster.screen(List.of(scans.get(2), scans.get(0), scans.get(2), scans.get(1)), 150));
 
         ResultSummary result = assertExactResult(response, scans, 1);
-        assertThat(result.getRowsList()).extracting(RowVerdict::getId).containsExactly("2", "0", "1");
+        assertThat(TestCluster.decodeRows(result)).extracting(RowVerdict::getId).containsExactly("2", "0", "1");
         assertThat(result.getRuleCountsMap()).isEqualTo(Map.of("heavy-1", 2L));
         assertThat(result.getStored()).isTrue();
         assertThat(result.getReplanCount()).isZero();

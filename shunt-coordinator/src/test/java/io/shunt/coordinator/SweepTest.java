@@ -149,7 +149,7 @@ class SweepTest {
                 .getResult();
 
         assertThat(result.getRowCount()).isEqualTo(40);
-        assertThat(result.getRowsList()).hasSize(30).allMatch(RowVerdict::getBlocked);
+        assertThat(TestCluster.decodeRows(result)).hasSize(30).allMatch(RowVerdict::getBlocked);
     }
 
     @Test

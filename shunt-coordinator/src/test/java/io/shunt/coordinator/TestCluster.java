@@ -16,6 +16,7 @@ import io.shunt.protocol.Peer;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.Processor;
 import io.shunt.protocol.RowMatcher;
+import io.shunt.protocol.RowVerdictCodec;
 import io.shunt.protocol.RuleVersions;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.ScanSource;
@@ -423,12 +424,16 @@ final class TestCluster {
                 })
                 .toList();
         assertThat(result.getRowsCount()).isEqualTo(expectedRows.size());
-        assertThat(new HashSet<>(result.getRowsList()).equals(new HashSet<>(expectedRows)))
+        assertThat(new HashSet<>(decodeRows(result)).equals(new HashSet<>(expectedRows)))
                 .as("the rows are the expected ones")
                 .isTrue();
         assertThat(result.getBlockCount())
                 .isEqualTo(expectedRows.stream().filter(RowVerdict::getBlocked).count());
         return result;
+    }
+
+    static List<RowVerdict> decodeRows(ResultSummary result) {
+        return result.getRowsList().stream().map(RowVerdictCodec::decode).toList();
     }
 
     static List<String> getTriggers(ResultSummary result) {

@@ -78,7 +78,9 @@ public final class HttpWarmUp {
                 .addRows(RowVerdict.newBuilder()
                         .setStation("intake-0")
                         .addRuleIds("ivory")
-                        .addScores(1))
+                        .addScores(1)
+                        .build()
+                        .toByteString())
                 .setStored(true)
                 .build();
 

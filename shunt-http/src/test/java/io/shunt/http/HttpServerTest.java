@@ -12,6 +12,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.http.RawConnection.RawResponse;
 import io.shunt.http.TestServer.Received;
 import io.shunt.protocol.Failures;
+import io.shunt.protocol.RowVerdictCodec;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
@@ -347,7 +348,9 @@ class HttpServerTest {
 
         other.send(formatPost("/v1/sweep", SWEEP_BODY));
         Response.Builder wideRow = createResult(1);
-        wideRow.getResultBuilder().getRowsBuilder(0).addAllRuleIds(Collections.nCopies(5_000, "rule"));
+        RowVerdict.Builder row = RowVerdictCodec.decode(wideRow.getResult().getRows(0)).toBuilder()
+                .addAllRuleIds(Collections.nCopies(5_000, "rule"));
+        wideRow.getResultBuilder().setRows(0, row.build().toByteString());
         server.respond(wideRow);
         assertError(other.readResponse(), 429, "OVERLOADED");
     }
@@ -415,7 +418,9 @@ class HttpServerTest {
                     .setStation("intake-0")
                     .setId("1")
                     .setParcel("P")
-                    .addScores(index));
+                    .addScores(index)
+                    .build()
+                    .toByteString());
         }
         return Response.newBuilder().setResult(result);
     }

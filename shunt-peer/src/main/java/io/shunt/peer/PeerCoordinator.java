@@ -297,7 +297,7 @@ final class PeerCoordinator {
                 .addScorerNames(Conditions.DEFAULT_SCORER);
         for (Row row : rows) {
             RowVerdict verdict = row.verdict().build();
-            summary.addRows(verdict);
+            summary.addRows(verdict.toByteString());
             if (verdict.getBlocked()) {
                 summary.setBlockCount(summary.getBlockCount() + 1);
             } else if (verdict.getRuleIdsCount() > 0) {
