@@ -35,6 +35,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final long HANDSHAKE_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
+    /** A full read with at most this many frames belongs to a few large requests. */
+    private static final int MAX_BULK_FRAME_COUNT = 4;
+
     /** Owns a connection and learns of its state. */
     interface Owner {
         /** Returns the sender that components see. */
@@ -56,6 +59,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     private boolean established;
     private boolean closed;
     private boolean flushScheduled;
+    private int readFrameCount;
 
     Connection(NetworkContext network, Handshake handshake, Owner owner) {
         this.network = network;
@@ -68,6 +72,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
 
     void attach(Channel newChannel, @Nullable SslHandler tls) {
         channel = newChannel;
+        newChannel
+                .config()
+                .setRecvByteBufAllocator(network.loop().getReceiveBuffers().createAllocator(this::allowsNextRead));
         if (tls != null) {
             // The event loop has no thread to wait for a close_notify that a dead peer never takes.
             tls.setCloseNotifyFlushTimeoutMillis(1);
@@ -140,6 +147,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         if (closed) {
             return;
         }
+        readFrameCount++;
         Frame frame = (Frame) message;
         long delayNanos = delayEstimator.estimateDelayNanos(
                 frame.sentNanos(), network.loop().nanoTime());
@@ -225,6 +233,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         ByteBuf buffer = Sockets.ALLOCATOR.directBuffer(frame.getSize());
         frame.writeTo(buffer, network.scratch().array());
         return requireNonNull(channel).writeAndFlush(buffer);
+    }
+
+    /** A backlog of requests is read in parts, so that the replies which finish earlier queries can pass it. */
+    private boolean allowsNextRead() {
+        boolean isBacklog = getTokenHash() != null && readFrameCount > MAX_BULK_FRAME_COUNT;
+        readFrameCount = 0;
+        return !isBacklog;
     }
 
     private void scheduleFlush() {

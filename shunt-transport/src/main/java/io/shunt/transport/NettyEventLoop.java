@@ -39,6 +39,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     private final Thread thread;
     private final ManualIoEventLoop ioLoop;
+    private final ReceiveBuffers receiveBuffers = new ReceiveBuffers();
     private final RandomGenerator random = new SplittableRandom();
     private final TreeSet<Timer> timers = new TreeSet<>();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -141,6 +142,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         return ioLoop;
     }
 
+    ReceiveBuffers getReceiveBuffers() {
+        return receiveBuffers;
+    }
+
     /** Runs {@code flush} at the end of this iteration, or of a following one if there are many. */
     void scheduleFlush(Runnable flush) {
         flushes.add(flush);
@@ -174,6 +179,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         while (!termination.isDone()) {
             ioLoop.runNow();
         }
+        receiveBuffers.release();
     }
 
     private void runIteration() {

@@ -4,7 +4,6 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelInitializer;
@@ -35,9 +34,6 @@ final class Sockets {
      * retransmission interval passes 0.8 s.
      */
     private static final int USER_TIMEOUT_MILLIS = 1_500;
-
-    /** A busy coordinator polls only once in a tick, which must be enough for a whole page of a sweep. */
-    private static final int MAX_READS_PER_POLL = 8;
 
     private static final int KEEPALIVE_IDLE_SECONDS = 30;
     private static final int KEEPALIVE_INTERVAL_SECONDS = 1;
@@ -78,9 +74,11 @@ final class Sockets {
     }
 
     private static final class Initializer extends ChannelInitializer<Channel> {
+
         private final Consumer<Channel> initializer;
 
         Initializer(Consumer<Channel> initializer) {
+
             this.initializer = initializer;
         }
 
@@ -88,8 +86,7 @@ final class Sockets {
         protected void initChannel(Channel channel) {
             ChannelConfig config = channel.config();
             config.setAllocator(ALLOCATOR);
-            config.setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 64 << 10)
-                    .maxMessagesPerRead(MAX_READS_PER_POLL));
+
             config.setOption(ChannelOption.TCP_NODELAY, true);
             config.setOption(ChannelOption.SO_KEEPALIVE, true);
             if (config instanceof EpollSocketChannelConfig epollConfig) {
