@@ -9,7 +9,8 @@ public final class ShuntException extends RuntimeException {
     private final ErrorCode code;
 
     public ShuntException(ErrorCode code, String message) {
-        super(message);
+        // An overload creates these for every query, and a stack trace costs as much as a screen.
+        super(message, null, true, code != ErrorCode.OVERLOADED && code != ErrorCode.DEADLINE_EXCEEDED);
         this.code = code;
     }
 

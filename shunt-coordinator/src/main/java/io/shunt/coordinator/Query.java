@@ -37,6 +37,9 @@ abstract sealed class Query permits Screen, Sweep {
     private static final long MIN_REPORTED_STALL_NANOS = MILLISECONDS.toNanos(50);
     private static final double MAX_HEALTHY_LOAD = 0.8;
 
+    /** A late query with many requests always has one about to expire, for which every worker would reject it. */
+    private static final long MIN_SHARED_SLACK_NANOS = MILLISECONDS.toNanos(50);
+
     final Engine engine;
     final QueryScheduler scheduler;
     final long arrivalNanos;
@@ -48,6 +51,7 @@ abstract sealed class Query permits Screen, Sweep {
     /** The earliest deadline of the requests. It advances when that one has passed. */
     private long deadlineNanos;
 
+    private long latestDeadlineNanos = Long.MIN_VALUE;
     private int waitingRequestCount;
     private int openRequestCount;
     private Cancellable pinRequest = () -> {};
@@ -59,6 +63,8 @@ abstract sealed class Query permits Screen, Sweep {
     private long progressReportedAtNanos;
     private long reservedBytes;
     private boolean attemptsEnded;
+    private @Nullable Failure timeoutFailure;
+    private long describedAtNanos;
 
     Query(Engine engine, QueryScheduler scheduler, ClientRequest firstClient) {
         this.engine = engine;
@@ -146,7 +152,7 @@ abstract sealed class Query permits Screen, Sweep {
         for (QueryRequest request : getRequests()) {
             long requestDeadlineNanos = request.client.deadlineNanos();
             if (request.isWaiting() && requestDeadlineNanos <= maxDeadlineNanos) {
-                request.fail(describeTimeout(requestDeadlineNanos), nowNanos);
+                request.fail(getTimeoutFailure(requestDeadlineNanos, nowNanos), nowNanos);
             } else if (request.isWaiting()) {
                 nextDeadlineNanos = Math.min(nextDeadlineNanos, requestDeadlineNanos);
             }
@@ -169,9 +175,13 @@ abstract sealed class Query permits Screen, Sweep {
         boolean isCutOff = getReplanCount() > 1
                 && history.getAttempts().stream()
                         .noneMatch(attempt -> attempt.firstReplyNanos >= 0 && attempt.reportedAtNanos > sinceNanos);
-        if (pin != null && !isCutOff && (isSweep() || engine.load.getLoad(nowNanos) < MAX_HEALTHY_LOAD)) {
+        if (pin != null && !isCutOff && (isSweep() || !isLoopOverloaded(nowNanos))) {
             sendProgress();
         }
+    }
+
+    final boolean isLoopOverloaded(long nowNanos) {
+        return engine.load.getLoad(nowNanos) >= MAX_HEALTHY_LOAD;
     }
 
     final void sendProgress() {
@@ -260,8 +270,9 @@ abstract sealed class Query permits Screen, Sweep {
         return pin == null ? assumedPin : pin;
     }
 
+    /** Returns the time until the earliest deadline, unless that is too close to plan for and a later one is not. */
     final long getSlackNanos(long nowNanos) {
-        return deadlineNanos - nowNanos;
+        return Math.max(deadlineNanos - nowNanos, Math.min(latestDeadlineNanos - nowNanos, MIN_SHARED_SLACK_NANOS));
     }
 
     final PlanContext createPlanContext(long nowNanos, @Nullable NodeModel replacedNode, int moveCount) {
@@ -322,6 +333,7 @@ abstract sealed class Query permits Screen, Sweep {
     /** Accounts for a request that the subclass has added. */
     final void countRequest(QueryRequest request) {
         deadlineNanos = Math.min(deadlineNanos, request.client.deadlineNanos());
+        latestDeadlineNanos = Math.max(latestDeadlineNanos, request.client.deadlineNanos());
         waitingRequestCount++;
         openRequestCount++;
     }
@@ -367,8 +379,16 @@ abstract sealed class Query permits Screen, Sweep {
         }
     }
 
-    final Failure describeTimeout(long requestDeadlineNanos) {
-        long nowNanos = engine.loop.nanoTime();
+    /** Requests that time out within one tick share the description, whose cost would add to an overload. */
+    final Failure getTimeoutFailure(long requestDeadlineNanos, long nowNanos) {
+        if (timeoutFailure == null || nowNanos - describedAtNanos >= engine.settings.tickNanos()) {
+            timeoutFailure = describeTimeout(requestDeadlineNanos, nowNanos);
+            describedAtNanos = nowNanos;
+        }
+        return timeoutFailure;
+    }
+
+    private Failure describeTimeout(long requestDeadlineNanos, long nowNanos) {
         long lateNanos = nowNanos - requestDeadlineNanos;
         if (lateNanos > MIN_REPORTED_STALL_NANOS) {
             return Failures.create(

@@ -77,7 +77,7 @@ sealed class QueryRequest implements EndedQuery permits ScreenRequest {
     final void cancel(long nowNanos, long delayNanos) {
         // A client that gives up near the deadline has timed out; one that gives up earlier has failed over.
         cancelled = client.deadlineNanos() - (nowNanos - delayNanos) > client.getTimeoutNanos() / 10;
-        failure = query.describeTimeout(client.deadlineNanos());
+        failure = query.getTimeoutFailure(client.deadlineNanos(), nowNanos);
         end(nowNanos);
     }
 

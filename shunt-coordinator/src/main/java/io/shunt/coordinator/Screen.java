@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Where a row costs less than a plan and its messages, the requests of one batch share a query. It runs against their
  * earliest deadline. Each request is validated, written, answered and timed out on its own, and if the query fails or
- * keeps moving, each runs again alone, because the cause may be another request's row. See journal/roofline.md.
+ * keeps moving, each runs again alone, because the cause may be another request's row. An overloaded
+ * coordinator, which is then the likelier cause, keeps them together. See journal/roofline.md.
  */
 final class Screen extends Query {
     private static final long MAX_SHARED_ROW_CPU_NANOS = MICROSECONDS.toNanos(50);
@@ -173,14 +174,15 @@ final class Screen extends Query {
 
     @Override
     void superviseInput(long nowNanos) {
-        if (isShared() && getReplanCount() > MAX_SHARED_REPLAN_COUNT && !isJoined()) {
+        if (isShared() && getReplanCount() > MAX_SHARED_REPLAN_COUNT && !isJoined() && !isLoopOverloaded(nowNanos)) {
             rerunRequestsAlone(nowNanos);
         }
     }
 
     @Override
     void fail(Failure failure, long nowNanos) {
-        if (isShared()) {
+        boolean isRefusal = ErrorCode.valueOf(failure.getCode()) == ErrorCode.OVERLOADED;
+        if (isShared() && !(isRefusal && isLoopOverloaded(nowNanos))) {
             rerunRequestsAlone(nowNanos);
         }
         super.fail(failure, nowNanos);

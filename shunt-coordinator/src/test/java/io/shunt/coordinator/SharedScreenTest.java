@@ -123,6 +123,19 @@ class SharedScreenTest {
     }
 
     @Test
+    void plansNoTaskForADeadlineThatIsAboutToPass() {
+        cluster.beforeScoring = (_, processor) -> processor.burn(3_000_000);
+        long urgentId = screen(FIRST_SCANS, 8);
+        long laterId = screen(SECOND_SCANS, 150);
+
+        assertExactResult(cluster.await(laterId), SECOND_SCANS, 1);
+
+        assertThat(cluster.await(urgentId).getFailure().getCode()).isEqualTo("DEADLINE_EXCEEDED");
+        assertThat(tasks.getFirst().getPayloadsCount()).isEqualTo(4);
+        assertThat(tasks.getFirst().getTimeoutNanos()).isEqualTo(50_000_000);
+    }
+
+    @Test
     void continuesAfterACancellation() {
         long cancelledId = screen(FIRST_SCANS, 150);
         long otherId = screen(SECOND_SCANS, 150);
