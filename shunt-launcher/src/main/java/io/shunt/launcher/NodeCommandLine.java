@@ -130,6 +130,9 @@ public final class NodeCommandLine {
         }
         // C2 otherwise omits the branches that have not run yet. The first rule change or failover then discards the
         // code of the busiest methods, and the node stalls in the interpreter just when it has extra work.
-        return List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-Dshunt.warmUpRounds=300");
+        return List.of(
+                "-XX:PerMethodTrapLimit=0",
+                "-XX:PerBytecodeTrapLimit=0",
+                "-Dshunt.warmUpRounds=" + (role == NodeRole.COORDINATOR && cores > 1 ? 500 : 300));
     }
 }

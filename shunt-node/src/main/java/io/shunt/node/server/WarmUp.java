@@ -36,6 +36,10 @@ final class WarmUp {
     private static final int RULE_COUNT = 1_000;
     private static final int RULES_PER_CHANGE = 20;
     private static final int SCREENS_PER_ROUND = 8;
+    /** Later rounds are large, so that the code for each screen and row reaches the thresholds of the C2 compiler. */
+    private static final int SMALL_ROUND_COUNT = 300;
+
+    private static final int SCREENS_PER_BULK_ROUND = 256;
     private static final int ROUNDS_PER_RULE_CHANGE = 50;
     private static final List<String> STATIONS = List.of("intake-0", "intake-1", "intake-2");
     private static final List<String> COUNTRIES = List.of("GB", "DE", "NA", "US", "CN", "BR", "FR");
@@ -76,7 +80,7 @@ final class WarmUp {
                         TIMEOUT)
                 .join();
         for (int round = 1; round <= roundCount; round++) {
-            runRound(TIMEOUT);
+            runRound(round > SMALL_ROUND_COUNT ? SCREENS_PER_BULK_ROUND : SCREENS_PER_ROUND, TIMEOUT);
             if (round % ROUNDS_PER_RULE_CHANGE == 0) {
                 changeRules(RULES_PER_CHANGE);
             }
@@ -89,15 +93,15 @@ final class WarmUp {
     private void forceReplans() {
         for (String nodeId : List.of("intake-0", "rule-0")) {
             cluster.delayWorker(nodeId, REPLAN_DEADLINE);
-            runRound(REPLAN_DEADLINE);
+            runRound(SCREENS_PER_ROUND, REPLAN_DEADLINE);
             cluster.delayWorker(nodeId, Duration.ZERO);
         }
     }
 
-    private void runRound(Duration deadline) {
+    private void runRound(int screenCount, Duration deadline) {
         Instant now = Instant.now();
         List<CompletableFuture<?>> queries = new ArrayList<>();
-        for (int index = 0; index < SCREENS_PER_ROUND; index++) {
+        for (int index = 0; index < screenCount; index++) {
             String station = pick(STATIONS);
             List<Scan> scans = Stream.generate(() -> createScan(station, now))
                     .limit(random.nextInt(1, 4))
