@@ -41,12 +41,36 @@ little time left. The coordinator in turn suspected the workers: 72,000 times a 
 The window applies above 64 groups, because it raised the tail of `fanout-tail`. The last row suggests that a busy coordinator should use it on narrower sweeps too.
 A window that grew while no page arrived was worse on that row, with 23 and 7. None of this ran on real machines.
 
+## The pin collapse
+
+The whole workload on b309c17 missed 15% of its screens and 84% of its sweeps. Each of its four seconds missed 91, 28,485, 79,388 and 13,016 of 200,000 screens, and
+small sweeps changed little. Most traces waited for the pin, and the replicas got 21,000 to 23,000 requests a second, against 15,000 without faults.
+
+The pace assumed that five replicas share the load. But coordinators leave a replica that stalls, so after two stalls three replicas get every round, at 150 µs
+each. That is 75% at the planned rate, and three things exceeded the plan:
+
+| Cause | Change |
+| --- | --- |
+| Coordinators with few queries were not paced, and clients divert calls to the 114 spare ones under stress | All are paced once the fleet's interval exceeds the batch interval |
+| Each coordinator asked all five replicas every 200 ms to renew the handover, which was a third of its rounds | The interval grows with the fleet |
+| A request that a saturated replica had not answered was repeated after 8 to 50 ms, which sustained the saturation | It is repeated after 100 ms, or after a disconnect |
+
+The three were not separated, and the leader's announcements, the other suspect, were not changed: the replicas' CPU time was almost entirely explained by the pins.
+
+## Wide sweeps
+
+A sweep of 9,000 rows took about 350 ms, because all its rows passed through one event loop. The client now [splits it](real-machines.md#splitting-a-sweep-and-joining-ahead-of-the-pin)
+into about nine parts. A digest from the second replica was not needed. The read window remains for sweeps that are not split.
+
+One run each of the whole workload:
+
+| Change, on top of the row above | Screens missed, of 800,371 | `belt` p50, p99, ms | Sweeps missed, of 390 | `sweep` p50, ms | Pin requests/s |
+| --- | --- | --- | --- | --- | --- |
+| b309c17 | 15.1% | p99 280 | 84% | | 21,000 |
+| The three changes to pins, and split sweeps | 421 | 69, 148 | 6 | 196 | About 17,000 |
+| Joins ahead of the pin | 39 | 50, 123 | 1 | 160 | |
+
 ## Open
 
-A sweep of 9,000 rows takes about 350 ms, because all its rows pass through one event loop, twice on the way in. Half of them therefore miss. It needs to be split
-over several coordinators, or its rows must stay off the coordinator.
-
-The whole workload on b309c17 missed 15% of its screens. Each of its four seconds missed 91, 28,485, 79,388 and 13,016 of 200,000, and small sweeps changed little.
-The rack slows at 1 s, and a rule change is pending from 1.5 to 3.9 s. With small sweeps, 9,959 of about 12,100 traces wait for the pin. The replicas then get 21,000 requests a second on
-average, against 15,000 without those faults. Which of the two starts it was not isolated. Two suspects: the leader's announcements to 584 workers that lack the version, and
-coordinators that clients have excluded, which count as idle and so do not pace their rounds.
+A screen still waits up to 67 ms for its coordinator's next pin round, so the `belt` p99 cannot reach 50 ms, and a screen with a deadline of 150 ms has little time for a failover.
+Relaying pins through 42 of the coordinators was estimated at 20 ms plus the relay's own stalls, and was not built.

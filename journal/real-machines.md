@@ -61,7 +61,7 @@ An earlier attempt at run 1 started no node, because each machine was given its 
   from 14,000 to 1 in 5 s as the compiler finished, so C2 is probably the largest of that row's four changes. They were not separated.
 - Batched flushes delay the tail of a fan-out, and probes rose from 23,000 to 53,000 a second in run 4. They were 13,000 in run 5.
 
-## `larkspur` unreduced
+## `larkspur` unreduced, with one coordinator for a sweep
 
 160 four-core machines, about half busy, with the hypervisor taking 2% of their time. Each seed ran once, and each on a later commit, so
 a gain below is also a change of seed. All three had no violation, in about 7.6 million results with 65 to 67 million rows each.
@@ -126,3 +126,61 @@ Growth is 1.9% in all, and 2.5% without the stand-ins. Without the catalog, whos
 The tenth missed none of 640,719 screens and 32,173 sweeps, with a `belt` p99 of 48 ms and a `sweep` p50 of 78 ms. So what grows is the burst of a sweep,
 not the cost: at full size nodes send 310,000 packets a second, and each costs about 310 µs of engine CPU at both ends together.
 Peak resident memory at full size was 171 MiB for an intake node, 163 for a worker, 205 for a catalog replica and 351 for a coordinator.
+
+## Splitting a sweep, and joining ahead of the pin
+
+**Problem.** On 55cc22a, 120 four-core machines at 58% missed 28 of 4,004 sweeps in 40 s, with a p50 of 217 ms and a `belt` p99 of 92 ms. 18 of those
+sweeps had run twice. The simulator gave nearly the same latencies (225 and 105 ms), so its traces were used; those of the real run were lost to a wrong
+file name. The median sweep's last read returned at 106 ms, because 190 reads and 90 joins passed through one event loop, in a window of 16 groups.
+
+**Wrong guess: that the join queues were the main cause.** They are the other half, and no tuning of them gained over 20 ms. Simulated `larkspur`, one seed,
+326 sweeps in 3 s; the first row is a run of 6 s:
+
+| Variant | `sweep` p50, p99, ms | `belt` p99, ms | Packets/s |
+| --- | --- | --- | --- |
+| One coordinator | 225, 425 | 105 | 220,000 |
+| Parts of 32 groups | 159, 304 | 69 | 201,000 |
+| **Parts of 16 groups** | 154, 280 | 60 | 201,000 |
+| Parts of 8 groups | 149, 260 | 56 | 202,000 |
+| 16, and pieces of 10 ms instead of 20 | 140, 260 | 61 | 215,000 |
+| 16, and workers reject at a quarter of the tolerance | 150, 276 | 58 | 199,000 |
+| 16, and a worker's predicted wait grows with its own utilization | 147, 278 | 58 | 200,000 |
+| 16, and all three, with pieces of 12 ms | 140, 249 | 58 | 209,000 |
+
+The three planner changes were dropped. Over 33 runs with a rule change, a slow rack, or a paused rack and crashes, parts of 16 missed none of 13,176 sweeps
+without them and 2 with them. Late binding of pieces was therefore not built.
+
+The client splits the sweep, and not a coordinator, because then a paused coordinator costs one part, and the client's failover already handles each part.
+The price is that parts can pin different versions and must be rerun, that in overload one refused part wastes the reads of the others, and that HTTP
+callers get no split. Simulated `fanout-tail` gains too: its `sweep` p99 fell from 144 to 126 ms, and its `belt` p99 from 71 to 45 ms.
+
+**A screen** waited for its batch, then for the pin, and then for the join. Simulated `larkspur` with a round trip of 2 to 3 ms, as means of 3 to 5 seeds:
+
+| Variant | `belt` p50, p99, ms | Packets/s |
+| --- | --- | --- |
+| Split sweeps only | 35, 73 | 201,000 |
+| Batches every 4 ms (runs of 1.5 s, against 34, 66) | 35, 64 | 244,000 |
+| Ticks of 2 ms (the same) | 30, 61 | 207,000 |
+| The join starts at once with the newest known version, and the result waits for the pin | 25, 59 | 204,000 |
+| **That, and ticks of 2 ms** | 21, 55 | 207,000 |
+| That, and batches every 10 ms | 21, 55 | 224,000 |
+
+Shorter batches gain nothing, because 50 coordinators may each pin only every 10 ms. Both chosen changes apply only after 500 ms with spare capacity.
+Over six seeds, `rack-stampede` then missed 1 of 11,991 sweeps against 4 without them, and `overload` 11 screens against 1,853, nearly all of those in one seed.
+With 50 ms instead of 500 it was 4 and 2,175.
+
+**Short runs on 120 machines**, seed 1, one each. Latencies are typical seconds after the cold start.
+
+| Change, on top of the row above | Failed in the cold start; its length | `belt` p50, p99, ms | `sweep` p50, ms | Missed afterwards |
+| --- | --- | --- | --- | --- |
+| 55cc22a | 28,600; 30 s | 43, 92 | 217 | 28 sweeps and 2 screens in 40 s |
+| Split sweeps, with the three planner changes | 76,300; 50 s | 43, 85 | 155 | 3 screens in 30 s |
+| Joins ahead of the pin, without the planner changes | 74,800; 45 s | 38, 70 | 160 | None in 35 s |
+| Four load machines instead of one | 69,000; 40 s | Not merged | | 1 query in 40 s |
+| Less inlining on the coordinators | 35,100; 25 s | 22, 52 | 140 | None in 55 s |
+
+- **One load machine had added 15 ms to every screen.** A sampled screen took 16.5 ms at its coordinator and 38 ms at the client, against 22 ms with four load machines.
+  The single machine's tunnel thread was 73% busy. All earlier `belt` latencies on this page include that.
+- The cold start got worse with the split, probably because a sweep now needs six coordinators that are not stalled by their compiler. `-XX:FreqInlineSize=80
+  -XX:MaxInlineLevel=6 -XX:InlineSmallCode=800` cut the compiler's share of a coordinator's first 10 s from about 0.6 to 0.3 core.
+- **Wrong guess: that a tenth of the fleet would reproduce the cold start.** With the same load on each coordinator, it ended within 10 s under all five sets of compiler flags.
