@@ -55,9 +55,76 @@ Workers now report their capacity and use, and the leader waits up to 8 s until 
 The same run then missed none, and its slowest acknowledgement went from 4.2 to 7.0 s. The planner's fix and cheaper index builds came in between, and
 the three were not separated.
 
-## Open
+## Acknowledgement under CPU limits
 
-Under cgroup limits of 0.5 core, a 20,000-rule change took 1.9 and 2.1 s, against 0.9 and 1.0 s when only the stages are
-throttled, and 23 of 22,268 screens missed. The misses that I inspected fell inside the second large change, and were mostly
-refusals for lack of join capacity. The likely cause is that all workers build their index at once, from the same CPU quota
-as their joins. Pacing the build would trade those misses against the 2 s target; it has not been tried.
+**Problem.** T5 asks for 250 ms and 2 s with replicas and workers at half a core, under C1, and the workers half busy. The runs below use the
+command in [rules.md](../docs/rules.md#acknowledgement-times), with temporary trace points. Its import falls inside a slow rack, as in the full
+workload, and its revert outside. Each column is one run, so a difference under about 50 ms means nothing.
+
+| Step of the import (revert), ms | Start | A to E, seed 1 | With F, seed 2 | With G, seed 2 |
+| --- | --- | --- | --- | --- |
+| The client encodes, and the leader has the request | 220 (218) | 262 (122) | 285 (102) | 979, with an election (78) |
+| Validation | 770 (801) | 573 (329) | 569 (376) | 541 (330) |
+| Its thread's CPU | 284 (303) | 194 (133) | 194 (150) | 187 (123) |
+| Raft | 220 (255) | 310 (191) | 352 (332) | 359 (292) |
+| Until the median worker has the bytes | 109 (76) | 88 (127) | 116 (91) | 112 (70) |
+| Until it has the index | 1,264 (1,197) | 655 (426) | 391 (170) | 347 (156) |
+| Its thread's CPU | 134 (120) | 120 (93) | 51 (29) | 50 (27) |
+| Until the activation is proposed | 441 (293) | 555 (301) | 273 (81) | 131 (149) |
+| Activation, handover and the last pin | 236 (188) | 65 (111) | 51 (216) | 89 (123) |
+| Acknowledged | 3,261 (3,029) | 2,509 (1,611) | 2,038 (1,374) | 2,558 (1,198) |
+
+Nothing in a 20-rule change was proportional to the catalog: the leader and each worker used about 1 ms of CPU. Its 142 to 459 ms were waits:
+20 ms after a redirect, 10 to 17 ms for each of two commits, 20 to 80 ms for the workers and the activator's tick, and a handover of 60 to 220 ms.
+
+| | Change | Gain by itself |
+| --- | --- | --- |
+| A | Parse a canonical rule without protobuf messages, store its bytes without encoding it again, and sort once instead of filling a `TreeMap` | In one C1 JVM, validation fell from 235 to 146 ms of CPU, and a worker's build from 84 to 74 ms. The encoder, without lists for absent conditions, fell from 70 to 51 ms |
+| B | A hash table in front of the binary search for each id | 146 to 118 ms |
+| C | End the handover when no old sweep runs ([version-pin.md](version-pin.md#ending-the-handover-early)) | The median handover fell from 92 to 34 ms |
+| D | Follow the first redirect at once, wake the activator when a grace period ends, and weigh stragglers by capacity | A redirected change reached the leader in 10 to 17 ms, from 35. The other two were not measured separately |
+| E | Pace a build by the CPU that queries leave idle, instead of 15% | Most of 1,264 to 655 ms. One sweep missed, while each worker took 120 ms of CPU sooner than before |
+| F | Commit the leader's compiled rules with the delta, in entries of 496 instead of 256 KiB | A worker's CPU fell from 120 to 51 ms; in one JVM, from 89 to 30 ms with the hash. It costs the leader about 25 ms of CPU, and Raft 40 to 140 ms for twice the bytes |
+| G | Pace at 25% or more, and do not count the capacity of a worker that is still installing the active version | The change after the import took 267 ms, from 1,993. An idle slow worker's estimated speed drifts to its nominal one, so the leader had waited for it |
+| H | A new leader connects to the workers at once, and they fetch on that connection | Its first announcement had taken 55 to 100 ms to produce an offer, against 3 to 20 ms |
+| I | Up to four reads of a socket in each poll. A busy coordinator polls every 4 ms, and took 64 KiB each time | The import reached the coordinator in 21 to 25 ms, from 14 to 125; once, 261 ms |
+
+With everything, four runs took 1.59 to 2.25 s for the import and 1.23 to 1.43 s for the revert, and the median 20-rule change 110 to 147 ms, from 189.
+The start was measured once, not alternately: for most of the time left, the hypervisor stole 30 to 45% of the guest. Two runs with about 300 s
+of steal, in which a fifth of the screens or more missed, are not counted.
+
+### Where to compile
+
+| Option | Assessment |
+| --- | --- |
+| Make each worker's compilation faster | After A its profile is flat. The estimate for rewriting it was 87 to 63 ms |
+| Every replica builds the whole index and serves it | Not built. It adds about 0.35 s after the commit, and all replicas would be throttled and collect at once, which stalls pins |
+| The leader serves the whole index, or relays it | Not built. Alone it would send 3 MB to each worker from half a core, and a relay needs a choice of sources that avoids slow replicas |
+| Workers compile the request during validation and commit | Not built. It hides the most time, but saves no CPU, and feeds workers input that may be refused |
+| **The compiled rules travel in the log entry** | Chosen. Validation produces them anyway, and every replica can serve them at once. Workers still build the tree and the filter |
+
+Compiled rules from another release could silently miss matches. Their format therefore names a version, the Java release and the scorers, and
+`CompiledRulesTest` fails if the bytes change under the same version.
+
+### What failed
+
+- I expected the workers to be the only large part. The leader's validation was a quarter, and a third of it was encoding rules that were already canonical.
+- Connecting to the workers whenever a replica leads broke the bound on messages after a restart of all replicas. Only a former follower does it.
+- Ignoring the capacity of every worker that lacks the active version would be simpler than G. It was rejected, because the leader would then never
+  wait again for a rack whose versions arrive late.
+- In two runs the load generator stalled for 47 and 80 ms while it encoded the import, which took over 350 ms, and in one three screens missed. A profile of
+  another run had 36 ms of that thread in ZGC's relocation.
+
+### Open
+
+- The leader is bound by its quota for about 0.9 s: validation, of which a fifth is two SHA-256 passes without an intrinsic and a fifth the sort; two young
+  collections of 35 to 70 ms, mostly first touches of the old generation's pages; and Ratis, whose append path runs too rarely to be compiled.
+- A slow leader does not hand over its leadership. In two runs a 20-rule change took 1.2 and 1.5 s at one.
+- A change that directly follows an import waits up to 125 ms for the leader's table to merge, and so misses 250 ms. Merging
+  while the workers build would hide that.
+
+## A second large import
+
+A leader with 64 MiB of requests in progress redirected a further write to itself. After 3 s without progress the coordinator reported `OUTCOME_UNKNOWN`.
+A refusal would be wrong if an earlier leader had appended the same request, so the leader reports progress without accepting the request, and the
+coordinator repeats it until there is room.

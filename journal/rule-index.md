@@ -75,6 +75,9 @@ matchers every 0.1 s within one JVM gave median factors of 10.6, 9.7 and 9.4, wi
 therefore neither clearly reached nor clearly missed.** From JSON it is 1.3, down from 2.3: that path now also encodes the scan, as a
 coordinator does before any join. It was not tuned, since no worker sees JSON.
 
+A later search for a simple gain found none, and changed nothing. The profile is flat: 51% in the phrase search, of which a quarter is the load of the
+filter's word; 14% in extracting terms; 10% in probing them; and 8% in the tree and the candidates.
+
 ## What a change costs a worker
 
 Measured in one JVM with a worker's flags (C1, serial collector, 16 MiB young generation), from the encoded delta, twice each.
@@ -111,7 +114,7 @@ profiled run of 4.0 s:
 | Each worker verifies the hash and builds the index | 1.6 to 2.4 s | 180 to 210 ms, three times the figure above |
 
 The worker is bound by the quota that its joins leave. SHA-256 has no intrinsic under C1, and is not paced. Compiling the rules once in
-the catalog and shipping the arrays would remove most of the workers' share; it was not built.
+the catalog and shipping the arrays would remove most of the workers' share; [rule-distribution.md](rule-distribution.md#acknowledgement-under-cpu-limits) has that later work.
 
 ## Decision log
 

@@ -76,6 +76,21 @@ The duration is what the coordinators ask for, from their slowest recent sweep, 
 With three changes in a 20 s run of `rack-stampede`, the clients reran 4 queries. The cost is the acknowledgement: 150 to 300 ms became 370 to 420 ms
 there, and 170 to 220 ms on `fanout-tail`, both before the index builds became cheap.
 
+### Ending the handover early
+
+The requested duration follows the slowest sweep of the last seconds, so one slow sweep made the next changes wait 220 ms, which alone nearly
+exhausts T5. The leader now sends each coordinator the successor, and ends the handover when all have answered that they run no older sweep.
+The timer remains as the bound. The model already lets a handover end at any time, and the notice is a pin reply to no request.
+
+| Option | Assessment |
+| --- | --- |
+| Cap the handover at what is left of 250 ms | Not built: it would cut the handover when sweeps are slow, which is when they need it |
+| Pin requests extend the handover while old sweeps run | Not built: a replica outside that coordinator's majority would end it for all |
+| **Each coordinator's consent** | Chosen, for two messages per coordinator and change |
+
+In one 20 s run of `version-skew` each, the median handover fell from 92 to 34 ms, and the clients' reruns for a version from 35 to 8.
+The notice also reaches a coordinator whose majority has not applied the activation yet, which probably explains the reruns.
+
 ## Asking only a majority
 
 On the virtual clock, with five replicas each paused 1% of the time for 100 to 600 ms, a 1 ms round trip and a rule change
