@@ -2,6 +2,8 @@ package io.shunt.coordinator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
 import io.shunt.planner.Fragment;
 import io.shunt.planner.HedgeTimer;
 import io.shunt.protocol.wire.ExecutionMessage;
@@ -104,6 +106,13 @@ final class Attempt {
     boolean isLost(long nowNanos, long slackNanos) {
         return link.answeredProbeNanos > reportedAtNanos
                 && nowNanos - reportedAtNanos > ProgressLimits.getLossTimeoutNanos(slackNanos);
+    }
+
+    /** For a policy that moves no work: fails the query if the connection has broken, so that its client sends it again. */
+    void requireConnection() {
+        if (link.suspect && link.suspectSinceNanos >= startNanos) {
+            throw new ShuntException(ErrorCode.INPUT_UNAVAILABLE, "cause=disconnect: " + describe() + " was lost");
+        }
     }
 
     /** Returns whether this or any other attempt has committed all the rows at this attempt's stage. */

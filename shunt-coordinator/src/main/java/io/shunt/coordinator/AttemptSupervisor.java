@@ -48,7 +48,7 @@ final class AttemptSupervisor {
             switch (engine.policy.recovery()) {
                 case REPLAN -> checkProgress(attempt, nowNanos);
                 case HEDGE -> checkHedge(attempt, nowNanos);
-                case NONE -> {}
+                case NONE -> attempt.requireConnection();
             }
         }
     }

@@ -288,12 +288,14 @@ final class GroupRead {
             }
             long slackNanos = sweep.getSlackNanos(nowNanos);
             long elapsedNanos = engine.health.getObservedNanos(read.startNanos, nowNanos);
-            if (engine.policy.recovery() == Policy.Recovery.HEDGE) {
+            if (engine.policy.recovery() == Policy.Recovery.NONE) {
+                read.requireConnection();
+            } else if (engine.policy.recovery() == Policy.Recovery.HEDGE) {
                 if (state == State.READING && engine.hedgeTimer.tryHedge(read.fragment, true, elapsedNanos)) {
                     engine.hedgeTimer.recordFirstAttempt(read.fragment, true, elapsedNanos);
                     abandonRead(read, State.LATE, Trigger.TIME, " is hedged", nowNanos);
                 }
-            } else if (engine.policy.recovery() == Policy.Recovery.REPLAN) {
+            } else {
                 long timeoutNanos = engine.health.getSilenceTimeoutNanos();
                 if (read.isQuiet(nowNanos, slackNanos)) {
                     engine.health.probe(read.link, nowNanos);

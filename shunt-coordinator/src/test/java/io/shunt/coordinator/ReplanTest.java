@@ -49,6 +49,15 @@ class ReplanTest {
     }
 
     @Test
+    void failsAtOnceWithoutReplanningIfTheConnectionBreaks() {
+        TestCluster staticCluster = TestCluster.createWarm("static", Map.of());
+        long requestId = staticCluster.screen(createScans(2), 150);
+        staticCluster.runUntilTask(JOINS).node.crash();
+
+        assertThat(staticCluster.await(requestId).getFailure().getMessage()).startsWith("cause=disconnect");
+    }
+
+    @Test
     void missesTheDeadlineWithoutReplanning() {
         TestCluster staticCluster = TestCluster.createWarm("static", Map.of());
         long requestId = staticCluster.screen(createScans(2), 150);

@@ -79,13 +79,18 @@ public final class Planner {
         return createPlan(fragments, List.of(), context);
     }
 
-    /** Plans no join, and defers the unscored {@code rows} whose scoring is cheaper when fused with it. */
+    /** Scores {@code rows} on intake nodes whatever their price, for a query whose join is its bottleneck. */
     public <R extends PlannedRow> Plan<R> planScoring(List<R> rows, PlanContext context) {
         model.refresh(context.nowNanos(), context.ruleVersion());
         List<Fragment<R>> fragments = new ArrayList<>();
-        List<R> deferredRows = new ArrayList<>();
-        assignScoring(rows, context, fragments, deferredRows);
-        return createPlan(fragments, deferredRows, context);
+        if (model.getIntakePool().getSubset().isEmpty()) {
+            return createPlan(fragments, rows, context);
+        }
+        List<List<R>> pieces = splitIntoPieces(rows, false, context);
+        Assignment<R> assignment = createIntakeAssignment(pieces.size(), context);
+        pieces.forEach(assignment::assignToCheapest);
+        assignment.addFragmentsTo(fragments);
+        return createPlan(fragments, List.of(), context);
     }
 
     /** Moves rows as one fragment to another node of the class of {@code context.replacedNode()}, if there is one. */
@@ -165,11 +170,7 @@ public final class Planner {
             return;
         }
         List<List<R>> pieces = splitIntoPieces(rows, false, context);
-        List<NodeModel> candidates = ranking.drawCandidates(model.getIntakePool(), 2 * pieces.size(), false, context);
-        context.homeReplicas().stream()
-                .filter(node -> !candidates.contains(node))
-                .forEach(candidates::add);
-        Assignment<R> assignment = new Assignment<>(model, ranking, candidates, false, context);
+        Assignment<R> assignment = createIntakeAssignment(pieces.size(), context);
         double congestionPrice = model.getIntakePool().getCongestionPrice();
         long fusedCpuNanos = 0;
         for (List<R> piece : pieces) {
@@ -183,6 +184,14 @@ public final class Planner {
             fusedCpuNanos += cpuNanos;
         }
         assignment.addFragmentsTo(fragments);
+    }
+
+    private <R extends PlannedRow> Assignment<R> createIntakeAssignment(int pieceCount, PlanContext context) {
+        List<NodeModel> candidates = ranking.drawCandidates(model.getIntakePool(), 2 * pieceCount, false, context);
+        context.homeReplicas().stream()
+                .filter(node -> !candidates.contains(node))
+                .forEach(candidates::add);
+        return new Assignment<>(model, ranking, candidates, false, context);
     }
 
     /** Returns whether a piece needs a faster worker whatever that costs. One that has moved may be costlier than it seems. */
