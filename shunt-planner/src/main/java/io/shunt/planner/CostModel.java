@@ -76,9 +76,9 @@ public final class CostModel {
     public void recordCompletion(Fragment<?> fragment, long actualNanos, boolean sweep) {
         double stepNanos = RESIDUAL_GAIN * Math.min(actualNanos - fragment.durationNanos(), MAX_RESIDUAL_NANOS);
         if (sweep) {
-            sweepResidualNanos = Math.clamp(sweepResidualNanos + stepNanos, 0, MAX_RESIDUAL_NANOS);
+            sweepResidualNanos = Math.clamp(sweepResidualNanos + stepNanos, 0, (double) MAX_RESIDUAL_NANOS);
         } else {
-            screenResidualNanos = Math.clamp(screenResidualNanos + stepNanos, 0, MAX_RESIDUAL_NANOS);
+            screenResidualNanos = Math.clamp(screenResidualNanos + stepNanos, 0, (double) MAX_RESIDUAL_NANOS);
         }
     }
 
