@@ -29,4 +29,16 @@ class LivenessVerdictTest {
         assertThat(verdict.excusedMisses()).hasSize(excusedCount);
         assertThat(verdict.failures()).hasSize(failureCount);
     }
+
+    @ParameterizedTest
+    @CsvSource({"12.9, 2", "13.1, 1"})
+    void excusesAnotherLookbackMissOnlyDuringAnInfeasibleOne(double atS, int excusedCount) {
+        var infeasible = new Report.Miss(12, "lookback", 1_000, 1_000, 0, "", "OVERLOADED", "", List.of());
+        var other = new Report.Miss(atS, "lookback", 1_000, 1_000, 0, "", "OVERLOADED", "", List.of());
+
+        LivenessVerdict verdict =
+                LivenessVerdict.judgeMisses(2, List.of(infeasible, other), miss -> miss.equals(infeasible) ? 1.1 : 0.8);
+
+        assertThat(verdict.excusedMisses()).hasSize(excusedCount);
+    }
 }
