@@ -34,6 +34,26 @@ rounds, where the compiler has a core of its own. Not measured: the steady state
 favour tiered compilation on a node that runs for hours near saturation. `SHUNT_NODE_JAVA_OPTS=-XX:TieredStopAtLevel=4`
 selects it. The warm-up uses an in-memory disk and log and no TLS, so those paths start cold.
 
+## Deoptimization at the first rule change
+
+On `engine-overhead` at 160,000 scans/s, no query missed for 37 s, and then 30,672 did in the second of the first rule change. C2 omits
+branches that have not run, so we suspected that the change discarded the busiest methods of the coordinators and of the load generator.
+`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` makes it compile every branch. One run each, on an otherwise idle machine:
+
+| | Default, but for three quarters of the nodes with the variants below | Every node and the generator without traps |
+| --- | --- | --- |
+| Screens missed around the rule change | 30,672 | 0 |
+| Send lag p99.9 | 89 ms | 3.6 ms |
+| Deoptimizations in a node's life | Not counted | 6 to 16 |
+
+Nodes with C2 and the load generator now have these flags. Within the first run, intake nodes with and without them used the same CPU to
+within 5%, and compiled for 10% less time. Less inlining (`FreqInlineSize=100`, `InlineSmallCode=1000`, `MaxInlineLevel=9`) took 40% off the
+compile time, but two of four intake nodes then worked 15% longer, so it is not used.
+
+Since compiled code now survives real traffic, a coordinator with more than one core adds 200 warm-up rounds of 256 screens. The 19 nodes
+are then ready after 14 s instead of 8. A cold start at 180,000 scans/s missed 95,436 queries in its first 6 s and none afterwards; the load
+generator is cold then too. The longer warm-up was not measured by itself.
+
 ## AOT cache
 
 One cache of 56 MB serves all roles and the commands. It is recorded from the warm-up on first use, and not by the build,

@@ -1,7 +1,7 @@
 # The roofline of a screen and a sweep
 
 **Problem.** The goal is at most 40 µs of cluster CPU for a screened and stored scan on `engine-overhead`. The first run took 135 µs.
-The goal is **missed**: the figure is now 56 to 62 µs at 120,000 scans/s.
+Local tuning brought that to 56 to 67 µs at 120,000 scans/s, and [a redesign](#shared-screens) to **30 µs at 180,000 scans/s**, with no miss.
 
 All runs were on one shared virtual machine with 32 AMD EPYC vCPUs, and other builds ran during most of them. The load average includes
 the run itself. Differences under about 10% between two runs are noise, so the small gains below come from shares of a profile.
@@ -71,7 +71,7 @@ Not kept:
 - **At least 1.5 ms between a busy loop's polls**, to save wake-ups: 61.4 against 62.5 µs. At this rate the loops seldom sleep. It was not tried at a low rate, where it may matter.
 - **`-XX:+UseTransparentHugePages`**: 52.6 µs in one run, against 56 and 62.4 without it. That is not distinct from noise. The first touch of 256 MiB took 0.85 s with huge pages and 0.15 s without, and resident memory was not compared.
 
-## What is left
+## What local tuning left
 
 From the profile of the 61.4 µs run, in µs for each scan:
 
@@ -85,7 +85,70 @@ From the profile of the 61.4 µs run, in µs for each scan:
 | Collections | 4 | Half is on intake nodes, whose heap is sized for a hundredth of this rate |
 | Catalog replicas: a pin for each tick, on the C1 compiler | 3.5 | |
 
-A shared task was not built: it changes the unit of replanning, and by these shares it would save about 9 µs. With a warm JVM too, that would be near 43 µs.
+## Shared screens
+
+Each run below had the machine to itself, 24 to 28 s of warm-up and 12 or 13 s of measurement with one rule change. Each was made once.
+A thread's cost is its scheduler time over 8 or 9 of those seconds. Profiles are from async-profiler, whose attachment stalls a node.
+
+| Run | Adds | Scans/s | µs for each scan | Coordinators, intake, rule, catalog | Queries missed |
+| --- | --- | --- | --- | --- | --- |
+| 1, profiled | | 120,000 | 67.0 | 29.8, 22.2, 12.4, 2.5 | 5.4% |
+| 2, profiled | Shared queries, one parser buffer | 120,000 | 48.8 | 20.6, 17.0, 9.0, 2.2 | 0.13% |
+| 3 | Direct writes, chunked cache | 160,000 | 38.3 | 18.2, 12.2, 6.4, 1.5 | 3.2%, all at the rule change |
+| 4, profiled | No uncommon traps ([jvm-warm-up.md](jvm-warm-up.md)) | 160,000 | 42.3 | 18.8, 12.9, 8.8, 1.8 | 6 of 1,039,627, all at the attachment |
+| 5 | Fewer packets and hand-offs, decision encoding | 200,000 | 33.2 | 15.9, 10.9, 5.3, 1.2 | 2.7% |
+| 6 | Reads of 512 KiB, result encoding, reused buffers, the overload fixes below, bulk warm-up | 150,000 | 31.8 | 13.6, 10.8, 6.1, 1.3 | 0 of 899,339 |
+| 7 | | 180,000 | 30.1 | 13.0, 9.8, 6.2, 1.1 | 0 of 1,079,353 |
+
+No rate above 180,000 scans/s was tried with the final code. The hypervisor stole 2 and 7 s in runs 6 and 7. Three other runs lost about
+15 cores to it and missed 22% to 93%; they are not listed. Run 5 had one violation of P6, in the cold load generator's first 30 ms of traffic.
+
+The rate changes between runs, so the gain of each change is taken from the thread that it affects.
+
+| Change | Gain by itself, in µs for each scan | Runs |
+| --- | --- | --- |
+| The screens of a batch share one plan, task and output; scans are parsed through one buffer and validated without strings | Coordinator loops 21.6 to 15.6, their collections 1.4 to 0.2, rule workers 10.4 to 7.5. The two were not separated | 1, 2 |
+| Commits over 64 KiB bypass the page cache | The write thread: 6.4 to 4.1, of which the higher rate explains up to 1.6 | 2, 3 |
+| The same for the decision log | Its thread: 2.4 to 1.7 | 2, 3 |
+| An aligned buffer of our own for direct writes; blocks are copied before their rows are walked | The write thread: 4.1 to 2.2, of which the rate explains up to 0.8. The log's thread: 1.7 to 0.5 | 3, 5 |
+| The cache's hash slots are prefetched, and its rows are in reused chunks | Insertion: from 7.3% to about 4% of the intake nodes' samples. A second may now exceed 12 MiB, which 120,000 scans/s filled | 2, 4 |
+| A slice below 2 ms runs on the event loop | Rule workers: 6.3 to 5.1, with the higher rate | 3, 5 |
+| A replica group overflows to a spare coordinator of its own | The coordinators' loads went from 0.48–0.82 to 0.77–0.85 cores | 3, 5 |
+| Batches of 64 requests or more are an eighth of the deadline apart | Pin requests: 592 to 544 a second | 3, 5 |
+| Decision records are encoded a word at a time | Not measured by itself. They were 7% of the coordinators' samples | |
+| Up to 512 KiB are read from a socket in one poll | A sweep's median fell from about 140 ms at 160,000 scans/s to 63 ms at 180,000. Other changes came with it | 3, 4, 7 |
+| Result rows are encoded from the scan's bytes; write and read buffers are reused; sockets share a receive buffer | Not measured by itself. The first two were 35% of the coordinators' allocated bytes, and receive buffers 7% of a catalog replica's event loop | |
+
+**Sharing applies only where a row costs at most 50 µs**, so the workloads with stand-ins plan each screen as before. In the simulator,
+`version-skew` with rows of 8 µs missed nothing either way.
+
+What failed, and wrong guesses:
+
+- **The same scan in two requests** became two rows of one task. The simulator's invariant found it in 4 of 300 random-fault seeds. It is now one row.
+- **Planning against the earliest deadline collapses under overload.** With 250 requests, a late query always has one about to expire, so
+  every worker rejected its task. After three moves its requests ran again one by one, at several times the cost. The hypervisor exposed this
+  when it stole 15 cores during a run, and 93% of the queries missed. A shared query now plans with at least 50 ms if any request has that
+  long, stays together while its coordinator is overloaded, and refuses without a stack trace.
+- **Wrong guess: that the commit's cost was the sync.** It was the first touch of page cache, for which this hypervisor has to supply
+  memory: 81% of the decision log's samples, and 30% of the write thread's. A C loop that reused recently freed pages gained only 5 to 25% from
+  `O_DIRECT`, so other machines will gain less. `POSIX_FADV_DONTNEED` after each sync cost more than it saved.
+- **Netty read a socket once in each poll**, because a replaced allocator has that default. A busy coordinator polls once in a tick, so a page
+  of a sweep took four ticks. It now reads up to 512 KiB, except from a client with a backlog of small requests.
+
+### What is left
+
+By thread in run 7, in µs for each scan:
+
+| Cost | µs | What would lower it |
+| --- | --- | --- |
+| Coordinator loops | 11.6 | In run 4, a fifth was sending and receiving, and the rest was flat and led by cache misses. Pages of a sweep as one array, and one cost sample for each block of cheap rows |
+| Rule workers | 5.5 | Matching is half of a slice, and creating the `Scan` for the scorer over a quarter |
+| Intake loops | 4.5 | Fewer wake-ups |
+| Commits | 3.8 | With fewer writers for each replica, few commits have a second waiter, and a node now makes 120 a second instead of 52. Pacing by bytes should return to the 2.2 of run 5 |
+| Compilers | 2.5 | A longer run |
+| Catalog replicas, decision log, collections | 1.1, 0.5, 0.4 | |
+
+Smaller young generations and more allocation prefetching were tried only in the runs that the hypervisor spoiled, so their effect is unknown.
 
 ## A sweep of 1,000,000 rows
 
