@@ -97,6 +97,9 @@ final class HostNodes implements FaultTarget, AutoCloseable {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         List<Node> waitingNodes = getNodes();
         while (!waitingNodes.isEmpty()) {
+            for (Node node : waitingNodes) {
+                cluster.requireProcess(node.id());
+            }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IOException("%s has no rule version after %d s"
                         .formatted(waitingNodes.getFirst().id(), timeout.toSeconds()));

@@ -78,9 +78,7 @@ final class NodeProcess {
 
     /** Starts to meter and watch the process that was just launched. */
     void attachProcess() throws IOException {
-        ProcessHandle process = cluster.findProcess(nodeId)
-                .orElseThrow(() -> new IOException(nodeId + " exited at its start; see "
-                        + cluster.getDirectory().getOutputFile(nodeId)));
+        ProcessHandle process = cluster.requireProcess(nodeId);
         environment.watchdog().watchProcess(process.pid());
         meter.addProcess(process);
     }

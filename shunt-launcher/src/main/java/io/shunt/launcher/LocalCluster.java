@@ -140,6 +140,24 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Returns the node's JVM, or throws an exception that quotes the output of its latest process. */
+    public ProcessHandle requireProcess(String nodeId) throws IOException {
+        Optional<ProcessHandle> process = findProcess(nodeId);
+        if (process.isEmpty()) {
+            throw new IOException(describeExit(nodeId));
+        }
+        return process.get();
+    }
+
+    /** Waits at most {@code timeout} for the node's first status, and fails if its JVM exits before that. */
+    public void awaitFirstStatus(String nodeId, Duration timeout) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (!Files.exists(directory.getStatusFile(nodeId)) && System.nanoTime() - deadlineNanos < 0) {
+            requireProcess(nodeId);
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
     private String describeExit(String nodeId) throws IOException {
         Path outputFile = directory.getOutputFile(nodeId);
         String output = Files.exists(outputFile) ? new String(Files.readAllBytes(outputFile), UTF_8).strip() : "";

@@ -30,6 +30,8 @@ import picocli.CommandLine.Spec;
         description = "Runs a cluster on this machine, or prepares the file of a production cluster.")
 public final class ClusterCommand {
     static final Duration READY_TIMEOUT = Duration.ofMinutes(10);
+    /** An invalid JVM flag, cluster file or data directory ends a node within this time. */
+    private static final Duration LAUNCH_TIMEOUT = Duration.ofSeconds(2);
 
     @Spec
     private CommandSpec spec;
@@ -82,10 +84,11 @@ public final class ClusterCommand {
 
     @Command(name = "start", description = "Starts one stopped node, without waiting for it to be ready.")
     void startNode(@Parameters(paramLabel = "NODE") String nodeId, @Mixin DirectoryOption directoryOption)
-            throws IOException {
+            throws IOException, InterruptedException {
         try (var cluster = openCluster(directoryOption.path)) {
-            getOut().println(nodeId
-                    + (cluster.start(List.of(nodeId)).isEmpty() ? " is already running" : " is starting"));
+            boolean wasRunning = cluster.start(List.of(nodeId)).isEmpty();
+            cluster.awaitFirstStatus(nodeId, LAUNCH_TIMEOUT);
+            getOut().println(nodeId + (wasRunning ? " is already running" : " is starting"));
         }
     }
 

@@ -2,6 +2,7 @@ package io.shunt.cli.bench;
 
 import static io.shunt.cli.TestCluster.createCommandProcess;
 import static io.shunt.cli.TestCluster.runCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.cli.TestCluster.CommandResult;
@@ -73,6 +74,18 @@ class BenchCommandIT {
                 .atMost(TIMEOUT)
                 .until(() -> descendants.stream()
                         .noneMatch(process -> process.info().command().isPresent()));
+    }
+
+    @Test
+    void quotesTheOutputOfAJvmThatExitsAtItsStart() throws Exception {
+        ProcessBuilder command =
+                createCommandProcess("bench", "--workload=" + WORKLOAD, "--report=" + directory.resolve("report.json"));
+        command.environment().put("SHUNT_NODE_JAVA_OPTS", "-XX:+NoSuchFlag");
+
+        Process bench = command.start();
+
+        assertThat(new String(bench.getErrorStream().readAllBytes(), UTF_8)).contains("is not running", "NoSuchFlag");
+        assertThat(bench.waitFor()).isOne();
     }
 
     @Test
