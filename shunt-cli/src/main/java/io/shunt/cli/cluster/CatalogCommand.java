@@ -3,6 +3,8 @@ package io.shunt.cli.cluster;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ShuntClient;
 import io.shunt.protocol.wire.BackupPage;
@@ -67,13 +69,19 @@ public final class CatalogCommand {
     void restoreBackup(@Parameters(paramLabel = "FILE") Path file, @Mixin ConnectionOptions connection)
             throws IOException {
         // The first pass refuses a truncated file before anything changes.
-        readPages(file, _ -> {});
+        long backupVersion = readPages(file, _ -> {});
         try (ShuntClient client = connection.createClient()) {
             readPages(file, page -> {
                 var request =
                         CatalogRequest.newBuilder().setRestoreBackupPage(true).setPayload(page.toByteString());
                 long version =
                         client.callCatalog(request.build(), PAGE_TIMEOUT).join().getVersion();
+                if (page.getIsLast() && version > backupVersion) {
+                    throw new ShuntException(
+                            ErrorCode.VERSION_CONFLICT,
+                            "the catalog has version %d, which follows the backup; to return to the backup's rules, run: shunt rules rollback %d"
+                                    .formatted(version, backupVersion));
+                }
                 if (page.getIsLast()) {
                     spec.commandLine().getOut().println("Restored the catalog up to version " + version);
                 }
@@ -81,8 +89,10 @@ public final class CatalogCommand {
         }
     }
 
-    private static void readPages(Path file, Consumer<BackupPage> onPage) throws IOException {
+    /** Returns the backup's newest version, which is its number of versions. */
+    private static long readPages(Path file, Consumer<BackupPage> onPage) throws IOException {
         try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
+            long versionCount = 0;
             BackupPage page;
             do {
                 page = BackupPage.parseDelimitedFrom(input);
@@ -90,7 +100,9 @@ public final class CatalogCommand {
                     throw new IOException(file + " ends before the last page of a backup");
                 }
                 onPage.accept(page);
+                versionCount += page.getVersionsCount();
             } while (!page.getIsLast());
+            return versionCount;
         } catch (InvalidProtocolBufferException e) {
             throw new IOException(file + " is truncated or is not a catalog backup", e);
         }

@@ -131,5 +131,13 @@ class ProductionClusterIT {
                         .getFirst()
                         .note())
                 .isEmpty();
+
+        assertThat(CLUSTER.run("catalog", "restore", backup.toString()).exitCode())
+                .isZero();
+        CLUSTER.getClient()
+                .changeRules(RuleChange.of(List.of(rule), List.of()), TestCluster.TIMEOUT)
+                .join();
+        assertThat(CLUSTER.run("catalog", "restore", backup.toString()).errors())
+                .contains("VERSION_CONFLICT", "shunt rules rollback " + expectedRules.version());
     }
 }
