@@ -4,6 +4,7 @@ import io.shunt.api.Verdict;
 import io.shunt.coordinator.EndedQuery;
 import io.shunt.coordinator.QueryObserver;
 import io.shunt.protocol.BackgroundExecutor;
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
 import java.io.IOException;
@@ -59,6 +60,7 @@ public final class DecisionLog implements QueryObserver {
     private final RecordEncoder inlineEncoder;
     private Batch batch = new Batch();
     private boolean isFlushPending;
+    private Cancellable flushTimer = () -> {};
 
     /** A query's memory is outside the coordinator's budget once it has ended, so only one large one is retained. */
     private boolean retainsLargeQuery;
@@ -126,6 +128,7 @@ public final class DecisionLog implements QueryObserver {
 
     /** Writes what is queued, marks the log as complete and runs {@code onClosed}. Only the event loop calls it. */
     public void close(Runnable onClosed) {
+        flushTimer.cancel();
         flush();
         long nowMillis = loop.wallTimeMillis();
         runInBackground(
@@ -151,7 +154,7 @@ public final class DecisionLog implements QueryObserver {
     private void scheduleFlush() {
         if (!isFlushPending && batch.screenRowCount + batch.sweepRowCount + batch.droppedRowCount > 0) {
             isFlushPending = true;
-            loop.schedule(BATCH_DELAY_NANOS, this::flush);
+            flushTimer = loop.schedule(BATCH_DELAY_NANOS, this::flush);
         }
     }
 

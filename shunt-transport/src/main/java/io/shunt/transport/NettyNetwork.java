@@ -135,12 +135,18 @@ public final class NettyNetwork implements Network, AutoCloseable {
     /** Closes every socket, once the event loop has flushed what was already sent. Any thread may call it. */
     @Override
     public void close() {
+        closeSockets(() -> {});
+        context.background().close();
+    }
+
+    /** Closes every socket as {@link #close} does, and then runs {@code onClosed} on the event loop. */
+    public void closeSockets(Runnable onClosed) {
         context.loop()
                 .execute(() -> context.loop().scheduleFlush(() -> {
                     listeners.forEach(Listener::close);
                     peerById.values().forEach(OutboundPeer::close);
+                    onClosed.run();
                 }));
-        context.background().close();
     }
 
     /** Send buffers and partly received frames each get this much. Direct memory has the heap's limit by default. */

@@ -2,10 +2,22 @@ package io.shunt.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.api.Scan;
+import io.shunt.api.ScreenRequest;
 import io.shunt.cli.TestCluster;
 import io.shunt.launcher.LaunchOptions;
 import io.shunt.node.config.ClusterSpec;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -29,5 +41,51 @@ class RollingRestartIT {
                 CLUSTER.start(nodeId);
             }
         }
+    }
+
+    @Test
+    void logsEveryVerdictOfACoordinatorThatIsStopping() throws Exception {
+        CheckedTraffic.publishRule(CLUSTER.getClient());
+        List<String> coordinatorIds = List.of("coordinator-0", "coordinator-1");
+        Set<String> answeredParcels = ConcurrentHashMap.newKeySet();
+        var isStopping = new AtomicBoolean();
+        try (var executor = Executors.newSingleThreadExecutor()) {
+            Future<?> screens = executor.submit(() -> {
+                for (int index = 0; !isStopping.get(); index++) {
+                    Scan scan = Scan.builder("intake-0", "1", Instant.now(), "stopping-" + index)
+                            .build();
+                    CLUSTER.getClient()
+                            .screen(new ScreenRequest(List.of(scan), TestCluster.TIMEOUT))
+                            .join();
+                    answeredParcels.add(scan.parcel());
+                }
+            });
+            try {
+                for (int restartCount = 0; restartCount < 4; restartCount++) {
+                    String nodeId = coordinatorIds.get(restartCount % 2);
+                    CLUSTER.getProcesses().stop(List.of(nodeId));
+                    CLUSTER.start(nodeId);
+                }
+            } finally {
+                isStopping.set(true);
+            }
+            screens.get();
+        }
+
+        assertThat(answeredParcels).isNotEmpty();
+        CLUSTER.getProcesses().stop(coordinatorIds);
+        for (String nodeId : coordinatorIds) {
+            try (Stream<Path> files =
+                    Files.list(CLUSTER.getDirectory().getDataDirectory(nodeId).resolve("decisions"))) {
+                for (Path file : files.toList()) {
+                    Pattern.compile("stopping-\\d+")
+                            .matcher(Files.readString(file))
+                            .results()
+                            .forEach(match -> answeredParcels.remove(match.group()));
+                }
+            }
+        }
+        CLUSTER.start(coordinatorIds.toArray(String[]::new));
+        assertThat(answeredParcels).as("answered parcels without a record").isEmpty();
     }
 }

@@ -27,7 +27,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +43,7 @@ final class NodeServer implements AutoCloseable {
     private final ServerResources resources;
     private final NettyNetwork network;
     private final NodeAssembly assembly;
+    private @Nullable HttpServer httpServer;
 
     /** Starts the node, and returns once it listens. */
     NodeServer(ClusterFile clusterFile, MemberConfig member, NodeOptions options) throws IOException {
@@ -67,11 +70,11 @@ final class NodeServer implements AutoCloseable {
         network.listenForNodes(member.address().toString());
         if (httpBackend.isPresent()) {
             Address httpAddress = requireNonNull(member.httpAddress());
-            resources.register(HttpServer.start(
+            httpServer = HttpServer.start(
                     new InetSocketAddress(httpAddress.host(), httpAddress.port()),
                     credentials.tls(),
                     httpBackend.get(),
-                    metrics));
+                    metrics);
             network.listenForClients(
                     String.valueOf(member.clientAddress()),
                     tokenHash -> assembly.getTopology().findGrant(tokenHash) != null);
@@ -113,11 +116,11 @@ final class NodeServer implements AutoCloseable {
         return EventLoops.call(loop, () -> Objects.requireNonNullElse(assembly.getUnreadyReason(), StatusFile.READY));
     }
 
-    /** Refuses new work, and waits for the accepted work to end. */
+    /** Directs new work to other nodes, and waits for the accepted work to end. */
     void drain() throws InterruptedException {
         LOG.info("Draining");
         var idle = new CountDownLatch(1);
-        loop.execute(() -> assembly.drain(() -> resources.closeDecisionLog(idle::countDown)));
+        loop.execute(() -> assembly.drain(idle::countDown));
         if (!idle.await(DRAIN_TIMEOUT.toMillis(), MILLISECONDS)) {
             LOG.warn("Work is still running after a drain of {} s", DRAIN_TIMEOUT.toSeconds());
         }
@@ -125,6 +128,17 @@ final class NodeServer implements AutoCloseable {
 
     @Override
     public void close() {
+        if (httpServer != null) {
+            // A drained coordinator still answers, so its decision log must outlast every connection.
+            httpServer.close();
+            var logClosed = new CompletableFuture<Boolean>();
+            network.closeSockets(() -> resources.closeDecisionLog(() -> logClosed.complete(true)));
+            if (!logClosed
+                    .completeOnTimeout(false, DRAIN_TIMEOUT.toMillis(), MILLISECONDS)
+                    .join()) {
+                LOG.warn("The decision log is still being written after {} s", DRAIN_TIMEOUT.toSeconds());
+            }
+        }
         resources.close();
         loop.close();
     }
