@@ -40,6 +40,9 @@ final class WarmUp {
     private static final int SMALL_ROUND_COUNT = 300;
 
     private static final int SCREENS_PER_BULK_ROUND = 256;
+    /** The warm-up cluster keeps three copies of every scan on the heap. */
+    private static final long MIN_BULK_HEAP_BYTES = 256 << 20;
+
     private static final int ROUNDS_PER_RULE_CHANGE = 50;
     private static final List<String> STATIONS = List.of("intake-0", "intake-1", "intake-2");
     private static final List<String> COUNTRIES = List.of("GB", "DE", "NA", "US", "CN", "BR", "FR");
@@ -80,7 +83,8 @@ final class WarmUp {
                         TIMEOUT)
                 .join();
         for (int round = 1; round <= roundCount; round++) {
-            runRound(round > SMALL_ROUND_COUNT ? SCREENS_PER_BULK_ROUND : SCREENS_PER_ROUND, TIMEOUT);
+            boolean isBulk = round > SMALL_ROUND_COUNT && Runtime.getRuntime().maxMemory() >= MIN_BULK_HEAP_BYTES;
+            runRound(isBulk ? SCREENS_PER_BULK_ROUND : SCREENS_PER_ROUND, TIMEOUT);
             if (round % ROUNDS_PER_RULE_CHANGE == 0) {
                 changeRules(RULES_PER_CHANGE);
             }
