@@ -86,6 +86,41 @@ The new scripted tests were run against 19 mutations, in three batches, and the 
 judged too. The planner's `15, 15` is stricter than the count of 3 that it replaced. The three routing tests cover more than their
 predecessor, but had raised its bound from 1.2 to 1.3 times the even share; 1.2 holds, and was restored.
 
+## Repeat with shared screens, early joins and split sweeps
+
+A third model, which had written none of the code, repeated the check with a new Java harness. It has its own matcher, and uses HTTP and two Java clients, one of which splits
+every sweep. Each cluster had 3 rule, 1 mixed, 3 coordinator and 3 catalog nodes, on the shared host.
+
+- **Load:** screens with duplicates, 3% invalid, 3% cancelled and deadlines of 3 ms to 2 s; 19 sweeps/s; stores; and about one rule change a second. 270 changes were large enough to be sent compiled.
+- **Faults:** 550 pauses and 404 kills of processes. Each run killed the leader, an intake node, a rule worker and a coordinator together, once each on empty, old and kept disks.
+  It also added a station, paused a catalog majority and killed the whole cluster.
+
+| Commit | Intake nodes | Row cost, µs | Java screens/s | Queries | Rows checked | Versions | Explained screens joined before their pin |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| e95ce1d | 8 | 0 | 4,000 | 465,192 | 3,616,708 | 120 | 0 of 6,679 |
+| 66b47af | 8 | 0 | 4,000 | 503,998 | 3,935,406 | 127 | 0 of 7,226; 99 of 117 sampled traces were shared queries |
+| e95ce1d | 8 | 130 | 1,500 | 192,769 | 1,232,300 | 118 | 2,109 of 2,642 |
+| e95ce1d | 8 | 130 | 1,500 | 233,466 | 1,479,561 | 133 | 1,734 of 3,406 |
+| e95ce1d | 68 | 330 | 500 | 40,836 | 259,331 | 60 | 338 of 505 |
+| e95ce1d | 68 | 330 | 500 | 48,267 | 298,885 | 69 | 246 of 576 |
+| 66b47af | 68 | 330 | 500 | 45,086 | 281,107 | 67 | 361 of 489 |
+
+**No run violated P1 to P8.** None of the 24,718 queries within a loss of the catalog majority was answered. The timing of HTTP responses was not judged, and power loss and partitions were not covered.
+An eighth run, without row cost, reached the harness's time limit after its load had ended, at a load average of 75, and was not checked. The cause was not established; the second row repeats it.
+
+Each run detected eight errors planted in its record. A control build that keeps the assumed version and merges parts of different versions had 8 violations of P3, and 2,051 in split sweeps.
+
+With 0 or 130 µs a row and 8 intake nodes, coordinators are large enough for the bulk warm-up. One of them took 16 s to warm up after each restart, against 3 to 5 s in the large cluster.
+
+### Review of the liveness check
+
+| Question | Finding |
+| --- | --- |
+| Is it as strict as before a91ad15? | Yes, in a seed with no miss above a join load of 1. Since 505c328, the number of `lookback` misses that overlap such a miss is unbounded, so the check cannot see excessive shedding during an overload |
+| Can `JoinLedger` overstate the load? | Yes. It counts joins for a version that a rerun later replaces, screens with later deadlines, and 10 µs for each row even where rows share a block. In seed 6400, the loads 1.01, 1.06 and 1.18 become 0.74, 0.91 and 1.04 without replaced versions, and the other two causes add at most 0.03. That seed stays infeasible |
+| Does it see a worker that stays suspect? | Yes: that mutation fails 40 of 40 seeds. One that leaves only the planner's `NodeModel` flag set passes all 40, because the gauge reads the link's flag |
+| Was another fault test loosened since 55cc22a? | No, up to 07af3a1 |
+
 ## Single statements
 
 287 checks cover validation, row identity, idempotency, mass deletion, rule files, 14 routes for each role and after
