@@ -58,8 +58,8 @@ Two seeds each. Cells give missed sweeps of 2,414 (slow), 1,000 (hot), 1,201 (sk
 | Routing by version | skew | 0, and no rejection | 7, and 57,432 fragments on a node without the version | Yes |
 | Costs by stream | hot | 0, work ratio 1.006 | 0, but 6 screens and 1.036 | Yes |
 | Shared health | slow; flap | 0; 5,443 replans | 3; 13,927 replans | Yes |
-| Receiver admission | slow | 0 | 2 | For now: within the noise |
-| Random sampling | slow, flap | 0 | 0 | For now: no gain shown. See [stampede-control.md](stampede-control.md) |
+| Receiver admission | slow | 0 | 2 | Yes; see the later ablation below |
+| Random sampling | slow, flap | 0 | 0 | Yes; see below, and [stampede-control.md](stampede-control.md) |
 | Probing the join workers' load before each sweep | slow, 3 seeds | 7 of 3,608 | 5 | Removed |
 
 ## The hedge baseline's parameters
@@ -184,3 +184,24 @@ A paused join worker cost a sweep about 65 ms: its piece's 20 ms, 10 of grace, a
 | Before | 57 | 122 | 32,700 |
 | A duplicate once the probe is later than nine in ten are | 57 | 114 | 32,800 |
 | Also pieces that shrink with the utilization | 48 | 89 | 33,600 |
+
+## The two mechanisms that had shown no gain
+
+Simulator, commit 957a071, four seeds of t3 and over, and the 120 random workloads.
+
+| Turned off | t3: sweeps missed | over: screens missed | over: rows/s | Random workloads: screens, sweeps missed |
+| --- | --- | --- | --- | --- |
+| Nothing | 1 | 0 | 32,455 | 33, 47 |
+| Random sampling | 8 | 0 | 31,602 | 26, 38 |
+| Receiver admission | 2 | 990 | 31,117 | 29, 59 |
+
+Both stay: they matter near saturation. On the small, less loaded clusters of the last column, the best node of all is as good or better.
+
+## The cost model's error
+
+On real processes with a ramping rack, fragments took 30 to 50% longer than predicted, mostly because a reply waits for the coordinator's tick and a sweep is overtaken. Each coordinator
+now learns one residual for screens and one for sweeps. In the simulator that left an error of 2 to 11%, and halved the probes (over: 2,451 to 1,145 a second).
+
+## The hedge's percentile, on real processes
+
+On `rack-stampede` with seed 1, the 90th percentile missed 511 screens and 154 sweeps at a work ratio of 1.04, and the 75th 17 and 169 at 1.11. Each is one run.

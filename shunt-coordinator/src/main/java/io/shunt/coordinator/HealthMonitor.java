@@ -71,7 +71,7 @@ final class HealthMonitor {
                 .registerGauge(
                         "suspect_workers",
                         () -> linkById.values().stream()
-                                .filter(link -> link.suspect)
+                                .filter(link -> link.suspect || link.node.isSuspect())
                                 .count());
     }
 
