@@ -129,7 +129,7 @@ Peak resident memory at full size was 171 MiB for an intake node, 163 for a work
 
 ## Splitting a sweep, and joining ahead of the pin
 
-**Problem.** On 55cc22a, 120 four-core machines at 58% missed 28 of 4,004 sweeps in 40 s, with a p50 of 217 ms and a `belt` p99 of 92 ms. 18 of those
+**Problem.** On 55cc22a, 120 four-core machines at 58% missed 28 of 4,004 sweeps in 40 s, with a p50 of 217 ms and a `belt` p99 of 92 ms. 19 of those
 sweeps had run twice. The simulator gave nearly the same latencies (225 and 105 ms), so its traces were used; those of the real run were lost to a wrong
 file name. The median sweep's last read returned at 106 ms, because 190 reads and 90 joins passed through one event loop, in a window of 16 groups.
 
