@@ -67,8 +67,9 @@ One run each of the whole workload:
 | Change, on top of the row above | Screens missed, of 800,371 | `belt` p50, p99, ms | Sweeps missed, of 390 | `sweep` p50, ms | Pin requests/s |
 | --- | --- | --- | --- | --- | --- |
 | b309c17 | 15.1% | p99 280 | 84% | | 21,000 |
-| The three changes to pins, and split sweeps | 421 | 69, 148 | 6 | 196 | About 17,000 |
-| Joins ahead of the pin | 39 | 50, 123 | 1 | 160 | |
+| The three changes to pins, split sweeps, and three [planner changes](real-machines.md#splitting-a-sweep-and-joining-ahead-of-the-pin) that were then dropped | 421 | 69, 148 | 6 | 196 | |
+| Joins ahead of the pin, after 50 ms with spare capacity | 39 | 50, 123 | 1 | 160 | |
+| e95ce1d, with many other changes | 24 | 50, 119 | 1 | 152 | 17,100 |
 
 ## Open
 

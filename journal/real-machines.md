@@ -184,3 +184,47 @@ With 50 ms instead of 500 it was 4 and 2,175.
 - The cold start got worse with the split, probably because a sweep now needs six coordinators that are not stalled by their compiler. `-XX:FreqInlineSize=80
   -XX:MaxInlineLevel=6 -XX:InlineSmallCode=800` cut the compiler's share of a coordinator's first 10 s from about 0.6 to 0.3 core.
 - **Wrong guess: that a tenth of the fleet would reproduce the cold start.** With the same load on each coordinator, it ended within 10 s under all five sets of compiler flags.
+- A duplicate of every small screen fragment without a reply after the silence timeout was written and dropped, because the supervisor had meanwhile
+  learned to duplicate on a late probe. It was not measured by itself.
+
+## `larkspur` unreduced, with split sweeps
+
+Commit e95ce1d on 150 four-core machines, 49% busy, with the hypervisor taking 3% of their time on average and up to 45% on one machine. Four machines sent the load, so the checker
+ordered different clients' events only if they were 100 ms apart. No seed had a violation, in 7.6 million results with 69 million rows each.
+
+| Seed | `belt` missed, of 6.4 million | `belt` p50, p99, ms | `sweep` missed, of 32,000 | Of which with the slow rack | `sweep` p50, p99, ms | Work ratio | Unconfirmed | Slowest acknowledgement |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1 | 23, 56 | 1 | 1 | 140, 252 | 1.004 | 0.008% | 2.5 s |
+| 2 | 1 | 24, 59 | 7 | 4 | 143, 260 | 1.004 | 0.013% | 2.8 s |
+| 3 | 1 | 22, 53 | 4 | 3 | 133, 247 | 1.004 | 0.015% | 2.5 s |
+
+Sweeps missed 0.012%, against 0.47% before and a target of 0.01%. The `belt` p99 misses its 50 ms by 3 to 9 ms. Two thirds of the missed sweeps fell in the tenth of the
+time with a slow rack; they were not traced. Of 31 sampled screens over 38 ms in the last short run, about a third had waited for the pin with their join long finished, and about a third for a
+silent worker. Next to try: the three planner changes above, which shortened sweeps by about 10%, and an earlier hedge of the pin.
+
+Higher rates, with seed 1, two clients on each load machine, 45 s of warm-up and 30 s without a timed fault or rule change:
+
+| Scans/s | Rule cores, of 150; mixed, of 50 | `belt` missed | `belt` p50, p99, ms | `sweep` missed, of 3,061 | `sweep` p50, p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 50,000 | 105; 41 | 1 of 749,193 | 35, 72 | 1 | 173, 300 |
+| 55,000 | 113; 43 | 3 of 824,831 | 40, 77 | 0 | 188, 316 |
+| 60,000 | 126; 45 | 13 of 899,878 | 44, 89 | 7 | 217, 383 |
+
+The join workers are the limit: at 60,000 scans/s they use 86% of their quota, against 47% for intake nodes and 32% for coordinators. The reports warn of a send lag of 11 to 15 ms
+at the 99.9th percentile. The 600-machine run was not repeated.
+
+A tenth of the fleet on 15 of the same machines, for 120 s, took 5,221 µs for each scan against 5,115 at full size, or 1,894 against 1,891 without the stand-ins and the catalog. It missed
+none of 238,497 screens and 12,147 sweeps, with a `belt` p99 of 43 ms.
+
+## Power loss with direct writes
+
+Commit e95ce1d writes commits of 64 KiB or more with direct I/O. Four machines with an intake node each, and 2 rule workers, 2 coordinators and 3 catalog replicas among them, took
+30,000 scans/s without stand-in cost, in screens of 50 to 700 scans so that commits of both kinds occur. In the first run, three of the four intake nodes were seen to have a segment open for direct I/O.
+All four machines lost power at once, twice in each run, and resumed on their disks.
+
+| Run | Power lost at, s of traffic | Checked results; rows | Audited rows | Violations |
+| --- | --- | --- | --- | --- |
+| 165 s | 57 and 106 | 10,734; 4,510,077 | 1,668,521, about the first 56 s. The nodes then reached the end of `--linger-s` | 0 |
+| 75 s | 20 and 50 | 4,577; 1,981,438 | 1,636,123, the whole run | 0 |
+
+The second run replaced the first because of that incomplete audit. In it, queries were answered again about 11 s after each loss.
