@@ -84,3 +84,8 @@ Two kinds of full collection, each of 50 to 160 ms, needed attention:
 - On JDK 25 the old generation grows to `-Xmx` before it is collected, so resident memory would creep to gigabytes.
   `HeapLimiter` collects it at its initial size plus twice the live data. With five imports of 60,000 rules and a small
   initial heap, a catalog replica fell from 127 to 41 MiB in 69 ms.
+
+## Bulk rounds, removed
+
+Coordinators with several cores briefly ran 200 more rounds of 256 screens. That made each start and restart take about 16 s instead of 3 to 5, and exhausted a heap of 96 MiB.
+In one pair of runs at 180,000 scans/s, 423,000 queries failed by the fifth measured second with them and 312,000 without, and the nodes used 6.8 and 6.5 cores.

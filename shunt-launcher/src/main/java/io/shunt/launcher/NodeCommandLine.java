@@ -130,10 +130,8 @@ public final class NodeCommandLine {
         }
         // C2 otherwise omits the branches that have not run yet. The first rule change or failover then discards the
         // code of the busiest methods, and the node stalls in the interpreter just when it has extra work.
-        List<String> flags = new ArrayList<>(List.of(
-                "-XX:PerMethodTrapLimit=0",
-                "-XX:PerBytecodeTrapLimit=0",
-                "-Dshunt.warmUpRounds=" + (role == NodeRole.COORDINATOR && cores > 1 ? 500 : 300)));
+        List<String> flags = new ArrayList<>(
+                List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-Dshunt.warmUpRounds=300"));
         if (cores == 1) {
             // The compiler shares this core with the queries, and less inlining halves its work.
             flags.addAll(List.of("-XX:FreqInlineSize=80", "-XX:MaxInlineLevel=6", "-XX:InlineSmallCode=800"));

@@ -36,13 +36,6 @@ final class WarmUp {
     private static final int RULE_COUNT = 1_000;
     private static final int RULES_PER_CHANGE = 20;
     private static final int SCREENS_PER_ROUND = 8;
-    /** Later rounds are large, so that the code for each screen and row reaches the thresholds of the C2 compiler. */
-    private static final int SMALL_ROUND_COUNT = 300;
-
-    private static final int SCREENS_PER_BULK_ROUND = 256;
-    /** The warm-up cluster keeps three copies of every scan on the heap. */
-    private static final long MIN_BULK_HEAP_BYTES = 256 << 20;
-
     private static final int ROUNDS_PER_RULE_CHANGE = 50;
     private static final List<String> STATIONS = List.of("intake-0", "intake-1", "intake-2");
     private static final List<String> COUNTRIES = List.of("GB", "DE", "NA", "US", "CN", "BR", "FR");
@@ -83,8 +76,7 @@ final class WarmUp {
                         TIMEOUT)
                 .join();
         for (int round = 1; round <= roundCount; round++) {
-            boolean isBulk = round > SMALL_ROUND_COUNT && Runtime.getRuntime().maxMemory() >= MIN_BULK_HEAP_BYTES;
-            runRound(isBulk ? SCREENS_PER_BULK_ROUND : SCREENS_PER_ROUND, TIMEOUT);
+            runRound(TIMEOUT);
             if (round % ROUNDS_PER_RULE_CHANGE == 0) {
                 changeRules(RULES_PER_CHANGE);
             }
@@ -97,15 +89,15 @@ final class WarmUp {
     private void forceReplans() {
         for (String nodeId : List.of("intake-0", "rule-0")) {
             cluster.delayWorker(nodeId, REPLAN_DEADLINE);
-            runRound(SCREENS_PER_ROUND, REPLAN_DEADLINE);
+            runRound(REPLAN_DEADLINE);
             cluster.delayWorker(nodeId, Duration.ZERO);
         }
     }
 
-    private void runRound(int screenCount, Duration deadline) {
+    private void runRound(Duration deadline) {
         Instant now = Instant.now();
         List<CompletableFuture<?>> queries = new ArrayList<>();
-        for (int index = 0; index < screenCount; index++) {
+        for (int index = 0; index < SCREENS_PER_ROUND; index++) {
             String station = pick(STATIONS);
             List<Scan> scans = Stream.generate(() -> createScan(station, now))
                     .limit(random.nextInt(1, 4))
