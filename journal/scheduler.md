@@ -205,3 +205,9 @@ now learns one residual for screens and one for sweeps. In the simulator that le
 ## The hedge's percentile, on real processes
 
 On `rack-stampede` with seed 1, the 90th percentile missed 511 screens and 154 sweeps at a work ratio of 1.04, and the 75th 17 and 169 at 1.11. Each is one run.
+
+## Refusals in short bursts
+
+On commit e95ce1d, 30 of `rack-stampede`'s 37 missed sweeps were refusals. **Wrong guess: that admission had become too strict.** In the simulator at 7,450 scans/s with six seeds,
+a bound of 105% of the slack instead of 85% missed 76 sweeps instead of 65, and lowered the goodput of over by 2%. Not tried: refusing only some of the sweeps that all
+coordinators see above the bound at the same moment.
