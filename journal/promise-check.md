@@ -121,6 +121,8 @@ With 0 or 130 µs a row and 8 intake nodes, coordinators are large enough for th
 | Does it see a worker that stays suspect? | Yes: that mutation fails 40 of 40 seeds. One that leaves only the planner's `NodeModel` flag set passes all 40, because the gauge reads the link's flag |
 | Was another fault test loosened since 55cc22a? | No, up to 07af3a1 |
 
+The same harness ran again on commit 3231438 in its three configurations, with 557,538 queries and no violation.
+
 ## Single statements
 
 287 checks cover validation, row identity, idempotency, mass deletion, rule files, 14 routes for each role and after

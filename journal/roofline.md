@@ -167,3 +167,8 @@ check is an array of longs. The three changes were not measured separately.
 The runs did not alternate, and the first overstates the gain: storing the rows, which did not change, took 29 s in it and 8 s in the
 second. Its collections took up to twice their CPU time, probably because this machine is slow to supply new memory. An earlier run of the old
 code took 6.4 s with a cycle of 98 ms ([interface-timings.md](interface-timings.md)). A sweep that lists every row still retains every payload.
+
+### Beside the peer
+
+On commit 3231438, three alternating runs each on a quiet machine gave 31.5, 33.0 and 33.7 µs at 160,000 scans/s, and for the peer 45.7, 45.7 and 43.6 µs at 130,000. None missed a query.
+**Wrong guess: that 30 µs would be twice the peer.** The peer shares the store, the parser and the JVM flags, so it fell from 54 to 60 µs too. Twice needs about 22 µs, which is the computed floor.
