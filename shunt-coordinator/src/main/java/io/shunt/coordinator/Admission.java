@@ -11,7 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Refuses whole queries that the join workers cannot finish. Screens precede sweeps in the workers' queues, so the wait
+ * Refuses whole queries that the join workers cannot finish. Screens precede most sweeps in the workers' queues, so the wait
  * of sweeps grows first, and they are refused first.
  */
 final class Admission {

@@ -16,6 +16,8 @@ final class LoopLoad {
 
     private static final long BACKLOG_NANOS = MILLISECONDS.toNanos(200);
 
+    private static final double MAX_HEALTHY_LOAD = 0.8;
+
     private final EventLoop loop;
     private long requestedAtNanos;
     private long promptAtNanos;
@@ -50,6 +52,10 @@ final class LoopLoad {
         advanceTo(nowNanos);
         return Math.max(
                 busyNanos / MEMORY_NANOS, delayNanos / (requestCount + PRIOR_REQUEST_COUNT) / FULL_LOAD_DELAY_NANOS);
+    }
+
+    boolean isOverloaded(long nowNanos) {
+        return getLoad(nowNanos) >= MAX_HEALTHY_LOAD;
     }
 
     private void advanceTo(long nowNanos) {

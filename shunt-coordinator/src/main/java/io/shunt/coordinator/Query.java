@@ -35,7 +35,6 @@ abstract sealed class Query permits Screen, Sweep {
     private static final long MAX_PIN_WAIT_NANOS = SECONDS.toNanos(2);
 
     private static final long MIN_REPORTED_STALL_NANOS = MILLISECONDS.toNanos(50);
-    private static final double MAX_HEALTHY_LOAD = 0.8;
 
     /** A late query with many requests always has one about to expire, for which every worker would reject it. */
     private static final long MIN_SHARED_SLACK_NANOS = MILLISECONDS.toNanos(50);
@@ -175,13 +174,9 @@ abstract sealed class Query permits Screen, Sweep {
         boolean isCutOff = getReplanCount() > 1
                 && history.getAttempts().stream()
                         .noneMatch(attempt -> attempt.firstReplyNanos >= 0 && attempt.reportedAtNanos > sinceNanos);
-        if (pin != null && !isCutOff && (isSweep() || !isLoopOverloaded(nowNanos))) {
+        if (pin != null && !isCutOff && (isSweep() || !engine.load.isOverloaded(nowNanos))) {
             sendProgress();
         }
-    }
-
-    final boolean isLoopOverloaded(long nowNanos) {
-        return engine.load.getLoad(nowNanos) >= MAX_HEALTHY_LOAD;
     }
 
     final void sendProgress() {

@@ -40,7 +40,6 @@ final class QueryScheduler {
      */
     private static final long FLEET_PIN_INTERVAL_NANOS = 200_000;
 
-    private static final double MAX_SPARE_LOOP_LOAD = 0.8;
     private static final long SPARE_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
     private final Engine engine;
@@ -313,7 +312,7 @@ final class QueryScheduler {
     /** Returns whether this coordinator and the join workers have had CPU time for more packets for a while. */
     private boolean checkSpareCapacity(long nowNanos) {
         if (Screen.hasCheapRows(engine.model)
-                || engine.load.getLoad(nowNanos) >= MAX_SPARE_LOOP_LOAD
+                || engine.load.isOverloaded(nowNanos)
                 || engine.model.getJoinPool().getUtilization() >= engine.settings.spareUtilization()) {
             busyAtNanos = nowNanos;
         }

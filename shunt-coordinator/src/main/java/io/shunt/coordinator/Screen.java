@@ -174,7 +174,10 @@ final class Screen extends Query {
 
     @Override
     void superviseInput(long nowNanos) {
-        if (isShared() && getReplanCount() > MAX_SHARED_REPLAN_COUNT && !isJoined() && !isLoopOverloaded(nowNanos)) {
+        if (isShared()
+                && getReplanCount() > MAX_SHARED_REPLAN_COUNT
+                && !isJoined()
+                && !engine.load.isOverloaded(nowNanos)) {
             rerunRequestsAlone(nowNanos);
         }
     }
@@ -182,7 +185,7 @@ final class Screen extends Query {
     @Override
     void fail(Failure failure, long nowNanos) {
         boolean isRefusal = ErrorCode.valueOf(failure.getCode()) == ErrorCode.OVERLOADED;
-        if (isShared() && !(isRefusal && isLoopOverloaded(nowNanos))) {
+        if (isShared() && !(isRefusal && engine.load.isOverloaded(nowNanos))) {
             rerunRequestsAlone(nowNanos);
         }
         super.fail(failure, nowNanos);

@@ -3,7 +3,7 @@ package io.shunt.planner;
 /**
  * A worker's report on itself.
  *
- * @param screenBacklogNanos queued CPU time of screens, which precede sweeps
+ * @param screenBacklogNanos queued CPU time of screens, which precede most sweeps
  * @param meanSweepSlackNanos the mean time until the deadlines of the queued sweeps
  * @param speed the CPU time that one thread gets for each unit of wall time
  * @param nominalSpeed the speed of the worker when it is healthy
