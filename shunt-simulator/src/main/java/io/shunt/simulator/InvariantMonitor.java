@@ -12,7 +12,7 @@ import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;
-import io.shunt.testkit.MessageFilter;
+import io.shunt.testkit.MessageObserver;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +21,9 @@ import java.util.function.Supplier;
 
 /**
  * Checks the safety conditions of replanning on every message as it is sent, including the output of attempts that lose.
- * It drops no message, and throws {@link IllegalStateException} at the first violation.
+ * It throws {@link IllegalStateException} at the first violation.
  */
-final class InvariantMonitor implements MessageFilter {
+final class InvariantMonitor implements MessageObserver {
     private final Map<TaskKey, Task> tasks = new HashMap<>();
     private final Map<Long, List<ByteString>> payloadsByPageId = new HashMap<>();
     private final Map<Long, ByteString> contentHashByVersion = new HashMap<>();
@@ -31,7 +31,7 @@ final class InvariantMonitor implements MessageFilter {
     private final Map<JoinInput, TaskOutput.RowMatch> matchByInput = new HashMap<>();
 
     @Override
-    public boolean matches(String senderId, String receiverId, Envelope envelope) {
+    public void onSent(String senderId, String receiverId, Envelope envelope) {
         ExecutionMessage execution = envelope.getExecution();
         if (execution.hasTask()) {
             checkTask(senderId, execution.getTask());
@@ -42,7 +42,6 @@ final class InvariantMonitor implements MessageFilter {
         check(
                 !failure.getCode().equals(ErrorCode.INTERNAL.name()),
                 () -> senderId + " failed: " + failure.getMessage());
-        return false;
     }
 
     private void checkTask(String coordinatorId, Task task) {

@@ -61,9 +61,9 @@ final class SimulatedCluster implements FaultTarget {
         network = new SimulatedNetwork(scheduler);
         network.setCosts(Hardware.NETWORK_COSTS);
         network.setLinkModel(this::drawDelayNanos);
-        network.drop(this::traceMessage);
+        network.observe(this::traceMessage);
         if (scenario.checksInvariants()) {
-            network.drop(new InvariantMonitor());
+            network.observe(new InvariantMonitor());
         }
         network.drop((senderId, receiverId, _) -> isPartitioned(senderId, receiverId));
         consensus = new SimulatedConsensus(
@@ -199,11 +199,10 @@ final class SimulatedCluster implements FaultTarget {
         return consensus.getLeaderId();
     }
 
-    private boolean traceMessage(String senderId, String receiverId, Envelope envelope) {
+    private void traceMessage(String senderId, String receiverId, Envelope envelope) {
         long route = ((long) senderId.hashCode() << 32) + receiverId.hashCode();
         traceHash = (traceHash ^ (scheduler.nanoTime() + route + envelope.getSerializedSize())) * 0x9E3779B97F4A7C15L;
         traceHash ^= traceHash >>> 29;
-        return false;
     }
 
     private boolean isPartitioned(String senderId, String receiverId) {

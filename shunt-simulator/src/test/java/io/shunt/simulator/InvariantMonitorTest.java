@@ -1,6 +1,6 @@
 package io.shunt.simulator;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -25,7 +25,7 @@ class InvariantMonitorTest {
     @Test
     void acceptsSecondAttemptWithShippedScore() {
         send(startTask(2).addScores(7));
-        assertThat(send(startOutput(2).clearScores())).isFalse();
+        assertThatNoException().isThrownBy(() -> send(startOutput(2).clearScores()));
     }
 
     @Test
@@ -75,13 +75,13 @@ class InvariantMonitorTest {
                 .addScores(7);
     }
 
-    private boolean send(Task.Builder task) {
-        return monitor.matches(
+    private void send(Task.Builder task) {
+        monitor.onSent(
                 "coordinator-0", "rule-0", wrap(ExecutionMessage.newBuilder().setTask(task)));
     }
 
-    private boolean send(TaskOutput.Builder output) {
-        return monitor.matches(
+    private void send(TaskOutput.Builder output) {
+        monitor.onSent(
                 "rule-0", "coordinator-0", wrap(ExecutionMessage.newBuilder().setOutput(output)));
     }
 

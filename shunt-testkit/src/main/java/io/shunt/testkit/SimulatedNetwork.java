@@ -73,7 +73,15 @@ public final class SimulatedNetwork {
         maxReorderingDelayNanos = maxDelay.toNanos();
     }
 
-    /** Silently drops the messages that {@code filter} matches. A filter that matches none is an observer. */
+    /** Passes {@code observer} each message that no earlier filter drops or holds, until the result is cancelled. */
+    public Cancellable observe(MessageObserver observer) {
+        return drop((senderId, receiverId, envelope) -> {
+            observer.onSent(senderId, receiverId, envelope);
+            return false;
+        });
+    }
+
+    /** Silently drops the messages that {@code filter} matches. */
     public Cancellable drop(MessageFilter filter) {
         return addInterceptor(new Interceptor(filter, null));
     }

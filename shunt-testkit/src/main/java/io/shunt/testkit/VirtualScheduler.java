@@ -22,7 +22,6 @@ public final class VirtualScheduler {
     private int size;
     private int cancelledCount;
     private long nextSequence;
-    private long executedEventCount;
     private long nowNanos;
 
     public VirtualScheduler(long seed) {
@@ -31,10 +30,6 @@ public final class VirtualScheduler {
 
     public long nanoTime() {
         return nowNanos;
-    }
-
-    public long getExecutedEventCount() {
-        return executedEventCount;
     }
 
     /** Returns a new generator that depends only on the seed and on the number of earlier calls. */
@@ -91,7 +86,6 @@ public final class VirtualScheduler {
         }
         event.task = null;
         nowNanos = time;
-        executedEventCount++;
         task.run();
     }
 
