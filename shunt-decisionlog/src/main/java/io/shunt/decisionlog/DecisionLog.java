@@ -22,9 +22,8 @@ import org.slf4j.LoggerFactory;
  * Records every verdict of a screen, and every verdict of a sweep that is not clear.
  *
  * <p>The event loop encodes a small screen at once, and appends any other query to the batch. One batch at a time is
- * completed and written in the background. A
- * record that cannot be queued or written is counted in {@code decision_log_dropped_total} and reported by a {@code gap}
- * record, and so is a run that ended without {@link #close}.
+ * completed and written in the background. A record that cannot be queued or written is counted in
+ * {@code decision_log_dropped_total} and reported by a {@code gap} record, and so is a run that ended without {@link #close}.
  */
 public final class DecisionLog implements QueryObserver {
     /** The log's directory in a coordinator's data directory. */
@@ -37,7 +36,7 @@ public final class DecisionLog implements QueryObserver {
     private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int WRITE_SIZE_BYTES = 512 << 10;
 
-    /** Retaining small screens made young collections the coordinator's largest cost. See journal/roofline.md. */
+    /** Retaining small screens would make young collections the coordinator's largest cost. See journal/roofline.md. */
     private static final int MAX_INLINE_ROW_COUNT = 32;
 
     private sealed interface Entry {}

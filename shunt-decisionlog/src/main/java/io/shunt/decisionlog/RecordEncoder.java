@@ -10,13 +10,9 @@ import io.shunt.json.ResultJson;
 import io.shunt.protocol.ScanFields;
 import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.wire.ScanRecord;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -30,9 +26,6 @@ import tools.jackson.core.JsonGenerator;
  */
 final class RecordEncoder {
     static final int FORMAT = 1;
-
-    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long ONES = 0x0101_0101_0101_0101L;
 
     private static final byte[] SCREEN = encode("{\"type\":\"screen\",\"at\":");
     private static final byte[] SWEEP = encode("{\"type\":\"sweep\",\"at\":");
@@ -62,15 +55,11 @@ final class RecordEncoder {
                 epochSecond = newEpochSecond;
                 prefix = encode("\"" + Instant.ofEpochSecond(epochSecond));
             }
-            appendBytes(prefix, 0, prefix.length - 1);
+            output.appendBytes(prefix, 0, prefix.length - 1);
             if (nano != 0) {
-                // The leading 1 keeps the zeros, and becomes the point.
-                int pointOffset = size;
-                int divisor = nano % 1_000_000 == 0 ? 1_000_000 : nano % 1_000 == 0 ? 1_000 : 1;
-                appendNumber((1_000_000_000 + nano) / divisor);
-                buffer[pointOffset] = '.';
+                output.appendFractionOfSecond(nano);
             }
-            appendAscii("Z\"");
+            output.appendAscii("Z\"");
         }
     }
 
@@ -78,8 +67,7 @@ final class RecordEncoder {
     private final ScanParser parser = new ScanParser();
     private final TimeWriter decisionTime = new TimeWriter();
     private final TimeWriter scanTime = new TimeWriter();
-    private byte[] buffer = {};
-    private int size;
+    private final JsonBuffer output = new JsonBuffer();
     private int recordCount;
 
     RecordEncoder(List<String> scorerNames) {
@@ -102,27 +90,27 @@ final class RecordEncoder {
 
     void addDecision(long atMillis, EndedQuery query, EndedQuery.Decision decision) {
         ScanFields scan = parser.locateFields(decision.payload());
-        appendBytes(query.isSweep() ? SWEEP : SCREEN);
+        output.appendBytes(query.isSweep() ? SWEEP : SCREEN);
         decisionTime.append(Math.floorDiv(atMillis, 1_000), Math.floorMod(atMillis, 1_000) * 1_000_000);
-        appendBytes(QUERY_ID);
-        appendHex(query.getQueryId());
-        appendBytes(RULE_VERSION);
-        appendNumber(query.getRuleVersion());
-        appendBytes(requireNonNull(VERDICTS.get(decision.match().verdict())));
+        output.appendBytes(QUERY_ID);
+        output.appendHex(query.getQueryId());
+        output.appendBytes(RULE_VERSION);
+        output.appendNumber(query.getRuleVersion());
+        output.appendBytes(requireNonNull(VERDICTS.get(decision.match().verdict())));
         List<String> ruleIds = decision.match().ruleIds();
         for (int index = 0; index < ruleIds.size(); index++) {
-            appendBytes(encode((index == 0 ? "" : ",") + quote(ruleIds.get(index))));
+            output.appendBytes(encode((index == 0 ? "" : ",") + quote(ruleIds.get(index))));
         }
-        appendBytes(SCORES);
+        output.appendBytes(SCORES);
         for (int index = 0; index < scorerNames.size(); index++) {
-            appendBytes(scorerNames.get(index));
-            appendNumber(decision.scores().get(index));
+            output.appendBytes(scorerNames.get(index));
+            output.appendNumber(decision.scores().get(index));
         }
-        appendBytes(SCAN);
+        output.appendBytes(SCAN);
         for (int mask = scan.getPresenceMask(); mask != 0; mask &= mask - 1) {
             appendScanField(scan, Integer.numberOfTrailingZeros(mask));
         }
-        appendBytes(RECORD_END);
+        output.appendBytes(RECORD_END);
         recordCount++;
     }
 
@@ -131,106 +119,33 @@ final class RecordEncoder {
     }
 
     int getBufferedByteCount() {
-        return size;
+        return output.getSize();
     }
 
     /** Returns the accumulated lines and empties the buffer. */
     ByteBuffer takeLines() {
-        ByteBuffer lines = ByteBuffer.wrap(Arrays.copyOf(buffer, size));
-        size = 0;
         recordCount = 0;
-        return lines;
+        return ByteBuffer.wrap(output.takeBytes());
     }
 
     private void appendScanField(ScanFields scan, int fieldNumber) {
-        appendBytes(SCAN_FIELD_NAMES.get(fieldNumber - 1));
+        output.appendBytes(SCAN_FIELD_NAMES.get(fieldNumber - 1));
         switch (fieldNumber) {
             case ScanRecord.SCANNED_AT_FIELD_NUMBER -> {
                 Instant time = parser.decodeTime();
                 scanTime.append(time.getEpochSecond(), time.getNano());
             }
-            case ScanRecord.WEIGHT_G_FIELD_NUMBER -> appendNumber(scan.getWeightG());
-            case ScanRecord.VALUE_CENTS_FIELD_NUMBER -> appendNumber(scan.getValueCents());
-            case ScanRecord.COST_FACTOR_FIELD_NUMBER -> appendAscii(Double.toString(scan.getCostFactor()));
+            case ScanRecord.WEIGHT_G_FIELD_NUMBER -> output.appendNumber(scan.getWeightG());
+            case ScanRecord.VALUE_CENTS_FIELD_NUMBER -> output.appendNumber(scan.getValueCents());
+            case ScanRecord.COST_FACTOR_FIELD_NUMBER -> output.appendAscii(Double.toString(scan.getCostFactor()));
             default -> appendScanText(scan, fieldNumber);
         }
     }
 
-    /** Copies and examines 8 bytes at a time, which the padding of the scan allows. */
     private void appendScanText(ScanFields scan, int fieldNumber) {
-        byte[] bytes = scan.getBytes();
         int start = scan.getStart(fieldNumber);
-        int length = scan.getEnd(fieldNumber) - start;
-        reserve(length + 1 + Long.BYTES);
-        for (int offset = 0; offset < length; offset += Long.BYTES) {
-            long word = (long) WORD.get(bytes, start + offset);
-            if (findEscapedByte(word) < Math.min(Long.BYTES, length - offset)) {
-                appendBytes(encode(quote(scan.getText(fieldNumber))));
-                return;
-            }
-            WORD.set(buffer, size + 1 + offset, word);
-        }
-        buffer[size] = '"';
-        buffer[size + 1 + length] = '"';
-        size += length + 2;
-    }
-
-    /** Returns the index of the first control character, quote or backslash in {@code word}, or 8. */
-    private static int findEscapedByte(long word) {
-        long flags = flagBytesBelow(word, ' ')
-                | flagBytesBelow(word ^ ONES * '"', 1)
-                | flagBytesBelow(word ^ ONES * '\\', 1);
-        return Long.numberOfTrailingZeros(flags) / Byte.SIZE;
-    }
-
-    /** Sets the high bit of the first byte that is below {@code limit}, and perhaps of later ones. */
-    private static long flagBytesBelow(long word, int limit) {
-        return (word - ONES * limit) & ~word & ONES << 7;
-    }
-
-    private void appendNumber(long value) {
-        if (value < 0 || value > Integer.MAX_VALUE) {
-            appendAscii(Long.toString(value));
-            return;
-        }
-        int digitCount = 1;
-        for (long limit = 10; limit <= value; limit *= 10) {
-            digitCount++;
-        }
-        reserve(digitCount);
-        for (int index = digitCount - 1, rest = (int) value; index >= 0; index--, rest /= 10) {
-            buffer[size + index] = (byte) ('0' + rest % 10);
-        }
-        size += digitCount;
-    }
-
-    private void appendHex(long value) {
-        reserve(Long.SIZE / 4);
-        for (int shift = Long.SIZE - 4; shift >= 0; shift -= 4) {
-            buffer[size++] = (byte) HexFormat.of().toLowHexDigit((int) (value >>> shift));
-        }
-    }
-
-    private void appendAscii(String text) {
-        reserve(text.length());
-        for (int index = 0; index < text.length(); index++) {
-            buffer[size++] = (byte) text.charAt(index);
-        }
-    }
-
-    private void appendBytes(byte[] bytes) {
-        appendBytes(bytes, 0, bytes.length);
-    }
-
-    private void appendBytes(byte[] bytes, int offset, int length) {
-        reserve(length);
-        System.arraycopy(bytes, offset, buffer, size, length);
-        size += length;
-    }
-
-    private void reserve(int length) {
-        if (size + length > buffer.length) {
-            buffer = Arrays.copyOf(buffer, 2 * (size + length));
+        if (!output.tryAppendString(scan.getBytes(), start, scan.getEnd(fieldNumber) - start)) {
+            output.appendBytes(encode(quote(scan.getText(fieldNumber))));
         }
     }
 
