@@ -18,7 +18,6 @@ import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Failures;
-import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.ScanFields;
 import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.ScanWriter;
@@ -57,15 +56,16 @@ final class PeerCoordinator {
 
     /** An input row, and its verdict as far as it is known. */
     private record Row(ByteString payload, RowVerdict.Builder verdict) {
-        static Row create(long keyHigh, long keyLow, ByteString payload, String station, String id, String parcel) {
+        static Row create(RowKey key, ByteString payload, ScanParser parser) {
+            ScanFields fields = parser.locateFields(payload);
             return new Row(
                     payload,
                     RowVerdict.newBuilder()
-                            .setKeyHigh(keyHigh)
-                            .setKeyLow(keyLow)
-                            .setStation(station)
-                            .setId(id)
-                            .setParcel(parcel));
+                            .setKeyHigh(key.high())
+                            .setKeyLow(key.low())
+                            .setStation(fields.getText(ScanRecord.STATION_FIELD_NUMBER))
+                            .setId(fields.getText(ScanRecord.ID_FIELD_NUMBER))
+                            .setParcel(fields.getText(ScanRecord.PARCEL_FIELD_NUMBER)));
         }
     }
 
@@ -77,6 +77,7 @@ final class PeerCoordinator {
     private final long scoreCpuNanos;
     private final long joinCpuNanos;
     private final Batcher<ScreenCall> screens;
+    private final ScanParser parser = new ScanParser();
     private long ruleVersion;
 
     PeerCoordinator(
@@ -112,22 +113,14 @@ final class PeerCoordinator {
     private void startScreens(List<ScreenCall> allCalls) {
         List<ScreenCall> calls =
                 allCalls.stream().filter(call -> !call.context().isCancelled()).toList();
-        var parser = new ScanParser();
         List<EncodedScan> scans = new ArrayList<>();
         List<Row> rows = new ArrayList<>();
         for (ScreenCall call : calls) {
             for (Request request : call.batch().getRequestsList()) {
                 for (ByteString payload : request.getScreen().getScansList()) {
                     EncodedScan encoded = parser.canonicalize(payload);
-                    ScanFields fields = parser.locateFields(encoded.payload());
                     scans.add(encoded);
-                    rows.add(Row.create(
-                            encoded.key().high(),
-                            encoded.key().low(),
-                            encoded.payload(),
-                            encoded.station(),
-                            fields.getText(ScanRecord.ID_FIELD_NUMBER),
-                            fields.getText(ScanRecord.PARCEL_FIELD_NUMBER)));
+                    rows.add(Row.create(encoded.key(), encoded.payload(), parser));
                 }
             }
         }
@@ -225,24 +218,17 @@ final class PeerCoordinator {
                 .toList();
         return new QuorumRead(loop, context, task.build(), replicas, group.getReadQuorum())
                 .start()
-                .thenApply(PeerCoordinator::unitePages);
+                .thenApply(this::unitePages);
     }
 
-    private static List<Row> unitePages(List<TaskOutput> pages) {
+    private List<Row> unitePages(List<TaskOutput> pages) {
         Map<RowKey, Row> rowByKey = new HashMap<>();
         for (TaskOutput output : pages) {
             for (int index = 0; index < output.getPage().getRowsCount(); index++) {
                 KeyedScan stored = output.getPage().getRows(index);
-                Row row = rowByKey.computeIfAbsent(new RowKey(stored.getKeyHigh(), stored.getKeyLow()), key -> {
-                    ScanFields fields = ScanCodec.locateFields(stored.getPayload());
-                    return Row.create(
-                            key.high(),
-                            key.low(),
-                            stored.getPayload(),
-                            fields.getText(ScanRecord.STATION_FIELD_NUMBER),
-                            fields.getText(ScanRecord.ID_FIELD_NUMBER),
-                            fields.getText(ScanRecord.PARCEL_FIELD_NUMBER));
-                });
+                Row row = rowByKey.computeIfAbsent(
+                        new RowKey(stored.getKeyHigh(), stored.getKeyLow()),
+                        key -> Row.create(key, stored.getPayload(), parser));
                 if (index < output.getScoresCount()) {
                     row.verdict().clearScores().addScores(output.getScores(index));
                 }
