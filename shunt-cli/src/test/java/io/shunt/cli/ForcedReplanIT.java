@@ -7,7 +7,6 @@ import io.shunt.api.Conditions;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ResultRow;
 import io.shunt.api.Rule;
-import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.SweepRequest;
@@ -52,18 +51,14 @@ class ForcedReplanIT {
     @BeforeAll
     static void runWithoutReplans() throws Exception {
         List<Rule> rules = List.of(
-                new Rule(
-                        "ivory",
-                        Action.BLOCK,
-                        "",
-                        Conditions.builder().keyword("ivory").build()),
+                TestCluster.IVORY_RULE,
                 new Rule(
                         "risky",
                         Action.INSPECT,
                         "",
                         Conditions.builder().minScore(700).minWeightG(100L).build()));
         ShuntClient client = CLUSTER.getClient();
-        client.changeRules(RuleChange.of(rules, List.of()), TestCluster.TIMEOUT).get();
+        TestCluster.publishRules(client, rules);
         client.store(SCANS, TestCluster.TIMEOUT).get();
         expectedScreen = screen(client);
         expectedSweep = sweep(client);

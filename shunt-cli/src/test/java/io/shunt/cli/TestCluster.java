@@ -1,5 +1,12 @@
 package io.shunt.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.Action;
+import io.shunt.api.Conditions;
+import io.shunt.api.Rule;
+import io.shunt.api.RuleChange;
 import io.shunt.client.ShuntClient;
 import io.shunt.launcher.ClusterDirectory;
 import io.shunt.launcher.FaultControl;
@@ -7,6 +14,8 @@ import io.shunt.launcher.LaunchOptions;
 import io.shunt.launcher.LocalCluster;
 import io.shunt.launcher.TemporaryCluster;
 import io.shunt.node.config.ClusterSpec;
+import io.shunt.node.config.MemberConfig;
+import io.shunt.node.server.NodeMain;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -15,6 +24,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
@@ -33,6 +43,12 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 public final class TestCluster implements BeforeAllCallback, AfterAllCallback {
     /** Generous enough for a loaded machine with 2 cores. */
     public static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    /** Nodes ignore {@link #getFaults}, as they do in production. */
+    public static final LaunchOptions WITHOUT_FAULTS = createLaunchOptions(_ -> List.of());
+
+    public static final Rule IVORY_RULE = new Rule(
+            "ivory", Action.BLOCK, "", Conditions.builder().keyword("ivory").build());
 
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(4);
 
@@ -58,6 +74,16 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback {
     /** Returns the smallest cluster that works: {@code intake-0}, {@code rule-0}, {@code coordinator-0}, {@code catalog-0}. */
     public static ClusterSpec createSmallSpec() {
         return new ClusterSpec().setNodeCounts(1, 1, 0, 1, 1);
+    }
+
+    /** Returns options like {@link #WITHOUT_FAULTS} that put {@code commandPrefix} before each node's command. */
+    public static LaunchOptions createLaunchOptions(Function<MemberConfig, List<String>> commandPrefix) {
+        return new LaunchOptions(/* detached= */ false, /* faultsEnabled= */ false, NodeMain.class, commandPrefix);
+    }
+
+    /** Upserts {@code rules}, and returns the acknowledged version. */
+    public static long publishRules(ShuntClient client, List<Rule> rules) {
+        return client.changeRules(RuleChange.of(rules, List.of()), TIMEOUT).join();
     }
 
     @Override
@@ -138,6 +164,16 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback {
                 "-jar",
                 System.getProperty("shunt.classpath"));
         return new ProcessBuilder(Stream.concat(command, Stream.of(arguments)).toArray(String[]::new));
+    }
+
+    /** Runs a command whose nodes get an invalid JVM flag, and asserts that it fails with that and {@code expectedError}. */
+    public static void assertReportsInvalidJvmFlag(String expectedError, String... arguments)
+            throws IOException, InterruptedException {
+        ProcessBuilder command = createCommandProcess(arguments);
+        command.environment().put("SHUNT_NODE_JAVA_OPTS", "-XX:+NoSuchFlag");
+        Process process = command.start();
+        assertThat(new String(process.getErrorStream().readAllBytes(), UTF_8)).contains(expectedError, "NoSuchFlag");
+        assertThat(process.waitFor()).isOne();
     }
 
     /** Runs a command in this JVM, and captures what it prints through picocli's writers. */

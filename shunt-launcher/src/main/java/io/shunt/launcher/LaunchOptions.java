@@ -18,7 +18,6 @@ public record LaunchOptions(
         Class<?> mainClass,
         Function<MemberConfig, List<String>> commandPrefix) {
     public static final LaunchOptions DETACHED = new LaunchOptions(true, false, NodeMain.class, _ -> List.of());
-    public static final LaunchOptions ATTACHED = new LaunchOptions(false, false, NodeMain.class, _ -> List.of());
     public static final LaunchOptions ATTACHED_WITH_FAULTS =
             new LaunchOptions(false, true, NodeMain.class, _ -> List.of());
 }

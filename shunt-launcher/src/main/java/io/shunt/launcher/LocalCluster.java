@@ -116,9 +116,7 @@ public final class LocalCluster implements AutoCloseable {
         List<String> unreadyIds = new ArrayList<>(nodeIds);
         while (true) {
             for (String nodeId : List.copyOf(unreadyIds)) {
-                if (findProcess(nodeId, entries).isEmpty()) {
-                    throw new IOException(describeExit(nodeId));
-                }
+                requireProcess(nodeId, entries);
                 if (readStatus(nodeId).equals(StatusFile.READY)) {
                     unreadyIds.remove(nodeId);
                 }
@@ -142,7 +140,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Returns the node's JVM, or throws an exception that quotes the output of its latest process. */
     public ProcessHandle requireProcess(String nodeId) throws IOException {
-        Optional<ProcessHandle> process = findProcess(nodeId);
+        return requireProcess(nodeId, readEntriesFor(nodeId));
+    }
+
+    private ProcessHandle requireProcess(String nodeId, Map<String, ProcessFile.Entry> entries) throws IOException {
+        Optional<ProcessHandle> process = findProcess(nodeId, entries);
         if (process.isEmpty()) {
             throw new IOException(describeExit(nodeId));
         }
@@ -172,7 +174,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Returns the node's JVM if it is running or paused. */
     public Optional<ProcessHandle> findProcess(String nodeId) throws IOException {
-        return findProcess(nodeId, isChildAlive(nodeId) ? Map.of() : readEntries());
+        return findProcess(nodeId, readEntriesFor(nodeId));
+    }
+
+    /** A live child is found without the process file. */
+    private Map<String, ProcessFile.Entry> readEntriesFor(String nodeId) throws IOException {
+        return isChildAlive(nodeId) ? Map.of() : readEntries();
     }
 
     private boolean isChildAlive(String nodeId) {

@@ -66,7 +66,7 @@ public final class NodeCommandLine {
         long coordinatorCount = config.getMembers(NodeRole.COORDINATOR).stream()
                 .filter(other -> other.address().host().equals(host))
                 .count();
-        // The C2 compilers of 24 coordinators took 8 of a machine's 32 cores.
+        // The C2 compiler of each coordinator takes about a third of a core.
         boolean affordsCompilers =
                 coordinatorCount <= Math.max(1, Runtime.getRuntime().availableProcessors() / 8);
         return create(options, config, share, affordsCompilers, SHARED_MACHINE_FLAGS);

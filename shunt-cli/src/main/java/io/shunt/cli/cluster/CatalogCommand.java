@@ -71,22 +71,23 @@ public final class CatalogCommand {
         // The first pass refuses a truncated file before anything changes.
         long backupVersion = readPages(file, _ -> {});
         try (ShuntClient client = connection.createClient()) {
-            readPages(file, page -> {
-                var request =
-                        CatalogRequest.newBuilder().setRestoreBackupPage(true).setPayload(page.toByteString());
-                long version =
-                        client.callCatalog(request.build(), PAGE_TIMEOUT).join().getVersion();
-                if (page.getIsLast() && version > backupVersion) {
-                    throw new ShuntException(
-                            ErrorCode.VERSION_CONFLICT,
-                            "the catalog has version %d, which follows the backup; to return to the backup's rules, run: shunt rules rollback %d"
-                                    .formatted(version, backupVersion));
-                }
-                if (page.getIsLast()) {
-                    spec.commandLine().getOut().println("Restored the catalog up to version " + version);
-                }
-            });
+            readPages(file, page -> restorePage(client, page, backupVersion));
         }
+    }
+
+    private void restorePage(ShuntClient client, BackupPage page, long backupVersion) {
+        var request = CatalogRequest.newBuilder().setRestoreBackupPage(true).setPayload(page.toByteString());
+        long version = client.callCatalog(request.build(), PAGE_TIMEOUT).join().getVersion();
+        if (!page.getIsLast()) {
+            return;
+        }
+        if (version > backupVersion) {
+            throw new ShuntException(
+                    ErrorCode.VERSION_CONFLICT,
+                    "the catalog has version %d, which follows the backup; to return to the backup's rules, run: shunt rules rollback %d"
+                            .formatted(version, backupVersion));
+        }
+        spec.commandLine().getOut().println("Restored the catalog up to version " + version);
     }
 
     /** Returns the backup's newest version, which is its number of versions. */

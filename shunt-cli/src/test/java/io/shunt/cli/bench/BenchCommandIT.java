@@ -2,9 +2,9 @@ package io.shunt.cli.bench;
 
 import static io.shunt.cli.TestCluster.createCommandProcess;
 import static io.shunt.cli.TestCluster.runCommand;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.cli.TestCluster;
 import io.shunt.cli.TestCluster.CommandResult;
 import io.shunt.workload.fault.FaultMark;
 import io.shunt.workload.report.Json;
@@ -78,14 +78,8 @@ class BenchCommandIT {
 
     @Test
     void quotesTheOutputOfAJvmThatExitsAtItsStart() throws Exception {
-        ProcessBuilder command =
-                createCommandProcess("bench", "--workload=" + WORKLOAD, "--report=" + directory.resolve("report.json"));
-        command.environment().put("SHUNT_NODE_JAVA_OPTS", "-XX:+NoSuchFlag");
-
-        Process bench = command.start();
-
-        assertThat(new String(bench.getErrorStream().readAllBytes(), UTF_8)).contains("is not running", "NoSuchFlag");
-        assertThat(bench.waitFor()).isOne();
+        TestCluster.assertReportsInvalidJvmFlag(
+                "is not running", "bench", "--workload=" + WORKLOAD, "--report=" + directory.resolve("report.json"));
     }
 
     @Test

@@ -4,11 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.api.Action;
-import io.shunt.api.Conditions;
 import io.shunt.api.ResultRow;
-import io.shunt.api.Rule;
-import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.SweepRequest;
@@ -54,10 +50,7 @@ final class CheckedTraffic implements AutoCloseable {
 
     /** Publishes the rule that blocks every second scan, and returns its version. */
     static long publishRule(ShuntClient client) {
-        var rule = new Rule(
-                "ivory", Action.BLOCK, "", Conditions.builder().keyword("ivory").build());
-        return client.changeRules(RuleChange.of(List.of(rule), List.of()), TestCluster.TIMEOUT)
-                .join();
+        return TestCluster.publishRules(client, List.of(TestCluster.IVORY_RULE));
     }
 
     void setStations(List<String> newStations) {

@@ -82,13 +82,8 @@ class ClusterCommandIT {
 
         cluster.kill(List.of("rule-0", "rule-1"));
         DirectoryTrees.delete(directory.getDataDirectory("rule-0"));
-        ProcessBuilder invalidCommand =
-                TestCluster.createCommandProcess("cluster", "start", "rule-0", "--dir=" + getRoot());
-        invalidCommand.environment().put("SHUNT_NODE_JAVA_OPTS", "-XX:+NoSuchFlag");
-        Process invalidStart = invalidCommand.start();
-        assertThat(new String(invalidStart.getErrorStream().readAllBytes(), UTF_8))
-                .contains("rule-0 is not running", "NoSuchFlag");
-        assertThat(invalidStart.waitFor()).isOne();
+        TestCluster.assertReportsInvalidJvmFlag(
+                "rule-0 is not running", "cluster", "start", "rule-0", "--dir=" + getRoot());
         assertThat(runClusterCommand("start", "rule-0")).contains("rule-0 is starting");
         assertThat(runClusterCommand("up")).contains("5 nodes are ready; started 1");
         assertThat(ProcessFile.read(directory.getProcessFile()).processes().getLast())

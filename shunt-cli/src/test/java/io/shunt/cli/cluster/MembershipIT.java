@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.cli.TestCluster;
 import io.shunt.cli.TestCluster.CommandResult;
-import io.shunt.launcher.LaunchOptions;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogRequest;
@@ -24,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MembershipIT {
     @RegisterExtension
     static final TestCluster CLUSTER =
-            new TestCluster(new ClusterSpec().setNodeCounts(3, 1, 0, 1, 3), LaunchOptions.ATTACHED);
+            new TestCluster(new ClusterSpec().setNodeCounts(3, 1, 0, 1, 3), TestCluster.WITHOUT_FAULTS);
 
     private CheckedTraffic traffic;
 

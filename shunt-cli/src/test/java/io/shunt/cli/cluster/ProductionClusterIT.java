@@ -7,12 +7,10 @@ import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
-import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
 import io.shunt.api.ShuntException;
 import io.shunt.cli.TestCluster;
 import io.shunt.client.ShuntClient;
-import io.shunt.launcher.LaunchOptions;
 import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.fault.FaultSettings;
 import java.io.IOException;
@@ -31,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ProductionClusterIT {
     @RegisterExtension
     static final TestCluster CLUSTER =
-            new TestCluster(TestCluster.createSmallSpec().setTls(true), LaunchOptions.ATTACHED);
+            new TestCluster(TestCluster.createSmallSpec().setTls(true), TestCluster.WITHOUT_FAULTS);
 
     @BeforeAll
     static void publishRule() {
@@ -105,9 +103,7 @@ class ProductionClusterIT {
                 Action.BLOCK,
                 "second version",
                 Conditions.builder().keyword("ivory").build());
-        CLUSTER.getClient()
-                .changeRules(RuleChange.of(List.of(rule), List.of()), TestCluster.TIMEOUT)
-                .join();
+        TestCluster.publishRules(CLUSTER.getClient(), List.of(rule));
         RuleSet expectedRules =
                 CLUSTER.getClient().getRules(TestCluster.TIMEOUT).join();
         assertThat(CLUSTER.run("catalog", "backup", backup.toString()).exitCode())
@@ -134,9 +130,7 @@ class ProductionClusterIT {
 
         assertThat(CLUSTER.run("catalog", "restore", backup.toString()).exitCode())
                 .isZero();
-        CLUSTER.getClient()
-                .changeRules(RuleChange.of(List.of(rule), List.of()), TestCluster.TIMEOUT)
-                .join();
+        TestCluster.publishRules(CLUSTER.getClient(), List.of(rule));
         assertThat(CLUSTER.run("catalog", "restore", backup.toString()).errors())
                 .contains("VERSION_CONFLICT", "shunt rules rollback " + expectedRules.version());
     }

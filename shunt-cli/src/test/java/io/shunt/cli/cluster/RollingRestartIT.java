@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.cli.TestCluster;
-import io.shunt.launcher.LaunchOptions;
+import io.shunt.decisionlog.DecisionLog;
 import io.shunt.node.config.ClusterSpec;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,7 +26,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class RollingRestartIT {
     @RegisterExtension
     static final TestCluster CLUSTER =
-            new TestCluster(new ClusterSpec().setNodeCounts(3, 1, 1, 2, 3), LaunchOptions.ATTACHED);
+            new TestCluster(new ClusterSpec().setNodeCounts(3, 1, 1, 2, 3), TestCluster.WITHOUT_FAULTS);
 
     @Test
     void answersEveryQueryWhileEachNodeRestartsInTurn() throws Exception {
@@ -75,17 +77,23 @@ class RollingRestartIT {
         assertThat(answeredParcels).isNotEmpty();
         CLUSTER.getProcesses().stop(coordinatorIds);
         for (String nodeId : coordinatorIds) {
-            try (Stream<Path> files =
-                    Files.list(CLUSTER.getDirectory().getDataDirectory(nodeId).resolve("decisions"))) {
-                for (Path file : files.toList()) {
-                    Pattern.compile("stopping-\\d+")
-                            .matcher(Files.readString(file))
-                            .results()
-                            .forEach(match -> answeredParcels.remove(match.group()));
-                }
-            }
+            answeredParcels.removeAll(readLoggedParcels(nodeId));
         }
         CLUSTER.start(coordinatorIds.toArray(String[]::new));
         assertThat(answeredParcels).as("answered parcels without a record").isEmpty();
+    }
+
+    private static Set<String> readLoggedParcels(String nodeId) throws IOException {
+        Set<String> parcels = new HashSet<>();
+        Path logDirectory = CLUSTER.getDirectory().getDataDirectory(nodeId).resolve(DecisionLog.DIRECTORY_NAME);
+        try (Stream<Path> files = Files.list(logDirectory)) {
+            for (Path file : files.toList()) {
+                Pattern.compile("stopping-\\d+")
+                        .matcher(Files.readString(file))
+                        .results()
+                        .forEach(match -> parcels.add(match.group()));
+            }
+        }
+        return parcels;
     }
 }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
-import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
 import io.shunt.cli.TestCluster;
 import io.shunt.examples.SortController;
@@ -50,19 +49,13 @@ class ExamplesIT {
     @BeforeAll
     static void publishRules() {
         List<Rule> rules = List.of(
-                new Rule(
-                        "ivory",
-                        Action.BLOCK,
-                        "",
-                        Conditions.builder().keyword("ivory").build()),
+                TestCluster.IVORY_RULE,
                 new Rule(
                         "dense",
                         Action.INSPECT,
                         "",
                         Conditions.builder().scorer("density").minScore(500).build()));
-        CLUSTER.getClient()
-                .changeRules(RuleChange.of(rules, List.of()), TestCluster.TIMEOUT)
-                .join();
+        TestCluster.publishRules(CLUSTER.getClient(), rules);
     }
 
     @Test

@@ -16,7 +16,6 @@ import io.shunt.cli.TextTable;
 import io.shunt.client.ShuntClient;
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ScanJson;
-import io.shunt.launcher.LaunchOptions;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.rules.format.RuleJson;
 import java.io.IOException;
@@ -58,7 +57,7 @@ import tools.jackson.core.JsonGenerator;
 class InterfaceBenchmark {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(
-            new ClusterSpec().setNodeCounts(4, 2, 0, 1, 3).setStandInCosts(0, 0), LaunchOptions.ATTACHED);
+            new ClusterSpec().setNodeCounts(4, 2, 0, 1, 3).setStandInCosts(0, 0), TestCluster.WITHOUT_FAULTS);
 
     private static final Duration TIMEOUT = Limits.MAX_DEADLINE;
     private static final int RUN_COUNT = 3;

@@ -4,10 +4,6 @@ import static io.shunt.cli.query.ApiCaller.JSON;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.api.Action;
-import io.shunt.api.Conditions;
-import io.shunt.api.Rule;
-import io.shunt.api.RuleChange;
 import io.shunt.cli.TestCluster;
 import io.shunt.cli.TestCluster.CommandResult;
 import io.shunt.node.config.ClusterSpec;
@@ -30,11 +26,7 @@ class QueryCommandsIT {
 
     @BeforeAll
     static void publishRule() {
-        Rule rule = new Rule(
-                "ivory", Action.BLOCK, "", Conditions.builder().keyword("ivory").build());
-        CLUSTER.getClient()
-                .changeRules(RuleChange.of(List.of(rule), List.of()), TestCluster.TIMEOUT)
-                .join();
+        TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
     }
 
     @Test

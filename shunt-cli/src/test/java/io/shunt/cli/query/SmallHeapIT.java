@@ -6,13 +6,10 @@ import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
-import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.ShuntException;
 import io.shunt.cli.TestCluster;
-import io.shunt.launcher.LaunchOptions;
-import io.shunt.node.server.NodeMain;
 import io.shunt.protocol.wire.NodeRole;
 import java.time.Instant;
 import java.util.List;
@@ -31,13 +28,9 @@ class SmallHeapIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(
             TestCluster.createSmallSpec(),
-            new LaunchOptions(
-                    false,
-                    false,
-                    NodeMain.class,
-                    member -> member.role() == NodeRole.COORDINATOR
-                            ? List.of("env", "_JAVA_OPTIONS=-Xms96m -Xmx96m -Xmn16m")
-                            : List.of()));
+            TestCluster.createLaunchOptions(member -> member.role() == NodeRole.COORDINATOR
+                    ? List.of("env", "_JAVA_OPTIONS=-Xms96m -Xmx96m -Xmn16m")
+                    : List.of()));
 
     @BeforeAll
     static void publishRules() {
@@ -45,9 +38,7 @@ class SmallHeapIT {
         List<Rule> rules = IntStream.range(0, RULE_COUNT)
                 .mapToObj(index -> new Rule("%0200d".formatted(index), Action.BLOCK, "", conditions))
                 .toList();
-        CLUSTER.getClient()
-                .changeRules(RuleChange.of(rules, List.of()), TestCluster.TIMEOUT)
-                .join();
+        TestCluster.publishRules(CLUSTER.getClient(), rules);
     }
 
     /** 18 MB fits the receive buffer but not the heap once it is decoded; 30 MB fits neither. */

@@ -6,16 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
-import io.shunt.api.Action;
-import io.shunt.api.Conditions;
 import io.shunt.api.QueryResult;
-import io.shunt.api.Rule;
-import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.cli.TestCluster;
-import io.shunt.launcher.LaunchOptions;
-import io.shunt.node.server.NodeMain;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -36,16 +30,12 @@ class TraceExportIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(
             TestCluster.createSmallSpec(),
-            new LaunchOptions(
-                    false,
-                    false,
-                    NodeMain.class,
-                    _ -> List.of(
-                            "env",
-                            "OTEL_EXPORTER_OTLP_ENDPOINT=http://127.0.0.1:"
-                                    + COLLECTOR.getAddress().getPort(),
-                            "OTEL_TRACES_SAMPLER_ARG=1",
-                            "OTEL_BSP_SCHEDULE_DELAY=100")));
+            TestCluster.createLaunchOptions(_ -> List.of(
+                    "env",
+                    "OTEL_EXPORTER_OTLP_ENDPOINT=http://127.0.0.1:"
+                            + COLLECTOR.getAddress().getPort(),
+                    "OTEL_TRACES_SAMPLER_ARG=1",
+                    "OTEL_BSP_SCHEDULE_DELAY=100")));
 
     @AfterAll
     static void stopCollector() {
@@ -54,11 +44,7 @@ class TraceExportIT {
 
     @Test
     void exportsAQueryWithASpanForEachAttempt() throws InterruptedException {
-        Rule rule = new Rule(
-                "ivory", Action.BLOCK, "", Conditions.builder().keyword("ivory").build());
-        CLUSTER.getClient()
-                .changeRules(RuleChange.of(List.of(rule), List.of()), TestCluster.TIMEOUT)
-                .join();
+        TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
         Scan scan = Scan.builder("intake-0", "1", Instant.now(), "P").build();
 
         QueryResult result = CLUSTER.getClient()

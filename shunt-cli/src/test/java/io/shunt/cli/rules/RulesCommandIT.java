@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
-import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
@@ -151,9 +150,7 @@ class RulesCommandIT {
                 .join();
         Rule replacement = new Rule(
                 "r100", Action.INSPECT, "", Conditions.builder().origin("NA").build());
-        CLUSTER.getClient()
-                .changeRules(RuleChange.of(List.of(replacement), List.of()), TestCluster.TIMEOUT)
-                .join();
+        TestCluster.publishRules(CLUSTER.getClient(), List.of(replacement));
 
         TestCluster.waitUntilAsserted(() -> assertSucceeds(CLUSTER.run("decisions", "LOG-1")));
 
