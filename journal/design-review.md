@@ -2,7 +2,7 @@
 
 This review is independent of the authors of the code. It read the query path of the coordinator, the worker's admission, the client's query calls and the
 simulator's random-fault mode. The rest of the tree was only searched: for duplicated lines, unreferenced methods and vocabulary.
-The other modules had a [second review](#second-review). No wrong answer or lost data was found.
+The other modules had a [second review](#second-review), and later changes a [third](#third-review). No wrong answer or lost data was found.
 
 It found one leak, which is fixed. A store for a new station got no response and never released its memory reservation if the
 station became known while the store's own pin did not arrive by the deadline. A drain of that coordinator would not have completed.
@@ -98,3 +98,40 @@ refuse an urgent rule. So the docs state the cost and a procedure, and an alert 
 | `learnsTheCostOfAHeavyStream`, from 20 to 30 samples | Looser without need: it passed with 20 |
 | The stub coordinator that answers a suspension | As strict. It does what `Dispatcher` does |
 | The coverage test, from 6 or 7 coordinators to exactly 25 | Stricter, but it lost the subsets of 48 that do not divide evenly |
+
+## Third review
+
+Also independent of the authors. It read the changes from 55cc22a to 7e60c12, tests included, and the largest source files. It found no
+wrong answer and no lost data. The faults below were found by reading, and none was reproduced.
+
+### Findings in the query path, the catalog and the client
+
+They are stated as of 7e60c12.
+
+| Where | Finding | Proposal |
+| --- | --- | --- |
+| `AttemptSupervisor` | After raising the rows' costs it plans again, and does not check that plan, which can name the stalled worker. The version check is off while a screen joins ahead of its pin. An unusable duplicate is planned again on each tick | One method that plans and checks |
+| `SplitSweepCall` | The row limit applies only once every part has arrived. A part's restarts have no bound but the deadline. The call has no timer, so an exception while it merges would leave it pending | A running sum, a restart limit and a timer |
+| `QueryRequest` | After its end, another thread reads its version and replan count from a shared query that still runs. Only exported spans are affected | Copy both at the end |
+| `VersionHandover` | A coordinator that disconnects during a handover is awaited, for up to 250 ms | Count the disconnect as consent |
+| `CatalogStateMachine` | The newest compiled delta shares the memory of its whole command, and retains it past a snapshot | Copy it |
+| `BulkFileWriter` | Any write error silently turns direct writes off | Fall back only if the file cannot be opened for them |
+| `Query`, `Call`, `RuleSubscription`, `RowSet` | Each has a second job: the accounting of shared requests, a call without attempts, building an index, and a zone map | Extract those |
+| `RowPipeline.takeWindow` | One deque holds two queues, and a flag selects between them in four places | Two queues |
+| `ScanParser.isEvidentlyValid` | It repeats `Scan`'s validation | Keep it: a test compares both on mutated bytes, and `Scan` refers to it |
+| Four methods | Only tests call `EncodedScan.decode`, `RuleIndex.countBaseCandidates`, `TransportFaults.heal` and `MemoryDisk.setCapacity` | Remove them |
+
+Two suspicions were wrong. Stored versions also share the memory of their compiled deltas, but each snapshot releases it. A refused restore adds no tokens.
+
+### Changes in the other modules
+
+None changes behavior.
+
+| Where | Finding | Outcome |
+| --- | --- | --- |
+| `RecordEncoder` | It held both the record's format and a byte buffer with digit and escape routines | The buffer is `JsonBuffer`. Its speed was not measured again |
+| `PeerCoordinator`, `LocalCluster` | A row's fields were extracted in two places, and so was the report of an exited node | One method each |
+| `SimulatedNetwork` | Observers were filters that dropped nothing | `observe` |
+| `VirtualScheduler`, `LaunchOptions` | An unused counter, and a constant that only tests used | Removed |
+| The command line's tests | The same rule, launch options and check of an invalid JVM flag, up to five times | In `TestCluster` |
+| `docs/client.md` | It promised parts of at most 16 groups, also with too few coordinators | Corrected |

@@ -29,6 +29,7 @@ public record Scan(
         @Nullable Double costFactor) {
 
     public Scan {
+        // ScanParser.isEvidentlyValid accepts encoded scans without this constructor, so it needs each new check too.
         station = requireText("station", station);
         scanner = validateText("scanner", scanner);
         id = requireText("id", id);
