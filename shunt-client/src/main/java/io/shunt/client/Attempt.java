@@ -7,12 +7,12 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
     private final long id;
     private final CoordinatorLink link;
-    private Call<?> call;
+    private RoutedCall<?> call;
     private boolean running = true;
     private long pinnedVersion;
     private @Nullable ResultAssembler assembler;
 
-    Attempt(long id, Call<?> call, CoordinatorLink link) {
+    Attempt(long id, RoutedCall<?> call, CoordinatorLink link) {
         this.id = id;
         this.call = call;
         this.link = link;
@@ -22,11 +22,11 @@ final class Attempt {
         return id;
     }
 
-    Call<?> getCall() {
+    RoutedCall<?> getCall() {
         return call;
     }
 
-    void setCall(Call<?> newCall) {
+    void setCall(RoutedCall<?> newCall) {
         call = newCall;
     }
 

@@ -1,45 +1,19 @@
 package io.shunt.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.shunt.api.ErrorCode;
-import io.shunt.api.Limits;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Failures;
-import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Failure;
-import io.shunt.protocol.wire.Request;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One request of the application, from submission until its future completes. It sends one attempt, and further ones
- * to other coordinators when an attempt fails or is late. After construction only the event loop calls it.
+ * One request of the application, from submission until its future completes. It owns the future and enforces the
+ * deadline. After construction only the event loop calls it.
  */
 abstract class Call<T> {
-    private static final int MAX_ATTEMPT_COUNT = 8;
-    private static final int MAX_REFUSAL_RETRY_COUNT = 2;
-
-    /** A retry with less time left than this would only add load. */
-    private static final long MIN_RETRY_TIME_NANOS = MILLISECONDS.toNanos(10);
-
-    private static final long MIN_SILENCE_NANOS = MILLISECONDS.toNanos(5);
-    private static final long MAX_SILENCE_NANOS = SECONDS.toNanos(1);
-    private static final long CONNECTION_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
-
-    /** A call fails before its deadline if every coordinator has refused connections for this long. */
-    private static final long UNREACHABLE_TIMEOUT_NANOS = SECONDS.toNanos(2);
-
     final CallContext context;
     final Deadline deadline;
 
-    private final Request request;
-    private final @Nullable String station;
-    private final List<Attempt> attempts = new ArrayList<>(2);
     private final CompletableFuture<T> future = new CompletableFuture<>() {
         @Override
         public boolean cancel(boolean mayInterruptIfRunning) {
@@ -48,71 +22,38 @@ abstract class Call<T> {
         }
     };
     private Cancellable timer = () -> {};
-    private int attemptCount;
-    private int refusalCount;
     private boolean finished;
 
-    /** Creates a call that is routed by the replica group of {@code station}, or at random if that is null. */
-    Call(CallContext context, Request request, Deadline deadline, @Nullable String station) {
+    Call(CallContext context, Deadline deadline) {
         this.context = context;
-        this.request = request;
         this.deadline = deadline;
-        this.station = station;
     }
 
-    /** Handles a reply that is not a failure. */
-    abstract void onReply(Attempt attempt, ClientMessage message);
+    /** Starts the work. It must complete the call or set its timer. */
+    abstract void onStarted();
 
-    /** Returns whether the request changes something, so that a timeout is {@code OUTCOME_UNKNOWN}. */
-    boolean isWrite() {
+    /** Called once, before the future completes. */
+    abstract void onFinished();
+
+    /** Returns whether the call has sent a request that changes something. */
+    boolean hasSentWrite() {
         return false;
     }
 
-    /** Returns whether the request may be sent again while an earlier attempt may still take effect. */
-    boolean isIdempotent() {
-        return true;
-    }
-
-    AttemptReason getFailoverReason() {
-        return AttemptReason.FAILOVER;
-    }
-
-    boolean retriesWhenOverloaded() {
-        return true;
-    }
-
-    /** Returns the least remaining time with which a hedge, failover or retry is sent. */
-    long getMinRetryTimeNanos() {
-        return MIN_RETRY_TIME_NANOS;
-    }
-
-    /** Returns how long a coordinator may be silent before it is pinged: 10 ms for a deadline of 150 ms. */
-    long getSilenceToleranceNanos() {
-        return Math.clamp(deadline.getTimeoutNanos() / 15, MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
-    }
-
-    /** Returns the request for the next attempt, without its id and timeout. */
-    Request getRequest() {
-        return request;
+    String describeTimeout() {
+        return deadline.describeTimeout();
     }
 
     final CompletableFuture<T> getFuture() {
         return future;
     }
 
-    final @Nullable String getStation() {
-        return station;
+    final boolean isFinished() {
+        return finished;
     }
 
-    /** Returns the station whose replica group decides the order of the coordinators, or null for a random group. */
-    @Nullable
-    String getRoutingStation() {
-        return station;
-    }
-
-    /** Returns the recent attempts, in order of start. */
-    final List<Attempt> getAttempts() {
-        return attempts;
+    final long nanoTime() {
+        return context.getLoop().nanoTime();
     }
 
     final void start() {
@@ -123,186 +64,16 @@ abstract class Call<T> {
         if (context.isClosed()) {
             fail(CallContext.CLOSED);
         } else {
-            sendFirstRequest();
+            onStarted();
         }
     }
 
-    void sendFirstRequest() {
-        dispatch(AttemptReason.FIRST);
-    }
-
-    /** Called when a link becomes usable while this call waits for one. */
-    final void resume() {
-        if (!finished && !hasRunningAttempt()) {
-            dispatch(attemptCount == 0 ? AttemptReason.FIRST : AttemptReason.DISCONNECT);
+    /** Enforces the deadline of a call that has to wait for its {@link #start}. */
+    final void deferStart() {
+        if (!finished) {
+            context.addCall(this);
+            scheduleExpiry();
         }
-    }
-
-    void onMessage(Attempt attempt, ClientMessage message) {
-        if (message.getResponse().hasFailure()) {
-            onFailure(attempt, message.getResponse().getFailure());
-        } else if (message.hasProgress()) {
-            if (attempt.isRunning()) {
-                attempt.setPinnedVersion(message.getProgress().getRuleVersion());
-                scheduleHedge();
-                onProgress(attempt);
-            }
-        } else {
-            onReply(attempt, message);
-        }
-    }
-
-    /** Called on each health check while the coordinator of a running attempt is overdue with a pong, or refuses queries. */
-    final void onUnresponsive(Attempt attempt) {
-        boolean hasHealthyAttempt = attempts.stream()
-                .anyMatch(other -> other.isRunning() && other.getLink().isHealthy());
-        if (isIdempotent() && (hasHealthyAttempt || retry(getFailoverReason()))) {
-            attempt.cancel();
-        }
-    }
-
-    final void onDisconnect(Attempt attempt) {
-        context.removeAttempt(attempt);
-        if (hasRunningAttempt()) {
-            return;
-        }
-        if (isIdempotent() && canAttempt()) {
-            dispatch(AttemptReason.DISCONNECT);
-        } else {
-            failWithUnknownOutcome(Failures.create(
-                    ErrorCode.DEADLINE_EXCEEDED,
-                    "the connection to coordinator=" + attempt.getLink().getId() + " was lost"));
-        }
-    }
-
-    void onFailure(Attempt attempt, Failure failure) {
-        boolean wasRunning = attempt.isRunning();
-        context.removeAttempt(attempt);
-        if (!wasRunning) {
-            return;
-        }
-        AttemptReason reason = findRetryReason(failure);
-        if (reason == null) {
-            fail(failure);
-            return;
-        }
-        if (reason == AttemptReason.UNAVAILABLE) {
-            attempt.getLink().restartSlowStart(nanoTime());
-        }
-        attempt.getLink().requestPing();
-        boolean allowed = reason == AttemptReason.UNAVAILABLE || retriesWhenOverloaded();
-        if (hasRunningAttempt()
-                || (allowed && isIdempotent() && ++refusalCount <= MAX_REFUSAL_RETRY_COUNT && retry(reason))) {
-            return;
-        }
-        if (attemptCount > 1) {
-            failWithUnknownOutcome(failure);
-        } else {
-            fail(failure);
-        }
-    }
-
-    /** Returns null if another coordinator would give the same answer. */
-    static @Nullable AttemptReason findRetryReason(Failure failure) {
-        return switch (ErrorCode.valueOf(failure.getCode())) {
-            case CATALOG_UNAVAILABLE, INPUT_UNAVAILABLE, OUTCOME_UNKNOWN -> AttemptReason.UNAVAILABLE;
-            case OVERLOADED, DEADLINE_EXCEEDED -> AttemptReason.OVERLOADED;
-            default -> null;
-        };
-    }
-
-    /** Sets the timer that follows the start of an attempt. */
-    void onAttemptStarted() {
-        scheduleHedge();
-    }
-
-    void onProgress(Attempt attempt) {}
-
-    /** Called once, before the future completes. */
-    void onFinished() {}
-
-    /** Called when half of the time that remained at the newest attempt or progress report has passed. */
-    void hedge() {
-        if (!isIdempotent() || !retry(AttemptReason.HEDGE)) {
-            scheduleHedge();
-        }
-    }
-
-    /** Returns whether an unreachable cluster fails the call before its deadline. */
-    boolean failsWhenUnreachable() {
-        return true;
-    }
-
-    boolean canAttempt() {
-        return attemptCount < MAX_ATTEMPT_COUNT && context.getCoordinators().allowsResends();
-    }
-
-    final long nanoTime() {
-        return context.getLoop().nanoTime();
-    }
-
-    final boolean hasRunningAttempt() {
-        return countRunningAttempts() > 0;
-    }
-
-    final int countRunningAttempts() {
-        int runningCount = 0;
-        for (Attempt attempt : attempts) {
-            runningCount += attempt.isRunning() ? 1 : 0;
-        }
-        return runningCount;
-    }
-
-    /** Sends to the best link of any health, or waits for a connection. */
-    final void dispatch(AttemptReason reason) {
-        if (nanoTime() >= deadline.endNanos()) {
-            expire();
-            return;
-        }
-        CoordinatorLink link = context.getCoordinators().select(this);
-        if (link == null) {
-            context.addWaitingCall(this);
-            scheduleConnectionCheck(nanoTime());
-        } else {
-            send(link, reason);
-        }
-    }
-
-    /** Sends to another healthy coordinator, if there is one and the deadline and the budget allow it. */
-    final boolean retry(AttemptReason reason) {
-        if (!hasTimeForRetry() || context.lacksRetryBudget(reason)) {
-            return false;
-        }
-        CoordinatorLink link = context.getCoordinators().selectAlternative(this);
-        return link != null && retry(reason, link);
-    }
-
-    private boolean hasTimeForRetry() {
-        return canAttempt() && deadline.endNanos() - nanoTime() >= getMinRetryTimeNanos();
-    }
-
-    final boolean retry(AttemptReason reason, CoordinatorLink link) {
-        if (!hasTimeForRetry() || !context.tryAcquireRetry(reason)) {
-            return false;
-        }
-        send(link, reason);
-        return true;
-    }
-
-    /** Moves a running attempt of {@code previousCall} to this call. */
-    final void adoptAttempt(Call<?> previousCall, Attempt attempt) {
-        previousCall.attempts.remove(attempt);
-        attempt.setCall(this);
-        attempts.add(attempt);
-        attemptCount++;
-    }
-
-    final void cancelAttempts() {
-        for (Attempt attempt : attempts) {
-            attempt.cancel();
-            context.removeAttempt(attempt);
-        }
-        attempts.clear();
     }
 
     /** Replaces the call's timer. If {@code atNanos} is not before the deadline, the call expires instead. */
@@ -317,9 +88,27 @@ abstract class Call<T> {
         });
     }
 
+    /** Expires the call at its deadline, or now if that has passed. It replaces the call's timer. */
+    final void scheduleExpiry() {
+        if (nanoTime() >= deadline.endNanos()) {
+            expire();
+        } else {
+            setTimer(deadline.endNanos(), this::expire);
+        }
+    }
+
+    /**
+     * Completes the future with {@code result}, or with a timeout if the deadline has passed. The confirmation of a write is
+     * never withheld, because {@code OUTCOME_UNKNOWN} would be as late and make the caller repeat the write.
+     */
     final void succeed(T result) {
         finish();
-        future.complete(result);
+        // No work may come between this reading of the clock and the completion.
+        if (hasSentWrite() || nanoTime() <= deadline.endNanos()) {
+            future.complete(result);
+        } else {
+            expire();
+        }
     }
 
     final void fail(Failure failure) {
@@ -327,12 +116,9 @@ abstract class Call<T> {
         future.completeExceptionally(Failures.toException(failure));
     }
 
-    /** Fails a call of which an attempt may still take effect. */
+    /** Fails a call whose request may still take effect. */
     final void failWithUnknownOutcome(Failure failure) {
-        fail(
-                isWrite() && attemptCount > 0
-                        ? Failures.create(ErrorCode.OUTCOME_UNKNOWN, failure.getMessage())
-                        : failure);
+        fail(hasSentWrite() ? Failures.create(ErrorCode.OUTCOME_UNKNOWN, failure.getMessage()) : failure);
     }
 
     final void expire() {
@@ -340,53 +126,13 @@ abstract class Call<T> {
         failWithUnknownOutcome(
                 connectionFailure != null
                         ? connectionFailure
-                        : Failures.create(
-                                ErrorCode.DEADLINE_EXCEEDED,
-                                "no answer within deadline_ms=" + NANOSECONDS.toMillis(deadline.getTimeoutNanos())
-                                        + ", after attempt_count=" + attemptCount));
-    }
-
-    private void send(CoordinatorLink link, AttemptReason reason) {
-        if (attempts.size() == MAX_ATTEMPT_COUNT) {
-            context.removeAttempt(attempts.removeFirst());
-        }
-        Attempt attempt = context.addAttempt(this, link, reason);
-        attempts.add(attempt);
-        attemptCount++;
-        onAttemptStarted();
-        long timeoutNanos = Math.clamp(deadline.endNanos() - nanoTime(), 1_000, Limits.MAX_DEADLINE.toNanos());
-        link.send(ClientMessage.newBuilder()
-                .setRequest(getRequest().toBuilder()
-                        .setId(attempt.getId())
-                        .setTimeoutMicros(NANOSECONDS.toMicros(timeoutNanos))));
-    }
-
-    private void scheduleHedge() {
-        long nowNanos = nanoTime();
-        long halfRemainingNanos = (deadline.endNanos() - nowNanos) / 2;
-        setTimer(
-                halfRemainingNanos > 2 * MIN_RETRY_TIME_NANOS ? nowNanos + halfRemainingNanos : deadline.endNanos(),
-                this::hedge);
-    }
-
-    private void scheduleConnectionCheck(long waitStartNanos) {
-        setTimer(nanoTime() + CONNECTION_CHECK_INTERVAL_NANOS, () -> {
-            Failure failure = context.getCoordinators().findConnectionFailure();
-            boolean waitedLongEnough =
-                    failsWhenUnreachable() && nanoTime() - waitStartNanos >= UNREACHABLE_TIMEOUT_NANOS;
-            if (failure != null && (findRetryReason(failure) == null || waitedLongEnough)) {
-                failWithUnknownOutcome(failure);
-            } else {
-                scheduleConnectionCheck(waitStartNanos);
-            }
-        });
+                        : Failures.create(ErrorCode.DEADLINE_EXCEEDED, describeTimeout()));
     }
 
     private void finish() {
         if (!finished) {
             finished = true;
             timer.cancel();
-            cancelAttempts();
             context.removeCall(this);
             onFinished();
         }

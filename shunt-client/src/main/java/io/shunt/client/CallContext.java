@@ -32,7 +32,7 @@ final class CallContext {
     private final Coordinators coordinators;
     private final Map<Long, Attempt> attemptById = new HashMap<>();
     private final Set<Call<?>> activeCalls = new LinkedHashSet<>();
-    private final Set<Call<?>> waitingCalls = new LinkedHashSet<>();
+    private final Set<RoutedCall<?>> waitingCalls = new LinkedHashSet<>();
     private final Map<AttemptReason, LongAdder> attemptCounts = new EnumMap<>(AttemptReason.class);
     private final LongAdder deniedRetryCount;
 
@@ -107,17 +107,17 @@ final class CallContext {
     }
 
     /** Keeps {@code call} until {@link #resumeWaitingCalls}. */
-    void addWaitingCall(Call<?> call) {
+    void addWaitingCall(RoutedCall<?> call) {
         waitingCalls.add(call);
     }
 
     void resumeWaitingCalls() {
-        List<Call<?>> calls = List.copyOf(waitingCalls);
+        List<RoutedCall<?>> calls = List.copyOf(waitingCalls);
         waitingCalls.clear();
-        calls.forEach(Call::resume);
+        calls.forEach(RoutedCall::resume);
     }
 
-    Attempt addAttempt(Call<?> call, CoordinatorLink link, AttemptReason reason) {
+    Attempt addAttempt(RoutedCall<?> call, CoordinatorLink link, AttemptReason reason) {
         if (reason == AttemptReason.FIRST) {
             failoverBudget.deposit();
             hedgeBudget.deposit();

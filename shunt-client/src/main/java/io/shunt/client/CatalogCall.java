@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A request for the catalog. A rule change gets an idempotency key, which makes it safe to send more than once. */
-final class CatalogCall extends Call<CatalogResponse> {
+final class CatalogCall extends RoutedCall<CatalogResponse> {
     private final CatalogRequest catalogRequest;
     private @Nullable Request keyedRequest;
 

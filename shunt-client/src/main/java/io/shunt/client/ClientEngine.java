@@ -13,12 +13,14 @@ import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -44,6 +46,10 @@ public final class ClientEngine implements Component {
     private final Queue<Call<?>> submittedCalls = new ConcurrentLinkedQueue<>();
     private final AtomicInteger submittedCallCount = new AtomicInteger();
     private final AtomicBoolean batchScheduled = new AtomicBoolean();
+
+    /** Calls that did not fit into their batch. Their deadlines are enforced while they wait. */
+    private final Queue<Call<?>> deferredCalls = new ArrayDeque<>();
+
     private volatile boolean closed;
     private long nextBatchNanos;
 
@@ -60,7 +66,7 @@ public final class ClientEngine implements Component {
         return createForCluster(loop, network, metrics, seedAddresses, DEFAULT_PART_GROUP_COUNT);
     }
 
-    /** Creates an engine that splits a sweep into parts of at most {@code partGroupCount} replica groups. */
+    /** Creates an engine that splits a sweep into parts of {@code partGroupCount} replica groups, given enough coordinators. */
     public static ClientEngine createForCluster(
             EventLoop loop, Network network, Metrics metrics, List<String> seedAddresses, int partGroupCount) {
         return new ClientEngine(
@@ -157,10 +163,14 @@ public final class ClientEngine implements Component {
             context.getLoop().schedule(nextBatchNanos - nowNanos, this::startBatch);
             return;
         }
-        int callCount = submittedCallCount.get();
+        int callCount = deferredCalls.size() + submittedCallCount.get();
         if (callCount > MAX_BATCH_SIZE) {
             context.getLoop().execute(this::startBatch);
-            startCalls(MAX_BATCH_SIZE);
+            takeSubmittedCalls(call -> {
+                call.deferStart();
+                deferredCalls.add(call);
+            });
+            startDeferredCalls();
             return;
         }
         nextBatchNanos = nowNanos + batchIntervalNanos;
@@ -170,23 +180,37 @@ public final class ClientEngine implements Component {
         } else {
             batchScheduled.set(false);
         }
-        // Counted again: a caller that found the flag set has queued its call by now.
-        startCalls(submittedCallCount.get());
+        startDeferredCalls();
+        // This counts again: a caller that found the flag set has queued its call by now.
+        takeSubmittedCalls(Call::start);
     }
 
-    private void startCalls(int maxCount) {
-        for (int index = 0; index < maxCount; index++) {
+    private void startDeferredCalls() {
+        int startedCount = 0;
+        while (startedCount < MAX_BATCH_SIZE && !deferredCalls.isEmpty()) {
+            Call<?> call = deferredCalls.remove();
+            if (!call.isFinished()) {
+                call.start();
+                startedCount++;
+            }
+        }
+    }
+
+    /** Calls that are submitted meanwhile stay in the queue. */
+    private void takeSubmittedCalls(Consumer<Call<?>> action) {
+        for (int remainingCount = submittedCallCount.get(); remainingCount > 0; remainingCount--) {
             Call<?> call = submittedCalls.poll();
             if (call == null) {
                 return;
             }
             submittedCallCount.decrementAndGet();
-            call.start();
+            action.accept(call);
         }
     }
 
     private void rejectSubmittedCalls() {
         for (Call<?> call = submittedCalls.poll(); call != null; call = submittedCalls.poll()) {
+            submittedCallCount.decrementAndGet();
             call.getFuture().completeExceptionally(Failures.toException(CallContext.CLOSED));
         }
     }

@@ -113,12 +113,12 @@ final class CoordinatorPool implements Coordinators {
     }
 
     @Override
-    public @Nullable CoordinatorLink select(Call<?> call) {
+    public @Nullable CoordinatorLink select(RoutedCall<?> call) {
         return router.select(call, false);
     }
 
     @Override
-    public @Nullable CoordinatorLink selectAlternative(Call<?> call) {
+    public @Nullable CoordinatorLink selectAlternative(RoutedCall<?> call) {
         return router.select(call, true);
     }
 

@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 interface Coordinators extends Component {
     /** Returns the best link for a call with no running attempt, or null if the call has to wait for a connection. */
     @Nullable
-    CoordinatorLink select(Call<?> call);
+    CoordinatorLink select(RoutedCall<?> call);
 
     /** Returns a healthy link on which {@code call} has no running attempt, or null. */
     @Nullable
-    CoordinatorLink selectAlternative(Call<?> call);
+    CoordinatorLink selectAlternative(RoutedCall<?> call);
 
     /** Returns why no coordinator can be reached, or null if one is connected or may be about to. */
     default @Nullable Failure findConnectionFailure() {

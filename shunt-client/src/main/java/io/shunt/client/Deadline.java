@@ -15,4 +15,8 @@ record Deadline(long startNanos, long endNanos) {
     long getTimeoutNanos() {
         return endNanos - startNanos;
     }
+
+    String describeTimeout() {
+        return "no answer within deadline_ms=" + NANOSECONDS.toMillis(getTimeoutNanos());
+    }
 }

@@ -12,12 +12,12 @@ final class LocalCoordinator implements Coordinators {
     }
 
     @Override
-    public CoordinatorLink select(Call<?> call) {
+    public CoordinatorLink select(RoutedCall<?> call) {
         return link;
     }
 
     @Override
-    public @Nullable CoordinatorLink selectAlternative(Call<?> call) {
+    public @Nullable CoordinatorLink selectAlternative(RoutedCall<?> call) {
         return null;
     }
 

@@ -12,7 +12,7 @@ import io.shunt.protocol.wire.ResultSummary;
 import org.jspecify.annotations.Nullable;
 
 /** A screen or sweep. Its first complete result passes through the {@link VersionSequencer} to the application. */
-abstract class QueryCall<T> extends Call<T> {
+abstract class QueryCall<T> extends RoutedCall<T> {
     /** A result waits at most this long for queries that may return an older version. */
     private static final long MAX_HOLD_NANOS = MILLISECONDS.toNanos(100);
 
@@ -81,6 +81,7 @@ abstract class QueryCall<T> extends Call<T> {
 
     @Override
     final void onFinished() {
+        super.onFinished();
         if (sequencer != null) {
             sequencer.remove(this);
         }
@@ -101,11 +102,7 @@ abstract class QueryCall<T> extends Call<T> {
     }
 
     final void deliver() {
-        if (nanoTime() > deadline.endNanos()) {
-            expire();
-        } else {
-            succeed(createAnswer(requireNonNull(result)));
-        }
+        succeed(createAnswer(requireNonNull(result)));
     }
 
     /** Called while a result of {@code version} waits for this call. The rerun starts while there is time for it. */

@@ -10,7 +10,7 @@ import io.shunt.protocol.wire.Response;
 import java.util.function.Function;
 
 /** A call that changes nothing and is answered by one response. */
-final class ReadCall<T> extends Call<T> {
+final class ReadCall<T> extends RoutedCall<T> {
     private final Function<Response, T> extractor;
 
     private ReadCall(CallContext context, Request.Builder request, Deadline deadline, Function<Response, T> extractor) {

@@ -86,7 +86,7 @@ final class Router {
 
     /** Returns the best connected link, or if {@code alternativeOnly} the best healthy one that the call is not using. */
     @Nullable
-    CoordinatorLink select(Call<?> call, boolean alternativeOnly) {
+    CoordinatorLink select(RoutedCall<?> call, boolean alternativeOnly) {
         if (links.isEmpty()) {
             return null;
         }
@@ -121,14 +121,14 @@ final class Router {
      * The kept share corrects a lasting excess, and the excess itself a sudden one. Calls with a station leave later,
      * because they are small and gain from sharing batches.
      */
-    private boolean divertsCall(Call<?> call, CoordinatorLink link, long nowNanos) {
+    private boolean divertsCall(RoutedCall<?> call, CoordinatorLink link, long nowNanos) {
         double excess = (link.getLoad(nowNanos) - busyLoad) / DIVERSION_RANGE;
         double keptShare =
-                link.getKeptShare() * Math.min(1, 1 - (call.getStation() == null ? excess : (excess - 1) / 2));
+                link.getKeptShare() * Math.min(1, 1 - (call.getScanStation() == null ? excess : (excess - 1) / 2));
         return keptShare < 1 && loop.random().nextDouble() >= keptShare;
     }
 
-    private double computePenalty(Call<?> call, CoordinatorLink link, long nowNanos) {
+    private double computePenalty(RoutedCall<?> call, CoordinatorLink link, long nowNanos) {
         double penalty = link.getMember() == null ? SEED_PENALTY : 0;
         if (!link.isHealthy()) {
             penalty += link.getHealth() == Health.NOT_ACCEPTING ? HEALTH_PENALTY : 2 * HEALTH_PENALTY;
@@ -143,7 +143,7 @@ final class Router {
         }
         double weight = link.getWeight(nowNanos);
         // A call without a station, such as a sweep, can be large, so it is not used to try out a link.
-        boolean isTrial = call.getStation() == null && weight < MIN_WEIGHT_WITHOUT_STATION;
+        boolean isTrial = call.getScanStation() == null && weight < MIN_WEIGHT_WITHOUT_STATION;
         if (weight < 1 && (isTrial || loop.random().nextDouble() >= weight)) {
             // The fraction prefers the link that is furthest into its slow start.
             penalty += SLOW_START_PENALTY + (1 - weight);
@@ -179,7 +179,7 @@ final class Router {
         return link.getHealth() != Health.CONNECTING && link.getHealth() != Health.DISCONNECTED;
     }
 
-    private static boolean isRunningOn(Call<?> call, CoordinatorLink link) {
+    private static boolean isRunningOn(RoutedCall<?> call, CoordinatorLink link) {
         for (Attempt attempt : call.getAttempts()) {
             if (attempt.isRunning() && attempt.getLink() == link) {
                 return true;

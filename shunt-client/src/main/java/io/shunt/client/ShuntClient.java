@@ -1,10 +1,12 @@
 package io.shunt.client;
 
+import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
+import io.shunt.api.ShuntException;
 import io.shunt.api.SweepRequest;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.Metrics;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An asynchronous, thread-safe client of a Shunt cluster. One instance serves a whole process.
  *
- * <p>Every future completes by its deadline, with a complete answer or a {@link io.shunt.api.ShuntException}. Cancelling a future
+ * <p>Every future completes by its deadline, with a complete answer or a {@link ShuntException}. Cancelling a future
  * ends its work. Futures complete on the client's event loop, so a dependent action must not block. Query results are
  * delivered in non-decreasing order of rule version.
  *
@@ -230,7 +232,15 @@ public final class ShuntClient implements AutoCloseable {
     }
 
     private CompletableFuture<RuleSet> readRules(GetRules.Builder selection, Duration timeout) {
-        return callCatalog(CatalogRequest.newBuilder().setGetRules(selection).build(), timeout)
-                .thenApplyAsync(CatalogCodec::decodeRuleSet);
+        Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
+        CatalogRequest request =
+                CatalogRequest.newBuilder().setGetRules(selection).build();
+        return submitCatalogCall(request, deadline).thenApplyAsync(response -> {
+            RuleSet rules = CatalogCodec.decodeRuleSet(response);
+            if (engine.nanoTime() > deadline.endNanos()) {
+                throw new ShuntException(ErrorCode.DEADLINE_EXCEEDED, deadline.describeTimeout());
+            }
+            return rules;
+        });
     }
 }

@@ -1,6 +1,7 @@
 package io.shunt.client;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
@@ -8,7 +9,6 @@ import io.shunt.api.QueryResult;
 import io.shunt.api.ShuntException;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.Failures;
-import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Request;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -24,25 +24,24 @@ import org.jspecify.annotations.Nullable;
  * one version. It is delivered together with its last part, and therefore in the sequencer's order.
  */
 final class SplitSweepCall extends Call<QueryResult> {
+    /** The least time between a part's first two restarts for one version. It doubles with each further one. */
+    private static final long MIN_RESTART_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+
     private final List<Part> parts;
     private long queryId;
     /** The newest version that a part has pinned or returned. */
     private long newestVersion;
 
-    SplitSweepCall(CallContext context, Request request, List<SweepSplitter.Part> parts, Deadline deadline) {
-        super(context, request, deadline, null);
+    SplitSweepCall(CallContext context, List<SweepSplitter.Part> parts, Deadline deadline) {
+        super(context, deadline);
         this.parts = parts.stream().map(Part::new).toList();
     }
 
     @Override
-    void sendFirstRequest() {
+    void onStarted() {
+        scheduleExpiry();
         queryId = context.getLoop().random().nextLong(1, Long.MAX_VALUE);
-        parts.forEach(Part::restart);
-    }
-
-    @Override
-    void onReply(Attempt attempt, ClientMessage message) {
-        throw new IllegalStateException("a split sweep has no attempt of its own");
+        parts.forEach(Part::startCall);
     }
 
     @Override
@@ -57,30 +56,35 @@ final class SplitSweepCall extends Call<QueryResult> {
             if (part.version != 0
                     && part.version < newestVersion
                     && (part.result != null || part.restartedForVersion < newestVersion)) {
-                part.restartedForVersion = newestVersion;
                 part.restart();
             }
         }
     }
 
-    private void mergeResults() {
-        List<QueryResult> results =
-                parts.stream().map(part -> requireNonNull(part.result)).toList();
-        long rowCount = results.stream().mapToLong(QueryResult::rowCount).sum();
+    private void onPartResult() {
+        long rowCount = parts.stream()
+                .mapToLong(part -> part.result == null ? 0 : part.result.rowCount())
+                .sum();
         if (rowCount > Limits.MAX_ROWS_PER_SWEEP) {
             fail(Failures.create(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "the sweep selects row_count=%d, expected at most %d"
+                    "the sweep selects at least row_count=%d, expected at most %d"
                             .formatted(rowCount, Limits.MAX_ROWS_PER_SWEEP)));
-            return;
+        } else if (parts.stream().allMatch(part -> part.result != null)) {
+            succeed(mergeResults(rowCount));
         }
+    }
+
+    private QueryResult mergeResults(long rowCount) {
+        List<QueryResult> results =
+                parts.stream().map(part -> requireNonNull(part.result)).toList();
         Map<Verdict, Long> verdictCounts = new EnumMap<>(Verdict.class);
         Map<String, Long> ruleCounts = new TreeMap<>();
         for (QueryResult result : results) {
             result.verdictCounts().forEach((verdict, count) -> verdictCounts.merge(verdict, count, Long::sum));
             result.ruleCounts().forEach((ruleId, count) -> ruleCounts.merge(ruleId, count, Long::sum));
         }
-        succeed(new QueryResult(
+        return new QueryResult(
                 HexFormat.of().toHexDigits(queryId),
                 newestVersion,
                 rowCount,
@@ -88,7 +92,7 @@ final class SplitSweepCall extends Call<QueryResult> {
                 Collections.unmodifiableMap(verdictCounts),
                 Collections.unmodifiableMap(ruleCounts),
                 new ConcatenatedList<>(results.stream().map(QueryResult::rows).toList()),
-                null));
+                null);
     }
 
     private final class Part {
@@ -99,18 +103,35 @@ final class SplitSweepCall extends Call<QueryResult> {
         private long version;
 
         private long restartedForVersion;
+        private long restartNanos;
+        private long restartIntervalNanos;
 
         Part(SweepSplitter.Part definition) {
             this.definition = definition;
         }
 
         void restart() {
-            if (getFuture().isDone()) {
-                return;
-            }
             cancel();
             result = null;
             version = 0;
+            if (restartedForVersion < newestVersion) {
+                restartedForVersion = newestVersion;
+                restartIntervalNanos = 0;
+            }
+            long nowNanos = nanoTime();
+            restartNanos = Math.max(nowNanos, restartNanos + restartIntervalNanos);
+            restartIntervalNanos = Math.max(MIN_RESTART_INTERVAL_NANOS, 2 * restartIntervalNanos);
+            if (restartNanos == nowNanos) {
+                startCall();
+            } else {
+                context.getLoop().schedule(restartNanos - nowNanos, this::startCall);
+            }
+        }
+
+        void startCall() {
+            if (getFuture().isDone()) {
+                return;
+            }
             List<String> stations = definition.stations();
             SweepCall newCall = new SweepCall(
                     context,
@@ -150,9 +171,7 @@ final class SplitSweepCall extends Call<QueryResult> {
             call = null;
             result = newResult;
             onPinned(newResult.ruleVersion());
-            if (parts.stream().allMatch(part -> part.result != null)) {
-                mergeResults();
-            }
+            onPartResult();
         }
     }
 }

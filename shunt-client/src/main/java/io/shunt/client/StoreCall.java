@@ -13,7 +13,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A write of scans, which is resent with exponential backoff until it is confirmed. A resend counts once. */
-final class StoreCall extends Call<Void> {
+final class StoreCall extends RoutedCall<Void> {
     private static final Duration RESEND_TIMEOUT = Duration.ofMinutes(10);
     private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
     private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(8);
@@ -42,7 +42,10 @@ final class StoreCall extends Call<Void> {
         Request request =
                 Requests.encodeStorePayloads(screen.getRequest().getScreen().getScansList());
         StoreCall call = new StoreCall(
-                context, request, Deadline.after(context.getLoop().nanoTime(), RESEND_TIMEOUT), screen.getStation());
+                context,
+                request,
+                Deadline.after(context.getLoop().nanoTime(), RESEND_TIMEOUT),
+                screen.getScanStation());
         call.screen = screen;
         call.silenceToleranceNanos = screen.getSilenceToleranceNanos();
         return call;
@@ -118,6 +121,7 @@ final class StoreCall extends Call<Void> {
 
     @Override
     void onFinished() {
+        super.onFinished();
         if (holdsReservation) {
             context.releaseResend(getRequest().getSerializedSize());
         }

@@ -30,7 +30,7 @@ final class SweepCall extends QueryCall<QueryResult> {
                 context.getCoordinators().getSweepSplitter().split(request.getSweep());
         return parts.isEmpty()
                 ? new SweepCall(context, request, deadline, null, _ -> {})
-                : new SplitSweepCall(context, request, parts, deadline);
+                : new SplitSweepCall(context, parts, deadline);
     }
 
     @Override

@@ -181,6 +181,43 @@ class SplitSweepTest {
         assertThat(TestCluster.getErrorCode(future)).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
     }
 
+    @Test
+    void cancelsTheRemainingPartOnceTheRowLimitIsExceeded() {
+        // The first results of a version would wait for the other parts.
+        cluster.waitFor(cluster.sweep());
+        cluster.exchanges.clear();
+        cluster.setHandler(exchange -> {
+            if (cluster.exchanges.size() < 3) {
+                exchange.respond(Response.newBuilder()
+                        .setResult(exchange.createSummary().setRowCount(Limits.MAX_ROWS_PER_SWEEP)));
+            }
+        });
+        CompletableFuture<QueryResult> future = cluster.sweep();
+        cluster.runFor(10);
+
+        assertThat(TestCluster.getErrorCode(future)).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+        assertThat(cluster.exchanges.getLast().isCancelled()).isTrue();
+    }
+
+    @Test
+    void backsOffWhilePartsKeepReturningTheOlderVersion() {
+        cluster.setHandler(exchange -> {
+            if (exchange.request.getSweep().equals(getQueries().getFirst())) {
+                exchange.send(ClientMessage.newBuilder()
+                        .setProgress(Progress.newBuilder()
+                                .setRequestId(exchange.request.getId())
+                                .setRuleVersion(2)));
+            } else {
+                exchange.answerAfter(1);
+            }
+        });
+        CompletableFuture<QueryResult> future = cluster.sweep();
+
+        assertThat(cluster.waitFor(future)).isEqualTo(300);
+        assertThat(TestCluster.getErrorCode(future)).isEqualTo(ErrorCode.DEADLINE_EXCEEDED);
+        assertThat(getQueries()).filteredOn(getQueries().get(1)::equals).hasSize(7);
+    }
+
     private CompletableFuture<QueryResult> sweep(List<String> stations, boolean explain) {
         return cluster.client.sweep(
                 new SweepRequest(Instant.EPOCH, Instant.EPOCH, stations, null, true, Duration.ofMillis(300), explain));

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** A client and scripted coordinators, two in each rack, on a virtual clock. Station {@code sN} is in group N. */
@@ -39,6 +40,7 @@ final class TestCluster {
     final ShuntClient client;
     ClusterState topology = ClusterState.getDefaultInstance();
     long ruleVersion = 1;
+    LongSupplier clockOffsetNanos = () -> 0;
 
     /** Creates a client that splits no sweep. */
     TestCluster(int coordinatorCount) {
@@ -53,7 +55,7 @@ final class TestCluster {
         }
         IntStream.range(0, coordinatorCount).forEach(_ -> addCoordinator());
         ClientEngine engine = ClientEngine.createForCluster(
-                clientNode.getLoop(),
+                new OffsetEventLoop(clientNode.getLoop(), () -> clockOffsetNanos.getAsLong()),
                 clientNode,
                 clientNode.getContext().metrics(),
                 List.of("host-0:1"),
