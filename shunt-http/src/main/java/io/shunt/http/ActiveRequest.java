@@ -122,9 +122,6 @@ final class ActiveRequest {
             releaseExchange();
         } else if (reply == null) {
             writeReply(Reply.ofFailure(requireNonNull(failure)));
-        } else if (reply.deadlineNanos() != null && System.nanoTime() - reply.deadlineNanos() > 0) {
-            // This thread or the whole process stalled after the query's own last check.
-            writeReply(Reply.ofError(ErrorCode.DEADLINE_EXCEEDED, "the deadline passed before the result was sent"));
         } else {
             try {
                 reserveReplyBytes(reply);
@@ -156,6 +153,11 @@ final class ActiveRequest {
                     replyWritten = true;
                     endIfComplete();
                 });
+        // The query's own check preceded the hand-off to this thread and the encoding of the first chunk.
+        if (reply.deadlineNanos() != null && System.nanoTime() - reply.deadlineNanos() > 0) {
+            writeReply(Reply.ofError(ErrorCode.DEADLINE_EXCEEDED, "the deadline passed before the result was sent"));
+            return;
+        }
         server.countResponse(reply.status());
         keepAlive = writer.start(head.protocolVersion(), keepAlive);
     }

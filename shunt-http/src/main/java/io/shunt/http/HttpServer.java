@@ -54,7 +54,7 @@ public final class HttpServer implements AutoCloseable {
         this.tlsContext = tlsContext;
         this.context = new ServerContext(
                 limits,
-                new Router(backend, limits, bulkExecutor),
+                new Router(backend, Router.createRoutes(backend), limits, bulkExecutor),
                 new ByteBudget(limits.maxBufferedBytes()),
                 new LongAdder(),
                 metrics);

@@ -40,13 +40,13 @@ final class Router {
     private final Map<String, Route> routeByPath;
     private final RequestRates requestRates;
 
-    Router(Backend backend, HttpLimits limits, Executor bulkExecutor) {
+    Router(Backend backend, List<Route> routes, HttpLimits limits, Executor bulkExecutor) {
         this.backend = backend;
         this.limits = limits;
         this.bulkExecutor = bulkExecutor;
         this.requestRates = new RequestRates(limits.requestsPerSecond());
         this.bodyBudget = new ByteBudget(limits.maxBufferedBytes());
-        this.routeByPath = createRoutes(backend).stream().collect(Collectors.toMap(Route::path, route -> route));
+        this.routeByPath = routes.stream().collect(Collectors.toMap(Route::path, route -> route));
     }
 
     static List<Route> createRoutes(Backend backend) {
