@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 
 /** Runs blocking or long work off the event loop, one item at a time, in order of submission. */
 public interface BackgroundExecutor {
-    /** Runs {@code work}, then exactly one of the callbacks on the event loop. */
+    /** Runs {@code work}, then exactly one of the callbacks on the event loop. A shutdown can drop both. */
     <T> void submit(Callable<T> work, Consumer<T> onSuccess, Consumer<Exception> onFailure);
 
     /**

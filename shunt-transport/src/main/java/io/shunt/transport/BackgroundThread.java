@@ -24,12 +24,12 @@ public final class BackgroundThread implements BackgroundExecutor, AutoCloseable
     public <T> void submit(Callable<T> work, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
         try {
             executor.execute(() -> runWork(work, onSuccess, onFailure));
-        } catch (RejectedExecutionException e) {
-            loop.execute(() -> onFailure.accept(e));
+        } catch (RejectedExecutionException _) {
+            // The loop outlives this thread during a shutdown. The work has not failed, so onFailure must not run.
         }
     }
 
-    /** Waits for the submitted work. */
+    /** Waits for the submitted work. Later work is dropped without a callback, like the timers of a closed loop. */
     @Override
     public void close() {
         executor.close();

@@ -74,11 +74,9 @@ final class Sockets {
     }
 
     private static final class Initializer extends ChannelInitializer<Channel> {
-
         private final Consumer<Channel> initializer;
 
         Initializer(Consumer<Channel> initializer) {
-
             this.initializer = initializer;
         }
 
@@ -86,7 +84,6 @@ final class Sockets {
         protected void initChannel(Channel channel) {
             ChannelConfig config = channel.config();
             config.setAllocator(ALLOCATOR);
-
             config.setOption(ChannelOption.TCP_NODELAY, true);
             config.setOption(ChannelOption.SO_KEEPALIVE, true);
             if (config instanceof EpollSocketChannelConfig epollConfig) {

@@ -108,6 +108,23 @@ class NettyEventLoopTest {
         assertThat(events).containsExactly("test-background then test-loop", "disk full");
     }
 
+    @Test
+    void reportsNoFailureForWorkThatFollowsTheCloseOfABackgroundThread() {
+        BackgroundThread background = new BackgroundThread("test-background", loop);
+        process.run(() -> {
+            // As in a group commit, the callback of one item submits the next.
+            background.submit(
+                    () -> events.add("first"),
+                    _ -> background.submit(() -> "second", events::add, error -> events.add(error.toString())),
+                    error -> events.add(error.toString()));
+            background.close();
+        });
+
+        waitForTimer();
+        process.run(() -> {});
+        assertThat(events).containsExactly("first", "timer");
+    }
+
     private void waitForTimer() {
         process.run(() -> loop.schedule(MILLISECONDS.toNanos(20), () -> events.add("timer")));
         TestProcess.waitUntil(() -> events.contains("timer"));

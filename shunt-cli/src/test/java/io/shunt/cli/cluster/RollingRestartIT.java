@@ -38,7 +38,7 @@ class RollingRestartIT {
                 assertThat(CLUSTER.getDirectory().getLogFile(nodeId))
                         .content()
                         .contains("\"Draining\"", "\"Stopped\"")
-                        .doesNotContain("still running");
+                        .doesNotContain("still running", "Cannot write segment");
                 traffic.awaitRound();
                 CLUSTER.start(nodeId);
             }

@@ -28,7 +28,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,29 +117,31 @@ final class NodeServer implements AutoCloseable {
     }
 
     /** Directs new work to other nodes, and waits for the accepted work to end. */
-    void drain() throws InterruptedException {
+    void drain() {
         LOG.info("Draining");
-        var idle = new CountDownLatch(1);
-        loop.execute(() -> assembly.drain(idle::countDown));
-        if (!idle.await(DRAIN_TIMEOUT.toMillis(), MILLISECONDS)) {
-            LOG.warn("Work is still running after a drain of {} s", DRAIN_TIMEOUT.toSeconds());
-        }
+        awaitCallback("The drain", onIdle -> loop.execute(() -> assembly.drain(onIdle)));
     }
 
     @Override
     public void close() {
         if (httpServer != null) {
-            // A drained coordinator still answers, so its decision log must outlast every connection.
             httpServer.close();
-            var logClosed = new CompletableFuture<Boolean>();
-            network.closeSockets(() -> resources.closeDecisionLog(() -> logClosed.complete(true)));
-            if (!logClosed
-                    .completeOnTimeout(false, DRAIN_TIMEOUT.toMillis(), MILLISECONDS)
-                    .join()) {
-                LOG.warn("The decision log is still being written after {} s", DRAIN_TIMEOUT.toSeconds());
-            }
         }
+        // A drained node still answers, so its decision log and executors must outlast every connection.
+        awaitCallback(
+                "Closing the sockets and the decision log",
+                onClosed -> network.closeSockets(() -> resources.closeDecisionLog(onClosed)));
         resources.close();
         loop.close();
+    }
+
+    /** Starts {@code action}, and waits until it runs its callback or {@link #DRAIN_TIMEOUT} passes. */
+    private static void awaitCallback(String description, Consumer<Runnable> action) {
+        var finished = new CompletableFuture<Boolean>();
+        action.accept(() -> finished.complete(true));
+        if (!finished.completeOnTimeout(false, DRAIN_TIMEOUT.toMillis(), MILLISECONDS)
+                .join()) {
+            LOG.warn("{} is still running after {} s", description, DRAIN_TIMEOUT.toSeconds());
+        }
     }
 }
