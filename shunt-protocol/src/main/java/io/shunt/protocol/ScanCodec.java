@@ -70,11 +70,6 @@ public final class ScanCodec {
         return new ScanParser().locateFields(payload);
     }
 
-    /** {@link ScanParser#canonicalize} for a single scan. */
-    public static EncodedScan canonicalize(ByteString payload) {
-        return new ScanParser().canonicalize(payload);
-    }
-
     static Scan decodeRecord(ByteString payload) {
         ScanRecord record;
         try {

@@ -56,7 +56,7 @@ class ScanParserTest {
                 .build()
                 .toByteString();
 
-        assertThat(captureOutcome(() -> ScanCodec.canonicalize(payload)))
+        assertThat(captureOutcome(() -> new ScanParser().canonicalize(payload)))
                 .asString()
                 .startsWith("parcel has length=");
     }
@@ -74,7 +74,7 @@ class ScanParserTest {
     void leavesRareScansToTheProtobufParser() {
         Scan scan = Scan.builder("a", "\uFFFD", Instant.ofEpochSecond(-1), "c").build();
 
-        assertThat(ScanCodec.canonicalize(ScanCodec.encode(scan))).isEqualTo(EncodedScan.of(scan));
+        assertThat(new ScanParser().canonicalize(ScanCodec.encode(scan))).isEqualTo(EncodedScan.of(scan));
     }
 
     @Test
@@ -109,7 +109,9 @@ class ScanParserTest {
                 prefix + "12021000" + suffix,
                 prefix + "1200" + suffix + "2a00",
                 suffix + prefix + "1200")) {
-            assertThat(ScanCodec.canonicalize(ByteString.fromHex(hex))).as(hex).isEqualTo(EncodedScan.of(MINIMAL_SCAN));
+            assertThat(new ScanParser().canonicalize(ByteString.fromHex(hex)))
+                    .as(hex)
+                    .isEqualTo(EncodedScan.of(MINIMAL_SCAN));
         }
     }
 

@@ -8,7 +8,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes to one file at a time. The whole pages of a large append bypass the page cache where the file system allows it,
@@ -17,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class BulkFileWriter implements Closeable {
     /** Below this, the wait for the device costs more than the pages. */
     static final int MIN_DIRECT_BYTES = 64 << 10;
+
+    private static final Logger LOG = LoggerFactory.getLogger(BulkFileWriter.class);
+    /** Each new file tries direct writes again, and would repeat the message. */
+    private static final AtomicBoolean FALLBACK_LOGGED = new AtomicBoolean();
 
     private static final int PAGE_BYTES = 4 << 10;
     /** Also bounds the native buffer that the JDK keeps for each writing thread. */
@@ -54,8 +61,12 @@ public final class BulkFileWriter implements Closeable {
                     directChannel = FileChannel.open(file, WRITE, getDirectOption());
                 }
                 next = writeUpTo(directChannel, content, next, end / PAGE_BYTES * PAGE_BYTES);
-            } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
-                // If the device has failed, the buffered write or its sync reports that.
+            } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
+                // A file system with blocks larger than a page accepts the open, and refuses the write.
+                // If the device is full or has failed, the buffered write or its sync reports that.
+                if (!FALLBACK_LOGGED.getAndSet(true)) {
+                    LOG.info("A direct write to file={} failed, so it uses the page cache: {}", file, e.toString());
+                }
                 supportsDirectWrites = false;
                 content.position(contentOffset);
             }

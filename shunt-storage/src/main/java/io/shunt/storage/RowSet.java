@@ -1,7 +1,6 @@
 package io.shunt.storage;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -11,7 +10,6 @@ import java.util.List;
 final class RowSet {
     private static final int MIN_SLOT_COUNT = 16;
     private static final int ZONE_ROW_COUNT = 64;
-    private static final int ZONE_FIELD_COUNT = 3;
 
     private final CacheMemory memory;
 
@@ -24,10 +22,9 @@ final class RowSet {
      */
     private long[] slots;
 
-    /** For each run of rows in one chunk: the position of its first row, and its lowest and highest {@code scanned_at}. */
-    private long[] zones = new long[ZONE_FIELD_COUNT];
+    /** No zone spans two chunks. */
+    private final ZoneMap zones = new ZoneMap();
 
-    private int zoneCount;
     private int rowCount;
     private long chunkBytes;
 
@@ -41,7 +38,7 @@ final class RowSet {
     }
 
     long getMemoryBytes() {
-        return chunkBytes + (long) Long.BYTES * (slots.length + zones.length);
+        return chunkBytes + (long) Long.BYTES * slots.length + zones.getMemoryBytes();
     }
 
     /** Copies the row at {@code offset} of {@code rows} and returns true, unless the set has its key. */
@@ -82,19 +79,16 @@ final class RowSet {
      * {@code targetBytes}. Returns the position of the first matching row that is left, or -1 if there is none.
      */
     int copyMatches(RowFilter filter, int startPosition, RowBuffer output, int targetBytes) {
-        for (int zone = 0; zone < ZONE_FIELD_COUNT * zoneCount; zone += ZONE_FIELD_COUNT) {
-            if (!filter.overlaps(zones[zone + 1], zones[zone + 2])) {
+        for (int zoneIndex = 0; zoneIndex < zones.getZoneCount(); zoneIndex++) {
+            if (!zones.overlaps(zoneIndex, filter)) {
                 continue;
             }
-            RowBuffer chunk = chunks.get((int) zones[zone] / CacheMemory.CHUNK_BYTES);
+            int zonePosition = zones.getStartPosition(zoneIndex);
+            RowBuffer chunk = chunks.get(zonePosition / CacheMemory.CHUNK_BYTES);
             byte[] rows = chunk.getArray();
-            int offset = (int) zones[zone] % CacheMemory.CHUNK_BYTES;
-            int chunkPosition = (int) zones[zone] - offset;
-            long nextZonePosition = zone + ZONE_FIELD_COUNT < ZONE_FIELD_COUNT * zoneCount
-                    ? zones[zone + ZONE_FIELD_COUNT]
-                    : Long.MAX_VALUE;
-            long endOffset = Math.min(chunk.getSize(), nextZonePosition - chunkPosition);
-            for (offset = Math.max(offset, startPosition - chunkPosition);
+            int chunkPosition = zonePosition - zonePosition % CacheMemory.CHUNK_BYTES;
+            int endOffset = Math.min(chunk.getSize(), zones.getEndPosition(zoneIndex) - chunkPosition);
+            for (int offset = Math.max(zonePosition, startPosition) - chunkPosition;
                     offset < endOffset;
                     offset += Rows.getLength(rows, offset)) {
                 if (filter.matches(rows, offset)) {
@@ -139,17 +133,9 @@ final class RowSet {
 
     private void extendZones(int position, long epochNanos) {
         if (rowCount % ZONE_ROW_COUNT == 0 || position % CacheMemory.CHUNK_BYTES == 0) {
-            int zone = ZONE_FIELD_COUNT * zoneCount++;
-            if (zone == zones.length) {
-                zones = Arrays.copyOf(zones, 2 * zones.length);
-            }
-            zones[zone] = position;
-            zones[zone + 1] = epochNanos;
-            zones[zone + 2] = epochNanos;
+            zones.addZone(position, epochNanos);
         } else {
-            int zone = ZONE_FIELD_COUNT * (zoneCount - 1);
-            zones[zone + 1] = Math.min(zones[zone + 1], epochNanos);
-            zones[zone + 2] = Math.max(zones[zone + 2], epochNanos);
+            zones.extendLastZone(epochNanos);
         }
     }
 

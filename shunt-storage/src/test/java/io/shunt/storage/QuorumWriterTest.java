@@ -161,11 +161,10 @@ class QuorumWriterTest {
 
     private Map<String, Integer> countWriteRequests() {
         Map<String, Integer> countByReceiver = new TreeMap<>();
-        cluster.network.drop((_, receiver, envelope) -> {
+        cluster.network.observe((_, receiver, envelope) -> {
             if (envelope.getStorage().hasWriteRequest()) {
                 countByReceiver.merge(receiver, 1, Integer::sum);
             }
-            return false;
         });
         return countByReceiver;
     }

@@ -192,8 +192,8 @@ class RecoveryTest {
         cluster.restart(1, cluster.get(1).disk);
         cluster.waitUntil(() -> heldRequestIds.size() == 3);
         List<RepairReply> replies = new ArrayList<>();
-        cluster.network.drop(
-                (_, _, envelope) -> !replies.add(envelope.getStorage().getRepairReply()));
+        cluster.network.observe(
+                (_, _, envelope) -> replies.add(envelope.getStorage().getRepairReply()));
 
         heldRequests.cancel();
         cluster.waitUntilAllReady();
