@@ -12,6 +12,7 @@ import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.CompiledDelta;
 import io.shunt.protocol.wire.RuleDelta;
+import io.shunt.protocol.wire.RuleRecord;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.rules.CompiledRules;
@@ -104,17 +105,19 @@ final class RuleChanges {
 
     private void upsert(ByteString requestedRule) {
         Rule canonicalRule = CanonicalRuleParser.parse(requestedRule);
-        Rule rule = canonicalRule != null ? canonicalRule : CatalogCodec.decodeRule(requestedRule);
+        Rule rule = canonicalRule != null
+                ? canonicalRule
+                : RuleCodec.decode(CatalogCodec.parse(RuleRecord.parser(), requestedRule));
         if (!upsertedIds.add(rule.id())) {
             throw ShuntException.invalidArgument("upsert has more than one rule with id='%s'".formatted(rule.id()));
         }
         ByteString previous = base.findRule(rule.id());
-        if (!previous.isEmpty() && requestedRule.equals(previous)) {
+        ByteString canonical =
+                canonicalRule != null ? requestedRule : RuleCodec.encode(rule).toByteString();
+        if (!previous.isEmpty() && canonical.equals(previous)) {
             return;
         }
         compiledRules.add(rule);
-        ByteString canonical =
-                canonicalRule != null ? requestedRule : RuleCodec.encode(rule).toByteString();
         changedRules.add(new ChangedRule(rule.id(), canonical));
         addedCount += previous.isEmpty() ? 1 : 0;
         byteCount += canonical.size() - previous.size();
