@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.VersionId;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -101,13 +102,13 @@ final class RuleTable {
     private void advance(CatalogState state, long targetVersion, boolean isReplay) {
         for (; version < targetVersion; version++) {
             encoded = null;
-            RuleDelta delta = CatalogCodec.parse(
-                    RuleDelta.parser(), state.getVersion(version + 1).getDelta());
+            ByteString encodedDelta = state.getVersion(version + 1).getDelta();
+            RuleDelta delta = CatalogCodec.parse(RuleDelta.parser(), encodedDelta);
             int maxOverlaySize =
                     Math.max(MAX_OVERLAY_SIZE, isReplay ? base.getIds().size() / 4 : 0);
             if (overlay.size() + delta.getUpsertsCount() + delta.getDeletedIdsCount() > maxOverlaySize) {
                 mergeOverlay();
-                merge(delta.getUpsertsList(), delta.getDeletedIdsList());
+                merge(new SortedRules(encodedDelta.toByteArray(), delta.getUpsertsCount()), delta.getDeletedIdsList());
             } else {
                 delta.getDeletedIdsList().forEach(id -> putInOverlay(id, ByteString.EMPTY));
                 delta.getUpsertsList().forEach(rule -> putInOverlay(SortedRules.readId(rule), rule));
@@ -122,12 +123,14 @@ final class RuleTable {
 
     private void mergeOverlay() {
         if (!overlay.isEmpty()) {
-            merge(overlay.values().stream().filter(rule -> !rule.isEmpty()).toList(), List.copyOf(overlay.keySet()));
+            RuleDelta.Builder upserts = RuleDelta.newBuilder();
+            overlay.values().stream().filter(rule -> !rule.isEmpty()).forEach(upserts::addUpserts);
+            merge(new SortedRules(upserts.build().toByteArray(), upserts.getUpsertsCount()), overlay.keySet());
             overlay.clear();
         }
     }
 
-    private void merge(List<ByteString> upserts, List<String> deletedIds) {
+    private void merge(SortedRules upserts, Collection<String> deletedIds) {
         base = base.merge(upserts, deletedIds);
         byteCount = base.countRuleBytes();
     }

@@ -114,15 +114,37 @@ class RuleChangeTest {
                 .toByteString()
                 .concat(RuleRecord.newBuilder().setId("a").build().toByteString());
 
-        cluster.callSuccessfully(createUpsert("a").toBuilder()
+        CatalogRequest change = createUpsert("a").toBuilder()
                 .setPayload(RuleDelta.newBuilder().addUpserts(reordered).build().toByteString())
-                .build());
+                .build();
+        cluster.callSuccessfully(change);
+        cluster.callSuccessfully(change);
 
         CatalogResponse read = cluster.callSuccessfully(CatalogRequest.newBuilder()
                 .setGetRules(GetRules.getDefaultInstance())
                 .build());
         assertThat(CatalogCodec.parse(RuleDelta.parser(), read.getPayload()).getUpsertsList())
                 .containsExactly(rule.toByteString());
+        assertThat(getHistory(GetHistory.newBuilder()).getFirst().getModifiedCount())
+                .isZero();
+    }
+
+    @Test
+    void mergesIdsInOrderOfUtf16CodeUnits() {
+        List<String> prefixes = List.of("z", "é", "\uD7FB", "\uD83D\uDE00", "\uE000", "\uFF21", "é".repeat(200));
+        List<Rule> rules = prefixes.stream()
+                .flatMap(prefix -> createRules(prefix, 2_100).stream())
+                .toList();
+        prefixes.reversed().forEach(prefix -> cluster.change(createRules(prefix, 2_100), List.of()));
+
+        cluster.change(rules, List.of());
+
+        assertThat(getHistory(GetHistory.newBuilder()).getFirst().getAddedCount())
+                .isZero();
+        assertThat(cluster.getRules(GetRules.newBuilder()).rules().stream()
+                        .map(Rule::id)
+                        .toList())
+                .isEqualTo(rules.stream().map(Rule::id).sorted().toList());
     }
 
     @Test
