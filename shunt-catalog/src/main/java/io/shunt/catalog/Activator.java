@@ -181,13 +181,15 @@ final class Activator {
 
     /** Opening the connections would otherwise delay a new leader's first change. Workers do not answer this message. */
     private void connectToWorkers(CatalogState state) {
-        Announcement.Builder announcement = state.createAnnouncement(
-                        replica.node().nodeId(), Long.MAX_VALUE)
-                .setIsCurrent(true);
-        workerById.keySet().forEach(id -> send(id, announcement));
+        workerById
+                .keySet()
+                .forEach(id -> sendAnnouncement(state, id, replica.node().nodeId(), /* requestsReadiness= */ false));
     }
 
-    private void send(String workerId, Announcement.Builder announcement) {
+    private void sendAnnouncement(CatalogState state, String workerId, String sourceId, boolean requestsReadiness) {
+        Announcement.Builder announcement = state.createAnnouncement(sourceId, Long.MAX_VALUE)
+                .setIsCurrent(true)
+                .setReadinessRequested(requestsReadiness);
         CatalogMessages.send(
                 replica.node().network().getPeer(workerId),
                 CatalogMessage.newBuilder().setAnnouncement(announcement));
@@ -208,10 +210,7 @@ final class Activator {
             String sourceId = isLarge
                     ? replicaIds.get(replica.getLoop().random().nextInt(replicaIds.size()))
                     : replica.node().nodeId();
-            Announcement.Builder announcement = state.createAnnouncement(sourceId, Long.MAX_VALUE)
-                    .setIsCurrent(true)
-                    .setReadinessRequested(true);
-            send(id, announcement);
+            sendAnnouncement(state, id, sourceId, /* requestsReadiness= */ true);
         });
     }
 

@@ -69,7 +69,7 @@ public final class CatalogReplica implements Component {
                 background,
                 new RuleTable(),
                 new BlobTransfers(context.loop()),
-                new VersionHandover(context.loop()));
+                new VersionHandover(context.loop(), this::update));
         requestServer = new RequestServer(replica);
         versionServer = new VersionServer(replica);
         activator = new Activator(replica);
@@ -115,7 +115,7 @@ public final class CatalogReplica implements Component {
         CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
         switch (message.getKindCase()) {
             case PIN_REQUEST -> answerPin(sender, message.getPinRequest());
-            case HANDOVER_CONSENT -> onHandoverConsent(sender, message.getHandoverConsent());
+            case HANDOVER_CONSENT -> replica.handover().onConsent(sender, message.getHandoverConsent());
             case FORWARDED_REQUEST -> requestServer.onRequest(sender, message.getForwardedRequest());
             case FETCH_VERSION -> versionServer.onFetch(sender, message.getFetchVersion());
             case READINESS -> activator.onReadiness(sender.getId(), message.getReadiness());
@@ -153,16 +153,14 @@ public final class CatalogReplica implements Component {
         learn(position);
         replica.handover().recordRequest(coordinator, request.getHandoverNanos());
         learnAppliedVersion();
-        PinReply.Builder reply =
-                createPinReply(request.getSequence(), position.getActiveVersion(), position.getEpoch());
+        PinReply.Builder reply = createPinReply(
+                        Positions.encode(known, position.getActiveVersion(), position.getEpoch()))
+                .setSequence(request.getSequence());
         CatalogMessages.send(coordinator, CatalogMessage.newBuilder().setPinReply(reply));
     }
 
-    private PinReply.Builder createPinReply(long sequence, long receiverVersion, long receiverEpoch) {
-        PinReply.Builder reply = PinReply.newBuilder()
-                .setSequence(sequence)
-                .setPosition(Positions.encode(known, receiverVersion, receiverEpoch))
-                .setAddressHash(addressHash);
+    private PinReply.Builder createPinReply(CatalogPosition position) {
+        PinReply.Builder reply = PinReply.newBuilder().setPosition(position).setAddressHash(addressHash);
         if (applied.getActiveVersion() > known.ruleVersion()) {
             reply.setSuccessor(VersionId.newBuilder()
                             .setVersion(applied.getActiveVersion())
@@ -172,11 +170,11 @@ public final class CatalogReplica implements Component {
         return reply;
     }
 
-    private void onHandoverConsent(Peer coordinator, long version) {
-        if (replica.handover().recordConsent(coordinator.getId(), version) && version == applied.getActiveVersion()) {
-            replica.handover().finish();
-            update();
-        }
+    /** The notice omits the topology, and therefore the epoch, which is valid only together with it. */
+    private PinReply createHandoverNotice() {
+        CatalogPosition position = Positions.encode(
+                known, /* receiverVersion= */ 0, known.topology().getEpoch());
+        return createPinReply(position.toBuilder().clearEpoch().build()).build();
     }
 
     private void learn(CatalogPosition position) {
@@ -188,7 +186,7 @@ public final class CatalogReplica implements Component {
     }
 
     private void learnAppliedVersion() {
-        if (replica.handover().getRemainingNanos() == 0) {
+        if (!replica.handover().isRunning()) {
             learn(applied);
         }
     }
@@ -198,24 +196,16 @@ public final class CatalogReplica implements Component {
         learnAppliedVersion();
         boolean isNewVersion = state.activeVersion() > applied.getActiveVersion();
         if (!wasCurrent) {
-            replica.handover().finish();
+            replica.handover().cancel();
         } else if (isNewVersion) {
-            replica.handover().start();
+            replica.handover().start(state.activeVersion());
         }
         CatalogPosition position = state.getPosition(known.topology().getEpoch());
         applied = position.toBuilder().clearTopology().build();
         learn(position.toBuilder().clearActiveVersion().build());
         learnAppliedVersion();
-        long remainingNanos = replica.handover().getRemainingNanos();
-        if (isNewVersion && remainingNanos > 0) {
-            // Responses to writes wait for the end of the handover.
-            replica.getLoop().schedule(remainingNanos, this::update);
-            if (replica.isLeader()) {
-                PinReply.Builder notice = createPinReply(0, 0, Long.MAX_VALUE);
-                // An epoch is valid only together with its topology, which the notice omits.
-                notice.getPositionBuilder().clearEpoch();
-                replica.handover().requestConsent(notice.build());
-            }
+        if (isNewVersion && replica.handover().isRunning() && replica.isLeader()) {
+            replica.handover().requestConsent(createHandoverNotice());
         }
     }
 

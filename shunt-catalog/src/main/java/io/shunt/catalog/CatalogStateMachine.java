@@ -34,7 +34,9 @@ final class CatalogStateMachine implements ReplicatedLog.StateMachine {
         if (!command.isEmpty()) {
             CatalogCommand parsed = CatalogCodec.parse(CatalogCommand.parser(), command);
             if (parsed.hasCompiledDelta()) {
-                compiledDelta = parsed.getCompiledDelta();
+                // The parsed fields share the memory of the whole command, which this copy does not retain.
+                compiledDelta = CatalogCodec.parse(
+                        CompiledDelta.parser(), parsed.getCompiledDelta().toByteString());
             }
             publish(state.apply(parsed));
         }

@@ -57,6 +57,11 @@ final class CompiledDeltas {
         return (int) checksum.getValue();
     }
 
+    /** Differs from the id of the plain delta, and from that of another leader's compiled form. */
+    static long getBlobId(CompiledDelta compiled) {
+        return ~ContentHashes.toBlobId(compiled.getContentHash()) + compiled.getChecksum();
+    }
+
     static RuleIndex apply(RuleIndex base, ByteString content, Runnable checkpoint) {
         RuleDelta delta = CatalogCodec.parse(RuleDelta.parser(), content);
         return base.applyCompiled(delta.getUpserts(0), delta.getDeletedIdsList(), checkpoint);

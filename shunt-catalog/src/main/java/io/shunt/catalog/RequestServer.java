@@ -68,23 +68,25 @@ final class RequestServer {
 
     void onRequest(Peer coordinator, ForwardedRequest forwarded) {
         ForwardedReply finished = replyById.get(forwarded.getId());
-        Call call = unfinishedCallById.get(forwarded.getId());
-        ForwardedReply.Builder progress = ForwardedReply.newBuilder().setId(forwarded.getId());
         if (finished != null) {
             sendReply(coordinator, finished);
-        } else if (call != null) {
+            return;
+        }
+        Call call = unfinishedCallById.get(forwarded.getId());
+        boolean isServable = call == null && canServe(forwarded);
+        boolean isAccepted = isServable && hasCapacity(forwarded);
+        // No other replica can serve a write, and a refusal could hide an attempt at an earlier leader. The coordinator
+        // repeats the request until there is capacity.
+        boolean isDeferred = isServable && CatalogCodec.isWrite(forwarded.getRequest());
+        ForwardedReply.Builder reply = ForwardedReply.newBuilder().setId(forwarded.getId());
+        if (call != null) {
             call.coordinator = coordinator;
-            sendReply(coordinator, progress.build());
-        } else if (canServe(forwarded) && hasCapacity(forwarded)) {
-            sendReply(coordinator, progress.build());
+        } else if (!isAccepted && !isDeferred) {
+            reply.setRedirect(Objects.requireNonNullElse(replica.log().getLeaderId(), ""));
+        }
+        sendReply(coordinator, reply.build());
+        if (isAccepted) {
             accept(new Call(forwarded, coordinator));
-        } else if (canServe(forwarded) && CatalogCodec.isWrite(forwarded.getRequest())) {
-            // No other replica can serve it, and a refusal could hide an attempt at an earlier leader. The coordinator
-            // repeats the request until there is capacity.
-            sendReply(coordinator, progress.build());
-        } else {
-            progress.setRedirect(Objects.requireNonNullElse(replica.log().getLeaderId(), ""));
-            sendReply(coordinator, progress.build());
         }
     }
 
@@ -92,7 +94,7 @@ final class RequestServer {
     void update() {
         long activeVersion = replica.getState().activeVersion();
         // The coordinator writes the response's position back, which would cut a handover short.
-        boolean isHandingOver = replica.handover().getRemainingNanos() > 0;
+        boolean isHandingOver = replica.handover().isRunning();
         for (Call call : List.copyOf(unfinishedCallById.values())) {
             if (!isHandingOver && call.heldResponse != null && call.heldResponse.getVersion() <= activeVersion) {
                 finish(call, call.heldResponse);

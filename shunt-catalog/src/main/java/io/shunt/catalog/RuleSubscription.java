@@ -1,12 +1,10 @@
 package io.shunt.catalog;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.Component;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
@@ -18,12 +16,10 @@ import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.FetchVersion;
 import io.shunt.protocol.wire.Readiness;
-import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.VersionTransfer;
 import io.shunt.protocol.wire.WorkerLoad;
 import io.shunt.rules.CompiledRules;
-import io.shunt.rules.RuleIndex;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -185,7 +181,7 @@ public final class RuleSubscription implements Component, RuleVersions {
         double utilization = loadSource.get().getUtilization();
         Runnable checkpoint = () -> background.pace(utilization);
         Consumer<ByteString> build = delta -> background.submit(
-                () -> buildEntry(transfer, delta, base, scorerNames, checkpoint),
+                () -> new ReceivedVersion(transfer, delta, base).buildEntry(indexCache, scorerNames, checkpoint),
                 entry -> install(source, entry),
                 exception -> {
                     LOG.warn("cannot install rule version={} from {}", version, source.getId(), exception);
@@ -193,40 +189,6 @@ public final class RuleSubscription implements Component, RuleVersions {
                     retry(source, MAX_FETCH_TIMEOUT_NANOS);
                 });
         blobs.download(source, transfer.getDelta(), build, () -> retry(source, MIN_FETCH_TIMEOUT_NANOS));
-    }
-
-    private HeldVersions.Entry buildEntry(
-            VersionTransfer transfer,
-            ByteString content,
-            HeldVersions.@Nullable Entry base,
-            List<String> scorerNames,
-            Runnable checkpoint) {
-        ByteString contentHash = transfer.getId().getContentHash();
-        if (!isIntact(
-                transfer, content, base == null ? ByteString.EMPTY : base.id().getContentHash())) {
-            throw new IllegalStateException("the %d bytes do not match their hash".formatted(content.size()));
-        }
-        RuleIndex index = indexCache.getIndex(contentHash, () -> {
-            if (transfer.hasCompiledChecksum()) {
-                return CompiledDeltas.apply(requireNonNull(base).index(), content, checkpoint);
-            }
-            RuleDelta delta = CatalogCodec.parse(RuleDelta.parser(), content);
-            // Without a base, the worker is starting or lagging, and has no queries to leave CPU for.
-            return base == null
-                    ? RuleIndex.build(CatalogCodec.viewUpserts(delta), scorerNames)
-                    : base.index().apply(CatalogCodec.viewUpserts(delta), delta.getDeletedIdsList(), checkpoint);
-        });
-        return new HeldVersions.Entry(transfer.getId(), index, content.size());
-    }
-
-    private static boolean isIntact(VersionTransfer transfer, ByteString content, ByteString baseHash) {
-        ByteString contentHash = transfer.getId().getContentHash();
-        if (transfer.hasCompiledChecksum()) {
-            return CompiledDeltas.computeChecksum(baseHash, contentHash, content) == transfer.getCompiledChecksum();
-        }
-        return transfer.getFullChecksum().isEmpty()
-                ? ContentHashes.extend(baseHash, content).equals(contentHash)
-                : ContentHashes.extend(contentHash, content).equals(transfer.getFullChecksum());
     }
 
     private void install(Peer source, HeldVersions.Entry entry) {

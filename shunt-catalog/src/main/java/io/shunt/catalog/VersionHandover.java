@@ -3,6 +3,7 @@ package io.shunt.catalog;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.CatalogMessage;
@@ -23,6 +24,7 @@ final class VersionHandover {
     private static final long REQUEST_LIFETIME_NANOS = SECONDS.toNanos(1);
 
     private final EventLoop loop;
+    private final Runnable onEnded;
     private final Map<String, Peer> coordinatorById = new LinkedHashMap<>();
 
     /** The coordinators that may still run a sweep on a version below {@link #successorVersion}. */
@@ -32,8 +34,11 @@ final class VersionHandover {
     private long requestedNanos;
     private long requestedAtNanos;
     private long endNanos;
+    private Cancellable timer = () -> {};
 
-    VersionHandover(EventLoop loop) {
+    /** {@code onEnded} runs when a handover ends by its timeout or by consent. */
+    VersionHandover(EventLoop loop, Runnable onEnded) {
+        this.onEnded = onEnded;
         this.loop = loop;
     }
 
@@ -47,36 +52,46 @@ final class VersionHandover {
     }
 
     /** A running handover is not extended, so frequent changes cannot hold the version back. */
-    void start() {
-        if (getRemainingNanos() == 0) {
-            endNanos = loop.nanoTime() + getRequestedNanos();
+    void start(long version) {
+        successorVersion = version;
+        awaitedCoordinatorIds.clear();
+        long durationNanos = getRequestedNanos();
+        if (!isRunning() && durationNanos > 0) {
+            endNanos = loop.nanoTime() + durationNanos;
+            timer = loop.schedule(durationNanos, onEnded);
         }
     }
 
     /** Sends {@code notice} to every connected coordinator that has pinned here, and awaits their consent. */
     void requestConsent(PinReply notice) {
-        successorVersion = notice.getSuccessor().getVersion();
-        awaitedCoordinatorIds.clear();
         awaitedCoordinatorIds.addAll(coordinatorById.keySet());
-        coordinatorById
-                .values()
-                .forEach(peer ->
-                        CatalogMessages.send(peer, CatalogMessage.newBuilder().setHandoverNotice(notice)));
+        for (Peer coordinator : coordinatorById.values()) {
+            CatalogMessages.send(coordinator, CatalogMessage.newBuilder().setHandoverNotice(notice));
+        }
     }
 
-    /** Returns whether the handover to {@code version} needed only this coordinator's consent. */
-    boolean recordConsent(String coordinatorId, long version) {
-        return version == successorVersion
-                && awaitedCoordinatorIds.remove(coordinatorId)
-                && awaitedCoordinatorIds.isEmpty();
+    void onConsent(Peer coordinator, long version) {
+        if (version == successorVersion
+                && awaitedCoordinatorIds.remove(coordinator.getId())
+                && awaitedCoordinatorIds.isEmpty()) {
+            cancel();
+            onEnded.run();
+        }
     }
 
     void onDisconnect(Peer peer) {
-        coordinatorById.remove(peer.getId(), peer);
+        if (coordinatorById.remove(peer.getId(), peer)) {
+            onConsent(peer, successorVersion);
+        }
     }
 
-    void finish() {
+    void cancel() {
+        timer.cancel();
         endNanos = 0;
+    }
+
+    boolean isRunning() {
+        return getRemainingNanos() > 0;
     }
 
     long getRemainingNanos() {

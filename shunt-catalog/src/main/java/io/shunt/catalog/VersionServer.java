@@ -36,22 +36,7 @@ final class VersionServer {
         }
         long lag = state.activeVersion() - version;
         if (held.getContentHash().equals(state.getContentHash(version)) && lag <= (version == 0 ? 1 : MAX_DELTA_LAG)) {
-            StoredVersion next = state.getVersion(version + 1);
-            ByteString hash = next.getInfo().getContentHash();
-            VersionId id = VersionId.newBuilder()
-                    .setVersion(version + 1)
-                    .setContentHash(hash)
-                    .build();
-            VersionTransfer.Builder transfer = VersionTransfer.newBuilder().setId(id);
-            CompiledDelta compiled = replica.stateMachine().getCompiledDelta();
-            if (compiled.getContentHash().equals(hash) && compiled.getFormat().equals(held.getCompiledFormat())) {
-                long blobId = ~ContentHashes.toBlobId(hash) + compiled.getChecksum();
-                transfer.setCompiledChecksum(compiled.getChecksum())
-                        .setDelta(replica.blobs().offer(blobId, compiled.getContent()));
-            } else {
-                transfer.setDelta(offer(hash, next.getDelta()));
-            }
-            send(worker, transfer);
+            send(worker, offerDelta(state.getVersion(version + 1), held.getCompiledFormat()));
         } else if (lag > 0) {
             if (waitingWorkerById.isEmpty()) {
                 replica.background().submit(this::encodeActiveVersion, this::sendFullVersion, exception -> {
@@ -61,6 +46,20 @@ final class VersionServer {
             }
             waitingWorkerById.put(worker.getId(), worker);
         }
+    }
+
+    private VersionTransfer.Builder offerDelta(StoredVersion stored, String compiledFormat) {
+        ByteString hash = stored.getInfo().getContentHash();
+        VersionTransfer.Builder transfer = VersionTransfer.newBuilder()
+                .setId(VersionId.newBuilder()
+                        .setVersion(stored.getInfo().getVersion())
+                        .setContentHash(hash));
+        CompiledDelta compiled = replica.stateMachine().getCompiledDelta();
+        if (compiled.getContentHash().equals(hash) && compiled.getFormat().equals(compiledFormat)) {
+            return transfer.setCompiledChecksum(compiled.getChecksum())
+                    .setDelta(replica.blobs().offer(CompiledDeltas.getBlobId(compiled), compiled.getContent()));
+        }
+        return transfer.setDelta(offer(hash, stored.getDelta()));
     }
 
     private RuleTable.Encoded encodeActiveVersion() {

@@ -107,6 +107,18 @@ class VersionHandoverTest {
     }
 
     @Test
+    void endsWhenTheLastAwaitedCoordinatorCrashes() {
+        monitorSweeps(new AtomicLong(1));
+        requestHandover(250);
+        CompletableFuture<CatalogResponse> response = activate(createUpsert("second"), 2);
+        runFor(20);
+
+        cluster.nodeById.get("coordinator-1").crash();
+
+        assertThat(cluster.measure(() -> cluster.await(response))).isLessThan(Duration.ofMillis(10));
+    }
+
+    @Test
     void consentingCoordinatorKnowsSuccessorThatItsMajorityLacks() {
         requestHandover(200);
         cluster.getLog(1).holdApply();
