@@ -28,6 +28,9 @@ final class Activator {
     /** A worker that has not answered for this long is announced to again, and does not count as healthy. */
     private static final long ANSWER_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
 
+    /** While a version awaits activation, a ready worker is asked for its load this often. */
+    private static final long LOAD_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(750);
+
     private static final double READY_SHARE = 0.8;
 
     /** The share that suffices after {@link #STRAGGLER_TIMEOUT_NANOS}. */
@@ -68,11 +71,19 @@ final class Activator {
     private static final class JoinWorker {
         boolean isDraining;
         long readyVersion;
+        long readyNanos;
         double capacityCores;
         double busyCores;
         long announcedVersion;
         long announcedNanos;
         long silentSinceNanos = Long.MAX_VALUE;
+
+        boolean needsAnnouncement(CatalogState state, long now) {
+            long head = state.headVersion();
+            return readyVersion < head
+                    ? announcedVersion != head || now - announcedNanos >= ANSWER_TIMEOUT_NANOS
+                    : state.activeVersion() < head && now - Math.max(readyNanos, announcedNanos) >= LOAD_POLL_INTERVAL_NANOS;
+        }
 
         boolean isHealthy(long version, long now) {
             return readyVersion >= version || silentSinceNanos > now - ANSWER_TIMEOUT_NANOS;
@@ -132,6 +143,7 @@ final class Activator {
             worker.busyCores = readiness.getBusyCores();
             worker.silentSinceNanos = Long.MAX_VALUE;
             if (hasAdvanced) {
+                worker.readyNanos = replica.getLoop().nanoTime();
                 update();
             }
         }
@@ -200,8 +212,7 @@ final class Activator {
         // The leader is sure to have the delta; a large one is worth a retry at a follower that does not have it yet.
         boolean isLarge = state.getVersion(head).getDelta().size() > BlobTransfers.MAX_INLINE_BYTES;
         workerById.forEach((id, worker) -> {
-            if (worker.readyVersion >= head
-                    || (worker.announcedVersion == head && now - worker.announcedNanos < ANSWER_TIMEOUT_NANOS)) {
+            if (!worker.needsAnnouncement(state, now)) {
                 return;
             }
             worker.announcedVersion = head;

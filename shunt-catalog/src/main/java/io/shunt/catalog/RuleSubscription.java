@@ -128,7 +128,7 @@ public final class RuleSubscription implements Component, RuleVersions {
         held.evict(activeVersion, context.loop().nanoTime());
         if (announcement.getReadinessRequested()) {
             leader = sender;
-            reportReadiness();
+            reportReadiness(loadSource.get());
         }
         // A new leader's announcement opened a connection, so the fetch needs no second one.
         String sourceId = announcement.getSourceId();
@@ -178,11 +178,11 @@ public final class RuleSubscription implements Component, RuleVersions {
         installingVersion = version;
         HeldVersions.Entry base = isFull ? null : held.find(newestVersion);
         List<String> scorerNames = topology.getState().getScorerNamesList();
-        double utilization = loadSource.get().getUtilization();
-        Runnable checkpoint = () -> background.pace(utilization);
+        WorkerLoad load = loadSource.get();
+        Runnable checkpoint = () -> background.pace(load.getUtilization());
         Consumer<ByteString> build = delta -> background.submit(
                 () -> new ReceivedVersion(transfer, delta, base).buildEntry(indexCache, scorerNames, checkpoint),
-                entry -> install(source, entry),
+                entry -> install(source, entry, load),
                 exception -> {
                     LOG.warn("cannot install rule version={} from {}", version, source.getId(), exception);
                     hasInstallFailed = true;
@@ -191,11 +191,12 @@ public final class RuleSubscription implements Component, RuleVersions {
         blobs.download(source, transfer.getDelta(), build, () -> retry(source, MIN_FETCH_TIMEOUT_NANOS));
     }
 
-    private void install(Peer source, HeldVersions.Entry entry) {
+    /** The build itself has lowered the measured speed, so the leader gets {@code loadBeforeBuild}. */
+    private void install(Peer source, HeldVersions.Entry entry, WorkerLoad loadBeforeBuild) {
         installingVersion = 0;
         hasInstallFailed = false;
         held.add(entry, activeVersion, context.loop().nanoTime());
-        reportReadiness();
+        reportReadiness(loadBeforeBuild);
         catchUp(source);
     }
 
@@ -204,9 +205,8 @@ public final class RuleSubscription implements Component, RuleVersions {
         scheduleNextFetch(failedSource.getId(), delayNanos);
     }
 
-    private void reportReadiness() {
+    private void reportReadiness(WorkerLoad load) {
         if (leader != null) {
-            WorkerLoad load = loadSource.get();
             float capacityCores = load.getSpeed() * load.getParallelism();
             // The speed of a worker without queries drifts to its nominal one, but this shows that it is far slower.
             boolean isOutpaced = installingVersion != 0 && installingVersion <= activeVersion;

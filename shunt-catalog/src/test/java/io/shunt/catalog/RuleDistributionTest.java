@@ -108,6 +108,31 @@ class RuleDistributionTest {
     }
 
     @Test
+    void activatesWhenTheLoadOfTheReadyWorkersFalls() {
+        setWorkerLoads(0.8f, 1, 1);
+        cluster.network.drop(withholdFrom(1));
+        CompletableFuture<CatalogResponse> response = cluster.startCall(createUpsert("first"));
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(response).isNotDone();
+
+        setWorkerLoads(0.3f, 1, 1);
+
+        assertThat(cluster.measure(() -> cluster.await(response))).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void slowdownByTheBuildItselfDoesNotDelayActivation() {
+        cluster.workerById.forEach((_, worker) -> worker.setLoadSource(() -> WorkerLoad.newBuilder()
+                .setSpeed(worker.getNewestVersion() == 0 ? 1 : 0.5f)
+                .setParallelism(1)
+                .setUtilization(worker.getNewestVersion() == 0 ? 0.4f : 0.8f)
+                .build()));
+        cluster.network.drop(withholdFrom(2));
+
+        assertThat(cluster.measure(() -> cluster.upsert("first"))).isLessThan(Duration.ofMillis(50));
+    }
+
+    @Test
     void newLeaderContactsEveryWorkerBeforeItsFirstChange() {
         cluster.upsert("first");
         Set<String> receiverIds = new HashSet<>();
