@@ -82,7 +82,8 @@ final class Activator {
             long head = state.headVersion();
             return readyVersion < head
                     ? announcedVersion != head || now - announcedNanos >= ANSWER_TIMEOUT_NANOS
-                    : state.activeVersion() < head && now - Math.max(readyNanos, announcedNanos) >= LOAD_POLL_INTERVAL_NANOS;
+                    : state.activeVersion() < head
+                            && now - Math.max(readyNanos, announcedNanos) >= LOAD_POLL_INTERVAL_NANOS;
         }
 
         boolean isHealthy(long version, long now) {

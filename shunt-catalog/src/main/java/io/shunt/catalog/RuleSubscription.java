@@ -21,6 +21,8 @@ import io.shunt.protocol.wire.VersionTransfer;
 import io.shunt.protocol.wire.WorkerLoad;
 import io.shunt.rules.CompiledRules;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,10 @@ public final class RuleSubscription implements Component, RuleVersions {
     private final IndexCache indexCache;
     private final BlobTransfers blobs;
     private final HeldVersions held = new HeldVersions();
+
+    /** The offers of deltas that arrived before the worker held their base. */
+    private final NavigableMap<Long, Offer> offerByVersion = new TreeMap<>();
+
     private Topology topology = Positions.EMPTY.topology();
     private Supplier<WorkerLoad> loadSource = WorkerLoad::getDefaultInstance;
     private List<String> replicaIds = List.of();
@@ -59,6 +65,8 @@ public final class RuleSubscription implements Component, RuleVersions {
 
     /** After a failure, the worker fetches the delta, in case its compiled form is damaged on every replica. */
     private boolean hasInstallFailed;
+
+    private record Offer(Peer source, VersionTransfer transfer) {}
 
     public RuleSubscription(NodeContext context, BackgroundExecutor background, IndexCache indexCache) {
         this.indexCache = indexCache;
@@ -138,7 +146,12 @@ public final class RuleSubscription implements Component, RuleVersions {
     private void catchUp(Peer source) {
         hasCaughtUp |= hasHeardCurrentReplica && getNewestVersion() >= activeVersion;
         if (getNewestVersion() < headVersion && fetchTimeout == null && installingVersion == 0) {
-            fetch(source, MIN_FETCH_TIMEOUT_NANOS);
+            Offer offer = offerByVersion.remove(getNewestVersion() + 1);
+            if (offer == null) {
+                fetch(source, MIN_FETCH_TIMEOUT_NANOS);
+            } else {
+                startInstall(offer.source(), offer.transfer());
+            }
         }
     }
 
@@ -170,13 +183,19 @@ public final class RuleSubscription implements Component, RuleVersions {
         long version = transfer.getId().getVersion();
         long newestVersion = getNewestVersion();
         boolean isFull = !transfer.getFullChecksum().isEmpty();
-        if (fetchTimeout == null || (isFull ? version <= newestVersion : version != newestVersion + 1)) {
-            return;
+        if (!isFull && version > newestVersion + 1 && version <= newestVersion + VersionServer.MAX_OFFER_COUNT) {
+            offerByVersion.put(version, new Offer(source, transfer));
+        } else if (fetchTimeout != null && (isFull ? version > newestVersion : version == newestVersion + 1)) {
+            fetchTimeout.cancel();
+            fetchTimeout = null;
+            startInstall(source, transfer);
         }
-        fetchTimeout.cancel();
-        fetchTimeout = null;
+    }
+
+    private void startInstall(Peer source, VersionTransfer transfer) {
+        long version = transfer.getId().getVersion();
         installingVersion = version;
-        HeldVersions.Entry base = isFull ? null : held.find(newestVersion);
+        HeldVersions.Entry base = transfer.getFullChecksum().isEmpty() ? held.find(getNewestVersion()) : null;
         List<String> scorerNames = topology.getState().getScorerNamesList();
         WorkerLoad load = loadSource.get();
         Runnable checkpoint = () -> background.pace(load.getUtilization());
@@ -196,6 +215,7 @@ public final class RuleSubscription implements Component, RuleVersions {
         installingVersion = 0;
         hasInstallFailed = false;
         held.add(entry, activeVersion, context.loop().nanoTime());
+        offerByVersion.headMap(getNewestVersion(), true).clear();
         reportReadiness(loadBeforeBuild);
         catchUp(source);
     }

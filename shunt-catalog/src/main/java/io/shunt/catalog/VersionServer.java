@@ -14,8 +14,11 @@ import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends a join worker the delta that follows its newest version, or the whole active version if it is far behind. */
+/** Sends a join worker the deltas that follow its newest version, or the whole active version if it is far behind. */
 final class VersionServer {
+    /** One fetch is answered with up to this many deltas, so that the delays of a slow link do not add up. */
+    static final int MAX_OFFER_COUNT = 8;
+
     private static final Logger LOG = LoggerFactory.getLogger(VersionServer.class);
     private static final int MAX_DELTA_LAG = 8;
 
@@ -36,7 +39,10 @@ final class VersionServer {
         }
         long lag = state.activeVersion() - version;
         if (held.getContentHash().equals(state.getContentHash(version)) && lag <= (version == 0 ? 1 : MAX_DELTA_LAG)) {
-            send(worker, offerDelta(state.getVersion(version + 1), held.getCompiledFormat()));
+            long lastVersion = Math.min(state.getPublishedVersion(), version + MAX_OFFER_COUNT);
+            for (long next = version + 1; next <= lastVersion; next++) {
+                send(worker, offerDelta(state.getVersion(next), held.getCompiledFormat()));
+            }
         } else if (lag > 0) {
             if (waitingWorkerById.isEmpty()) {
                 replica.background().submit(this::encodeActiveVersion, this::sendFullVersion, exception -> {

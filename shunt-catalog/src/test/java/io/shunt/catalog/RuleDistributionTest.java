@@ -188,6 +188,23 @@ class RuleDistributionTest {
     }
 
     @Test
+    void laggingWorkerCatchesUpWithOneFetch() {
+        cluster.upsert("first");
+        Cancellable delay = cluster.network.hold(withholdFrom(1));
+        cluster.upsert("ivory");
+        cluster.change(createRules("rule", 1_000), List.of("ivory"));
+        cluster.upsert("horn");
+        cluster.scheduler.runFor(Duration.ofMillis(300));
+        cluster.network.drop((_, _, envelope) -> envelope.getCatalog().hasFetchVersion());
+
+        delay.cancel();
+        cluster.scheduler.runFor(Duration.ofMillis(10));
+
+        assertThat(match(cluster.workerById.get("rule-0"), cluster.pin("coordinator-0"), "ivory horn word7"))
+                .containsExactly("horn", "rule7");
+    }
+
+    @Test
     void workerThatMissedAnnouncementIsToldAgainAfterActivation() {
         Cancellable isolation = cluster.network.isolate("rule-0");
         cluster.upsert("first");
