@@ -1,5 +1,8 @@
 package io.shunt.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
@@ -11,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A request for the catalog. A rule change gets an idempotency key, which makes it safe to send more than once. */
 final class CatalogCall extends RoutedCall<CatalogResponse> {
+    /** A rule change up to this size is cheap to repeat, and delays no ping behind it. */
+    private static final int MAX_SMALL_CHANGE_BYTES = 16 << 10;
+
+    private static final long SMALL_CHANGE_SILENCE_NANOS = MILLISECONDS.toNanos(25);
+    private static final long SMALL_CHANGE_HEDGE_DELAY_NANOS = SECONDS.toNanos(1);
+
     private final CatalogRequest catalogRequest;
     private @Nullable Request keyedRequest;
 
@@ -27,6 +36,22 @@ final class CatalogCall extends RoutedCall<CatalogResponse> {
     @Override
     boolean isIdempotent() {
         return !isWrite() || catalogRequest.hasChangeRules();
+    }
+
+    @Override
+    long getSilenceToleranceNanos() {
+        long toleranceNanos = super.getSilenceToleranceNanos();
+        return isSmallChange() ? Math.min(toleranceNanos, SMALL_CHANGE_SILENCE_NANOS) : toleranceNanos;
+    }
+
+    /** The delay triples with each attempt, because an activation can wait for seconds. */
+    @Override
+    long getMaxHedgeDelayNanos() {
+        return isSmallChange()
+                ? SMALL_CHANGE_HEDGE_DELAY_NANOS
+                        * (long) Math.pow(3, getAttempts().size())
+                        / 3
+                : super.getMaxHedgeDelayNanos();
     }
 
     @Override
@@ -55,5 +80,9 @@ final class CatalogCall extends RoutedCall<CatalogResponse> {
             attempt.stop();
             succeed(response);
         }
+    }
+
+    private boolean isSmallChange() {
+        return catalogRequest.hasChangeRules() && catalogRequest.getPayload().size() <= MAX_SMALL_CHANGE_BYTES;
     }
 }

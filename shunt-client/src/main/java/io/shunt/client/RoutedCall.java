@@ -72,6 +72,11 @@ abstract class RoutedCall<T> extends Call<T> {
         return Math.clamp(deadline.getTimeoutNanos() / 15, MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
     }
 
+    /** Returns the longest time until a hedge, which is otherwise half of the remaining time. */
+    long getMaxHedgeDelayNanos() {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns the request for the next attempt, without its id and timeout. */
     Request getRequest() {
         return request;
@@ -200,7 +205,7 @@ abstract class RoutedCall<T> extends Call<T> {
         return super.describeTimeout() + ", after attempt_count=" + attemptCount;
     }
 
-    /** Called when half of the time that remained at the newest attempt or progress report has passed. */
+    /** Called when the hedge delay has passed since the newest attempt or progress report. */
     void hedge() {
         if (!isIdempotent() || !retry(AttemptReason.HEDGE)) {
             scheduleHedge();
@@ -299,7 +304,9 @@ abstract class RoutedCall<T> extends Call<T> {
         long nowNanos = nanoTime();
         long halfRemainingNanos = (deadline.endNanos() - nowNanos) / 2;
         setTimer(
-                halfRemainingNanos > 2 * MIN_RETRY_TIME_NANOS ? nowNanos + halfRemainingNanos : deadline.endNanos(),
+                halfRemainingNanos > 2 * MIN_RETRY_TIME_NANOS
+                        ? nowNanos + Math.min(halfRemainingNanos, getMaxHedgeDelayNanos())
+                        : deadline.endNanos(),
                 this::hedge);
     }
 

@@ -238,6 +238,33 @@ class RequestTest {
     }
 
     @Test
+    void repeatsLostRuleChangeAfterOneSecondAndThenLessOften() {
+        cluster.setHandler(exchange -> {
+            if (cluster.exchanges.size() == 3) {
+                exchange.answer();
+            }
+        });
+        var future = cluster.client.changeRules(CHANGE, Duration.ofSeconds(30));
+
+        assertThat(cluster.waitFor(future)).isBetween(4_000L, 4_020L);
+        assertThat(future).isCompletedWithValue(1L);
+    }
+
+    @Test
+    void movesRuleChangeFromPausedCoordinator() {
+        cluster.setHandler(exchange -> {
+            if (cluster.exchanges.size() == 1) {
+                exchange.getCoordinator().node.getLoop().pause();
+            }
+            exchange.answer();
+        });
+        var future = cluster.client.changeRules(CHANGE, Duration.ofSeconds(30));
+
+        assertThat(cluster.waitFor(future)).isLessThan(100);
+        assertThat(future).isCompletedWithValue(1L);
+    }
+
+    @Test
     void reportsUnansweredRuleChangeAsUnknownOutcome() {
         cluster.setHandler(_ -> {});
         var future = cluster.client.changeRules(CHANGE, Duration.ofSeconds(5));
