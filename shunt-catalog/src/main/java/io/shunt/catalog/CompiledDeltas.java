@@ -2,6 +2,7 @@ package io.shunt.catalog;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.wire.CompiledContent;
 import io.shunt.protocol.wire.CompiledDelta;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.rules.CompiledRules;
@@ -33,8 +34,8 @@ final class CompiledDeltas {
         if (delta.getUpsertsCount() < MIN_UPSERT_COUNT) {
             return null;
         }
-        ByteString content = RuleDelta.newBuilder()
-                .addUpserts(upserts.encode())
+        ByteString content = CompiledContent.newBuilder()
+                .setRules(upserts.encode())
                 .addAllDeletedIds(delta.getDeletedIdsList())
                 .build()
                 .toByteString();
@@ -63,7 +64,7 @@ final class CompiledDeltas {
     }
 
     static RuleIndex apply(RuleIndex base, ByteString content, Runnable checkpoint) {
-        RuleDelta delta = CatalogCodec.parse(RuleDelta.parser(), content);
-        return base.applyCompiled(delta.getUpserts(0), delta.getDeletedIdsList(), checkpoint);
+        CompiledContent compiled = CatalogCodec.parse(CompiledContent.parser(), content);
+        return base.applyCompiled(compiled.getRules(), compiled.getDeletedIdsList(), checkpoint);
     }
 }
