@@ -16,6 +16,12 @@
  * it after a later round has reached it. No clock is modelled, so any round may be the first after the successor's due
  * time; that round must reach the sweep's version.
  *
+ * With CONSENT as well, replica 0 leads, and ends its handover early when the coordinator has answered its notice
+ * (CatalogClient). Notices and consents take any time or are lost, and the other coordinators may have consented at any
+ * time. P3 and P4 do not depend on the consent. Its own property is that an early end forces no rerun: from then on, the
+ * coordinator runs no sweep on an earlier version, unless that handover had already ended elsewhere. A sweep whose
+ * deadline is too near to use the successor, and a coordinator that the leader is not connected to, are not modelled.
+ *
  * Variants that must fail:
  *   NO_WRITE_BACK     returns the maximum of the first majority at once
  *   WAIT_FOR_APPLY    waits until a majority has applied that maximum, without writing it back
@@ -23,6 +29,10 @@
  *   EARLY_RESULT      with HANDOVER: a sweep returns the successor without waiting for a pin that reaches it
  *   RESTART_HANDOVER  with HANDOVER: a restarted replica has a handover for the versions that it catches up on
  *   NO_RAISE          with HANDOVER: a round after the due time does not write the successor back, so the sweep never ends
+ *   NO_CONSENT        with CONSENT: the leader ends the handover without this coordinator's consent
+ *   STALE_CONSENT     with CONSENT: the consent to one successor ends the handover to a later one
+ *   EARLY_CONSENT     with CONSENT: the coordinator consents while a sweep on an earlier version runs
+ *   NO_SUCCESSOR      with CONSENT: the coordinator consents without learning the successor from the notice
  */
 #ifndef N
 #define N 3
@@ -37,7 +47,11 @@
 #ifndef RESTARTS
 #define RESTARTS 2
 #endif
+#ifndef MAY_FREEZE
+#define MAY_FREEZE true
+#endif
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
+#define MIN(a, b) ((a) < (b) -> (a) : (b))
 
 byte committed;
 byte applied[N];
@@ -45,6 +59,52 @@ byte known[N];   /* in memory: the maximum of applied and written-back versions 
 byte barrier[N]; /* what the entry proposed after the replica's start follows */
 byte frozen = N;
 byte returned;   /* the highest version that any round has returned */
+
+#ifdef CONSENT
+#define LEADER 0
+#define NO_SWEEP 255
+byte running_version = NO_SWEEP; /* that of one running sweep, which stands for any */
+byte noticed_version;            /* the successor in the coordinator's newest notice */
+byte consent_mask;               /* one bit for each version whose consent was sent */
+byte early_version;              /* the newest version whose handover the leader ended early */
+byte ended_version;              /* the newest version whose handover had ended elsewhere before its notice arrived */
+#define FORCES_NO_RERUN (running_version >= early_version || running_version < ended_version)
+
+#ifdef NO_CONSENT
+#define HAS_CONSENT true
+#elif defined(STALE_CONSENT)
+#define HAS_CONSENT (consent_mask != 0)
+#else
+#define HAS_CONSENT (consent_mask & (1 << applied[LEADER]))
+#endif
+
+#ifdef EARLY_CONSENT
+#define MAY_CONSENT(v) true
+#else
+#define MAY_CONSENT(v) (running_version >= v)
+#endif
+
+#ifdef NO_SUCCESSOR
+#define LEARN_SUCCESSOR(v) skip
+#else
+#define LEARN_SUCCESSOR(v) successor = (v > highest -> MAX(successor, v) : successor)
+#endif
+
+/* A notice is a pin reply that answers no round. */
+#define ANSWER_NOTICE(v) \
+    :: d_step { \
+        noticed_version < v && applied[LEADER] >= MAX(v, barrier[LEADER]) -> \
+        noticed_version = v; \
+        reported[LEADER] = MAX(reported[LEADER], MIN(known[LEADER], v - 1)); \
+        highest = MAX(highest, reported[LEADER]); \
+        ended_version = (highest >= v -> v : ended_version); \
+        LEARN_SUCCESSOR(v) \
+    } \
+    :: d_step { \
+        noticed_version >= v && !(consent_mask & (1 << v)) && MAY_CONSENT(v) -> \
+        consent_mask = consent_mask | (1 << v) \
+    }
+#endif
 
 #ifdef NO_START_BARRIER
 #define ANSWERS(r) (r != frozen)
@@ -74,6 +134,12 @@ end:
 #if !defined(WAIT_FOR_APPLY) && !defined(NO_WRITE_BACK)
         :: ANSWERS(r) && known[r] < committed -> known[r]++
 #endif
+#ifdef CONSENT
+        :: r == LEADER && known[r] < applied[r] && HAS_CONSENT ->
+            known[r] = applied[r];
+            early_version = MAX(early_version, applied[r]);
+            assert(FORCES_NO_RERUN)
+#endif
         :: restart_count < RESTARTS ->
             restart_count++;
             if :: applied[r] = 0 :: skip fi;
@@ -81,7 +147,7 @@ end:
             barrier[r] = committed
         :: for (i : 0 .. N - 1) { answering_count = answering_count + (i != r && applied[i] >= barrier[i]) }
             if
-            :: answering_count >= MAJORITY -> frozen = r; goto stopped
+            :: MAY_FREEZE && answering_count >= MAJORITY -> frozen = r; goto stopped
             :: else
             fi
         fi;
@@ -153,7 +219,10 @@ active proctype Coordinator() {
             required = returned;
             if
             :: for (i : 0 .. N - 1) { reported[i] = 0 }
-                i = 0; highest = 0; successor = 0; sweep_version = 0
+                i = 0; highest = 0; successor = 0; sweep_version = 0;
+#ifdef CONSENT
+                running_version = NO_SWEEP; noticed_version = 0; consent_mask = 0; early_version = 0; ended_version = 0
+#endif
             :: skip
             fi;
             if :: highest = committed :: skip fi;
@@ -166,6 +235,10 @@ active proctype Coordinator() {
         ASK(0) ASK(1) ASK(2)
 #if N == 5
         ASK(3) ASK(4)
+#endif
+#ifdef CONSENT
+        ANSWER_NOTICE(1) ANSWER_NOTICE(2)
+        :: d_step { running_version != NO_SWEEP -> running_version = NO_SWEEP }
 #endif
         :: d_step {
             !has_target && answer_count >= MAJORITY ->
@@ -180,6 +253,10 @@ active proctype Coordinator() {
             assert(!is_due || target >= sweep_version);
             if :: sweep_version == 0 && successor > target -> sweep_version = successor :: skip fi;
             assert(sweep_version <= committed);
+#ifdef CONSENT
+            if :: running_version = MAX(target, successor) :: skip fi;
+            assert(FORCES_NO_RERUN);
+#endif
             if
             :: MAY_RESPOND -> returned = MAX(returned, sweep_version); sweep_version = 0
             :: else
