@@ -37,6 +37,7 @@ public final class CatalogReplica implements Component {
     private final RequestServer requestServer;
     private final VersionServer versionServer;
     private final Activator activator;
+    private final SlowLeaderDetector slowLeaderDetector;
 
     /** Learns the addresses of replaced replicas while the log cannot reach them. */
     private final TopologySubscription subscription;
@@ -73,6 +74,7 @@ public final class CatalogReplica implements Component {
         requestServer = new RequestServer(replica);
         versionServer = new VersionServer(replica);
         activator = new Activator(replica);
+        slowLeaderDetector = new SlowLeaderDetector(replica, requestServer::hasLargeRequest);
         subscription = new TopologySubscription(context, onNewTopology);
         Metrics metrics = context.metrics();
         pinCounter = metrics.getCounter("catalog_pin_requests_total");
@@ -223,6 +225,7 @@ public final class CatalogReplica implements Component {
             subscriberById.values().forEach(subscriber -> announce(subscriber, Long.MAX_VALUE));
         }
         activator.update();
+        slowLeaderDetector.update();
         requestServer.update();
         if (state.activeVersion() > tableVersion) {
             tableVersion = state.activeVersion();

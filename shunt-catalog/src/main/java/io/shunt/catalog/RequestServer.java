@@ -112,6 +112,11 @@ final class RequestServer {
         }
     }
 
+    boolean hasLargeRequest() {
+        return unfinishedCallById.values().stream()
+                .anyMatch(call -> call.forwarded.getPayload().getSize() > BlobTransfers.MAX_INLINE_BYTES);
+    }
+
     private boolean canServe(ForwardedRequest forwarded) {
         CatalogState state = replica.getState();
         return replica.isCurrent()

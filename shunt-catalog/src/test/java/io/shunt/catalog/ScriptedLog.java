@@ -27,6 +27,8 @@ final class ScriptedLog implements ReplicatedLog {
     /** Set to keep a former leader unaware of its successor. */
     String staleLeaderId;
 
+    int stepDownCount;
+
     static final class Shared {
         final List<ByteString> commands = new ArrayList<>();
         final Map<String, ScriptedLog> logById = new TreeMap<>();
@@ -88,6 +90,11 @@ final class ScriptedLog implements ReplicatedLog {
         callbackByIndex.put(shared.commands.size(), onFinished);
         shared.commands.add(command);
         shared.logById.values().forEach(ScriptedLog::scheduleApply);
+    }
+
+    @Override
+    public void stepDown() {
+        stepDownCount++;
     }
 
     @Override

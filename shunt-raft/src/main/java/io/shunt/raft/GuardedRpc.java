@@ -42,6 +42,7 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
     private final RaftChannel channel;
     private final RejoinGuard guard;
     private final Map<String, FollowerInfo> followerById = new ConcurrentHashMap<>();
+    private volatile boolean isCandidacySuspended;
 
     /** Ratis instantiates it by name, and passes it the parameters that hold the RPC layer. */
     static final class Type implements RpcType {
@@ -59,6 +60,10 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
     GuardedRpc(RaftChannel channel, RejoinGuard guard) {
         this.channel = channel;
         this.guard = guard;
+    }
+
+    void setCandidacySuspended(boolean isSuspended) {
+        isCandidacySuspended = isSuspended;
     }
 
     void serve(RaftServer server, Peer caller, RaftMessage message) {
@@ -88,7 +93,7 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         RaftRpcRequestProto header = request.getServerRequest();
-        if (!guard.acceptsCandidate(request)) {
+        if (isCandidacySuspended || !guard.acceptsCandidate(request)) {
             // A rejection on the peer's behalf. It raises this replica's term to the floor if it is lower.
             return RequestVoteReplyProto.newBuilder()
                     .setServerReply(RaftRpcReplyProto.newBuilder().setReplyId(header.getReplyId()))

@@ -31,6 +31,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private static final long DEFAULT_SNAPSHOT_INTERVAL_BYTES = 16 << 20;
     private static final long REJOIN_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
+    /** After it steps down, a replica requests no votes for over twice the election timeout of the others. */
+    private static final long CANDIDACY_SUSPENSION_NANOS = MILLISECONDS.toNanos(1_500);
+
     private final NodeContext context;
     private final EventLoop loop;
     private final Path directory;
@@ -90,6 +93,24 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     @Override
     public void append(ByteString command, Consumer<Boolean> onFinished) {
         appendEntry(command, position -> onFinished.accept(position != null));
+    }
+
+    @Override
+    public void stepDown() {
+        RatisServer running = getRunningServer();
+        if (running == null || requireNonNull(session).peerIds.isEmpty()) {
+            return;
+        }
+        session.rpc.setCandidacySuspended(true);
+        loop.schedule(
+                CANDIDACY_SUSPENSION_NANOS, () -> requireNonNull(session).rpc.setCandidacySuspended(false));
+        Thread.startVirtualThread(() -> {
+            try {
+                running.stepDown();
+            } catch (IOException e) {
+                LOG.warn("cannot step down as catalog leader", e);
+            }
+        });
     }
 
     @Override

@@ -22,6 +22,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class RatisServer implements AutoCloseable {
     private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
     private static final long SNAPSHOT_TIMEOUT_MILLIS = 60_000;
+    private static final long STEP_DOWN_TIMEOUT_MILLIS = 3_000;
 
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -159,6 +161,17 @@ final class RatisServer implements AutoCloseable {
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    /** Starts the transition to follower, and does not wait for it. */
+    void stepDown() throws IOException {
+        var _ = server.transferLeadershipAsync(new TransferLeadershipRequest(
+                clientId,
+                server.getId(),
+                GROUP_ID,
+                lastCallId.incrementAndGet(),
+                /* newLeader= */ null,
+                STEP_DOWN_TIMEOUT_MILLIS));
     }
 
     void takeSnapshot() throws IOException {

@@ -40,6 +40,17 @@ class RatisLogIT {
     }
 
     @Test
+    void anotherReplicaLeadsAfterTheLeaderStepsDown() throws IOException {
+        startCatalog(3);
+        int leaderIndex = catalog.findLeader();
+
+        catalog.stepDown(leaderIndex);
+
+        catalog.waitUntil(() -> catalog.findLeader() != leaderIndex);
+        assertThat(catalog.addRules("second", 1)).isEqualTo(2);
+    }
+
+    @Test
     void firstStartWaitsForEveryReplica() throws IOException {
         catalog = new TestCatalog(root, 3);
         catalog.start(0, 1);

@@ -126,6 +126,10 @@ final class TestCatalog implements AutoCloseable {
         return previous.node();
     }
 
+    void stepDown(int index) {
+        getNode(index).context.loop().execute(replicaByIndex.get(index).log()::stepDown);
+    }
+
     TestNode getNode(int index) {
         return replicaByIndex.get(index).node();
     }

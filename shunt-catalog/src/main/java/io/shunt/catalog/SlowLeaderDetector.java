@@ -1,0 +1,82 @@
+package io.shunt.catalog;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a leader step down when its event loop stalls repeatedly. Such a leader still sends enough heartbeats to prevent
+ * an election, but takes over a second for each change. See journal/rule-distribution.md.
+ */
+final class SlowLeaderDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(SlowLeaderDetector.class);
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
+
+    /** A tick that is this late counts as a stall. */
+    private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(30);
+
+    /** The length of a series of stalls that ends the leadership. One pause or collection does not. */
+    private static final int MAX_STALL_COUNT = 4;
+
+    /** A series ends after this long without a stall. */
+    private static final long SERIES_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+
+    /** Bounds the rate of elections if every replica is slow. */
+    private static final long MIN_LEADERSHIP_NANOS = SECONDS.toNanos(10);
+
+    private final ReplicaContext replica;
+    private final BooleanSupplier hasLargeRequest;
+    private final LongAdder stepDownCounter;
+    private boolean isTicking;
+    private long leaderSinceNanos;
+    private long lastStallEndNanos;
+    private int stallCount;
+
+    /** A large request causes stalls of its own, and an election would restart it, so they do not count. */
+    SlowLeaderDetector(ReplicaContext replica, BooleanSupplier hasLargeRequest) {
+        this.replica = replica;
+        this.hasLargeRequest = hasLargeRequest;
+        stepDownCounter = replica.node().metrics().getCounter("catalog_leader_step_downs_total");
+    }
+
+    /** Called after each change of the leader. */
+    void update() {
+        if (!isTicking && replica.isLeader()) {
+            isTicking = true;
+            leaderSinceNanos = replica.getLoop().nanoTime();
+            scheduleTick();
+        }
+    }
+
+    private void scheduleTick() {
+        long dueNanos = replica.getLoop().nanoTime() + TICK_NANOS;
+        replica.getLoop().schedule(TICK_NANOS, () -> onTick(dueNanos));
+    }
+
+    private void onTick(long dueNanos) {
+        isTicking = replica.isLeader();
+        if (!isTicking) {
+            return;
+        }
+        long now = replica.getLoop().nanoTime();
+        if (now - dueNanos >= MIN_STALL_NANOS && !hasLargeRequest.getAsBoolean()) {
+            stallCount = dueNanos - lastStallEndNanos < SERIES_TIMEOUT_NANOS ? stallCount + 1 : 1;
+            lastStallEndNanos = now;
+            if (stallCount >= MAX_STALL_COUNT && now - leaderSinceNanos >= MIN_LEADERSHIP_NANOS) {
+                LOG.warn(
+                        "stepping down as catalog leader after stall_count={} of the event loop, the last of stall_ms={}",
+                        stallCount,
+                        NANOSECONDS.toMillis(now - dueNanos));
+                leaderSinceNanos = now;
+                stepDownCounter.increment();
+                replica.log().stepDown();
+            }
+        }
+        scheduleTick();
+    }
+}
