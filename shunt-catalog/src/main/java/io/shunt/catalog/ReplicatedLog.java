@@ -28,7 +28,7 @@ public interface ReplicatedLog extends Component {
      */
     void append(ByteString command, Consumer<Boolean> onFinished);
 
-    /** Asks the log to elect another leader, if this replica leads. The log may ignore the request. */
+    /** Asks the log to elect another leader, because this one is slow. The log may ignore the request. */
     default void stepDown() {}
 
     /** The deterministic state of a replica. The log calls it from any one thread at a time. */

@@ -14,24 +14,25 @@ import org.slf4j.LoggerFactory;
  * an election, but takes over a second for each change. See journal/rule-distribution.md.
  */
 final class SlowLeaderDetector {
-    private static final Logger LOG = LoggerFactory.getLogger(SlowLeaderDetector.class);
     private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
 
-    /** A tick that is this late counts as a stall. */
-    private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(30);
+    /** A tick that is this late counts as a stall. A CPU quota with a period of 10 ms delays it by less. */
+    private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(14);
 
     /** The length of a series of stalls that ends the leadership. One pause or collection does not. */
     private static final int MAX_STALL_COUNT = 4;
 
     /** A series ends after this long without a stall. */
-    private static final long SERIES_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+    private static final long SERIES_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
 
-    /** Bounds the rate of elections if every replica is slow. */
-    private static final long MIN_LEADERSHIP_NANOS = SECONDS.toNanos(10);
+    /** How long a replica leads before it may step down. Each step-down doubles it, in case every replica is slow. */
+    private static final long MIN_BACKOFF_NANOS = SECONDS.toNanos(10);
+
+    private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(600);
 
     private final ReplicaContext replica;
     private final BooleanSupplier hasLargeRequest;
-    private final LongAdder stepDownCounter;
+    private long backoffNanos = MIN_BACKOFF_NANOS;
     private boolean isTicking;
     private long leaderSinceNanos;
     private long lastStallEndNanos;
@@ -41,7 +42,6 @@ final class SlowLeaderDetector {
     SlowLeaderDetector(ReplicaContext replica, BooleanSupplier hasLargeRequest) {
         this.replica = replica;
         this.hasLargeRequest = hasLargeRequest;
-        stepDownCounter = replica.node().metrics().getCounter("catalog_leader_step_downs_total");
     }
 
     /** Called after each change of the leader. */
@@ -67,13 +67,9 @@ final class SlowLeaderDetector {
         if (now - dueNanos >= MIN_STALL_NANOS && !hasLargeRequest.getAsBoolean()) {
             stallCount = dueNanos - lastStallEndNanos < SERIES_TIMEOUT_NANOS ? stallCount + 1 : 1;
             lastStallEndNanos = now;
-            if (stallCount >= MAX_STALL_COUNT && now - leaderSinceNanos >= MIN_LEADERSHIP_NANOS) {
-                LOG.warn(
-                        "stepping down as catalog leader after stall_count={} of the event loop, the last of stall_ms={}",
-                        stallCount,
-                        NANOSECONDS.toMillis(now - dueNanos));
+            if (stallCount >= MAX_STALL_COUNT && now - leaderSinceNanos >= backoffNanos) {
                 leaderSinceNanos = now;
-                stepDownCounter.increment();
+                backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
                 replica.log().stepDown();
             }
         }

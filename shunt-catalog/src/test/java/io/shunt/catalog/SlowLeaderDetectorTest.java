@@ -15,12 +15,12 @@ class SlowLeaderDetectorTest {
     private final TestCluster cluster = new TestCluster(3, 1);
 
     @BeforeEach
-    void passMinimumLeadership() {
+    void waitForBackoff() {
         cluster.scheduler.runFor(Duration.ofSeconds(10));
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 600, 20, 0", "3, 80, 20, 0", "20, 80, 500, 0", "100, 10, 10, 0", "4, 80, 20, 1", "150, 80, 20, 2"})
+    @CsvSource({"1, 600, 20, 0", "3, 80, 20, 0", "20, 80, 500, 0", "100, 10, 10, 0", "4, 80, 20, 1", "550, 80, 20, 2"})
     void leaderStepsDownOnlyAfterSeriesOfStallsAndAtBoundedRate(
             int stallCount, long stallMillis, long gapMillis, int expectedCount) {
         stallLoop("catalog-0", stallCount, stallMillis, gapMillis);

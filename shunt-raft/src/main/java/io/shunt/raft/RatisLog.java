@@ -101,6 +101,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         if (running == null || requireNonNull(session).peerIds.isEmpty()) {
             return;
         }
+        LOG.warn("stepping down as catalog leader, because this replica is slow");
         session.rpc.setCandidacySuspended(true);
         loop.schedule(
                 CANDIDACY_SUSPENSION_NANOS, () -> requireNonNull(session).rpc.setCandidacySuspended(false));
