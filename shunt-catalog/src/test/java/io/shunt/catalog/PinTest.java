@@ -38,8 +38,11 @@ class PinTest {
     @Test
     void asksOnlyMajorityWhileItAnswers() {
         List<String> askedIds = new ArrayList<>();
-        cluster.network.drop((sender, receiver, envelope) ->
-                sender.equals("coordinator-0") && envelope.getCatalog().hasPinRequest() && !askedIds.add(receiver));
+        cluster.network.observe((sender, receiver, envelope) -> {
+            if (sender.equals("coordinator-0") && envelope.getCatalog().hasPinRequest()) {
+                askedIds.add(receiver);
+            }
+        });
 
         cluster.pin("coordinator-0");
         cluster.scheduler.runFor(Duration.ofMillis(20));
@@ -50,8 +53,11 @@ class PinTest {
     @Test
     void repeatsNoRequestToReplicasThatAreOnlySlow() {
         List<String> askedIds = new ArrayList<>();
-        cluster.network.drop((sender, receiver, envelope) ->
-                sender.equals("coordinator-0") && envelope.getCatalog().hasPinRequest() && !askedIds.add(receiver));
+        cluster.network.observe((sender, receiver, envelope) -> {
+            if (sender.equals("coordinator-0") && envelope.getCatalog().hasPinRequest()) {
+                askedIds.add(receiver);
+            }
+        });
         List.of("catalog-0", "catalog-1", "catalog-2")
                 .forEach(id -> cluster.getLoop(id).pause());
 

@@ -103,8 +103,8 @@ class RequestForwardingTest {
     @Test
     void transfersLargeImportInBoundedMessagesOverLossyNetwork() {
         AtomicInteger maxMessageBytes = new AtomicInteger();
-        cluster.network.drop(
-                (_, _, envelope) -> maxMessageBytes.accumulateAndGet(envelope.getSerializedSize(), Math::max) < 0);
+        cluster.network.observe(
+                (_, _, envelope) -> maxMessageBytes.accumulateAndGet(envelope.getSerializedSize(), Math::max));
         cluster.network.setLossProbability(0.1);
         cluster.network.setDuplicationProbability(0.1);
         List<Rule> rules = createRules("rule-with-a-long-id-", 40_000);

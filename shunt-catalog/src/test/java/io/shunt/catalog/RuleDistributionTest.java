@@ -136,11 +136,10 @@ class RuleDistributionTest {
     void newLeaderContactsEveryWorkerBeforeItsFirstChange() {
         cluster.upsert("first");
         Set<String> receiverIds = new HashSet<>();
-        cluster.network.drop((sender, receiver, _) -> {
+        cluster.network.observe((sender, receiver, _) -> {
             if (sender.equals("catalog-1")) {
                 receiverIds.add(receiver);
             }
-            return false;
         });
 
         cluster.log.setLeader("catalog-1");
@@ -301,12 +300,11 @@ class RuleDistributionTest {
                 .values()
                 .forEach(log -> log.getStateMachine().apply(command.build().toByteString()));
         List<Boolean> isCompiledByTransfer = new ArrayList<>();
-        cluster.network.drop((_, receiver, envelope) -> {
+        cluster.network.observe((_, receiver, envelope) -> {
             if (receiver.equals("rule-0") && RuleSubscription.getCarriedVersion(envelope) > 0) {
                 isCompiledByTransfer.add(
                         envelope.getCatalog().getVersionTransfer().hasCompiledChecksum());
             }
-            return false;
         });
 
         loss.cancel();
@@ -364,7 +362,7 @@ class RuleDistributionTest {
         TestCluster fleet = new TestCluster(5, 350);
         fleet.upsert("first");
         AtomicInteger messageCount = new AtomicInteger();
-        fleet.network.drop((_, _, _) -> messageCount.incrementAndGet() < 0);
+        fleet.network.observe((_, _, _) -> messageCount.incrementAndGet());
 
         fleet.upsert("second");
         assertThat(messageCount.getAndSet(0)).isLessThan(6 * 350);
@@ -382,11 +380,10 @@ class RuleDistributionTest {
         fleet.network.setCosts(new NetworkCosts(60_000, 40_000, 25_000, 16));
         AtomicLong chunkBytes = new AtomicLong();
         AtomicInteger deltaBytes = new AtomicInteger();
-        fleet.network.drop((_, _, envelope) -> {
+        fleet.network.observe((_, _, envelope) -> {
             CatalogMessage message = envelope.getCatalog();
             deltaBytes.accumulateAndGet(message.getVersionTransfer().getDelta().getSize(), Math::max);
             chunkBytes.addAndGet(message.getChunk().getData().size());
-            return false;
         });
 
         CompletableFuture<CatalogResponse> response =

@@ -138,11 +138,10 @@ class VersionHandoverTest {
         requestHandover(50);
         cluster.upsert("second");
         Set<String> receiverIds = new HashSet<>();
-        cluster.network.drop((_, receiver, envelope) -> {
+        cluster.network.observe((_, receiver, envelope) -> {
             if (envelope.getCatalog().hasForwardedRequest()) {
                 receiverIds.add(receiver);
             }
-            return false;
         });
 
         cluster.await(cluster.startCall("coordinator-1", createUpsert("third"), TestCluster.ADMIN));
