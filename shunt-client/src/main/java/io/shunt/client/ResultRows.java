@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ResultRow;
 import io.shunt.api.RowKey;
 import io.shunt.api.Verdict;
+import io.shunt.protocol.EncodedRows;
 import io.shunt.protocol.RowVerdictCodec;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.wire.RowVerdict;
@@ -15,7 +16,7 @@ import java.util.Map;
 import java.util.RandomAccess;
 
 /** An immutable list that converts each row when it is read, so that a large result does not stall the event loop. */
-final class ResultRows extends AbstractList<ResultRow> implements RandomAccess {
+final class ResultRows extends AbstractList<ResultRow> implements RandomAccess, EncodedRows {
     private final List<ByteString> rows;
     private final List<String> scorerNames;
 
@@ -27,6 +28,16 @@ final class ResultRows extends AbstractList<ResultRow> implements RandomAccess {
     @Override
     public int size() {
         return rows.size();
+    }
+
+    @Override
+    public ByteString getEncodedRow(int index) {
+        return rows.get(index);
+    }
+
+    @Override
+    public List<String> getScorerNames() {
+        return scorerNames;
     }
 
     @Override

@@ -2,9 +2,15 @@ package io.shunt.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
+import io.shunt.api.RuleMatcher;
+import io.shunt.api.Scan;
+import io.shunt.api.Verdict;
 import io.shunt.protocol.Component;
+import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.Metrics;
 import io.shunt.protocol.Peer;
+import io.shunt.protocol.RowVerdictCodec;
 import io.shunt.protocol.Tokens;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClientMessage;
@@ -12,7 +18,6 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultSummary;
-import io.shunt.protocol.wire.RowVerdict;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.transport.NettyEventLoop;
 import java.io.IOException;
@@ -20,6 +25,8 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Instant;
+import java.util.List;
 
 /**
  * Loads and compiles the HTTP path, which would otherwise take a process's first queries past their deadline. It sends
@@ -71,18 +78,23 @@ public final class HttpWarmUp {
     private static final class FixedAnswers implements Component {
         private final ResultSummary result = ResultSummary.newBuilder()
                 .setRuleVersion(1)
-                .setRowCount(1)
-                .setInspectCount(1)
-                .putRuleCounts("ivory", 1)
+                .setRowCount(2)
+                .setInspectCount(2)
+                .putRuleCounts("ivory", 2)
                 .addScorerNames("risk")
-                .addRows(RowVerdict.newBuilder()
-                        .setStation("intake-0")
-                        .addRuleIds("ivory")
-                        .addScores(1)
-                        .build()
-                        .toByteString())
+                // The transcoder accepts the first row and declines the second.
+                .addRows(encodeRow("LF1"))
+                .addRows(encodeRow("LF\"2"))
                 .setStored(true)
                 .build();
+
+        private static ByteString encodeRow(String parcel) {
+            EncodedScan scan = EncodedScan.of(
+                    Scan.builder("intake-0", "1", Instant.EPOCH, parcel).build());
+            var match = new RuleMatcher.Match(Verdict.INSPECT, List.of("ivory"));
+            return new RowVerdictCodec()
+                    .encode(scan.key(), scan.payload(), new int[] {412}, match, /* includesScan= */ false);
+        }
 
         @Override
         public void onMessage(Peer sender, Envelope envelope, long delayNanos) {

@@ -6,11 +6,11 @@ import io.shunt.api.ResultRow;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.ShuntException;
 import io.shunt.api.SweepRequest;
-import io.shunt.json.ResultJson;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.wire.TokenRole;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -53,13 +53,13 @@ final class QueryRoutes {
     }
 
     private static Reply createReply(QueryResult result, @Nullable Boolean stored, long deadlineNanos) {
-        return Reply.ofList(
-                        json -> ResultJson.writeSummaryFields(json, result, stored),
-                        "rows",
-                        result.rows(),
-                        ResultJson::writeRow)
-                .withHeldBytes(estimateHeldBytes(result))
-                .withDeadline(deadlineNanos);
+        return new Reply(
+                200,
+                Reply.JSON_TYPE,
+                Map.of(),
+                estimateHeldBytes(result),
+                deadlineNanos,
+                target -> new ResultWriter(result, stored, target)::writePart);
     }
 
     /** Weighs a sample of the rows, because a result can have millions and decodes each when it is read. */

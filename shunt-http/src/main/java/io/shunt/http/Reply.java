@@ -36,7 +36,7 @@ record Reply(
     static final int ESTIMATED_ITEM_BYTES = 100;
 
     private static final Logger LOG = LoggerFactory.getLogger(Reply.class);
-    private static final int ITEMS_PER_PART = 64;
+    static final int ITEMS_PER_PART = 64;
 
     @FunctionalInterface
     interface Body {
@@ -123,13 +123,5 @@ record Reply(
 
     Reply withHeaders(Map<String, String> newHeaders) {
         return new Reply(status, contentType, newHeaders, heldBytes, deadlineNanos, body);
-    }
-
-    Reply withHeldBytes(long newHeldBytes) {
-        return new Reply(status, contentType, headers, newHeldBytes, deadlineNanos, body);
-    }
-
-    Reply withDeadline(long newDeadlineNanos) {
-        return new Reply(status, contentType, headers, heldBytes, newDeadlineNanos, body);
     }
 }

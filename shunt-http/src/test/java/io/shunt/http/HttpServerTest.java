@@ -9,8 +9,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.shunt.api.ErrorCode;
+import io.shunt.api.ResultRow;
 import io.shunt.http.RawConnection.RawResponse;
 import io.shunt.http.TestServer.Received;
+import io.shunt.json.JsonOutput;
+import io.shunt.json.ResultJson;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.RowVerdictCodec;
 import io.shunt.protocol.wire.CatalogResponse;
@@ -30,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -275,6 +279,22 @@ class HttpServerTest {
         connection.close();
 
         assertThat(server.takeMessage().message().getCancelRequestId()).isEqualTo(requestId);
+    }
+
+    @Test
+    void listsTranscodedAndDecodedRowsInOrder() throws Exception {
+        List<ResultRow> rows = IntStream.range(0, 200)
+                .mapToObj(index -> RowTranscoderTest.createRow((index % 5 < 2 ? "\"" : "P") + index))
+                .toList();
+        Response.Builder response = createResult(0);
+        rows.forEach(row -> response.getResultBuilder().addRows(RowTranscoderTest.encodeRow(row, false)));
+        RawConnection connection = start(TestServer.LIMITS).send(formatPost("/v1/sweep", SWEEP_BODY));
+        server.respond(response);
+
+        assertThat(connection.readResponse().body())
+                .endsWith(rows.stream()
+                        .map(row -> JsonOutput.format(json -> ResultJson.writeRow(json, row)))
+                        .collect(Collectors.joining(",", ",\"rows\":[", "]}")));
     }
 
     @Test
