@@ -33,13 +33,21 @@ final class StoreOperation {
     void start() {
         runStep(() -> {
             if (!decoder.decodePage(engine.scanParser)) {
-                engine.loop.execute(this::start);
+                engine.loop.execute(this::continueDecoding);
             } else if (decoder.hasOnlyStationsOf(engine.topology)) {
                 write();
             } else {
                 writeAfterPin();
             }
         });
+    }
+
+    private void continueDecoding() {
+        if (engine.loop.nanoTime() < request.deadlineNanos()) {
+            start();
+        } else {
+            end(Failures.create(ErrorCode.DEADLINE_EXCEEDED, "the deadline passed while the scans were decoded"));
+        }
     }
 
     /** A station that this coordinator does not know may have just been added, which a pin would reveal. */

@@ -114,6 +114,22 @@ class ScreenTest {
     }
 
     @Test
+    void stopsDecodingAStoreAtItsDeadline() {
+        StoreRequest.Builder store = StoreRequest.newBuilder();
+        for (int index = 0; index < 20_000; index++) {
+            store.addScans(ScanCodec.encode(Scan.builder("intake-0", "id-" + index, TestCluster.NOW, "parcel")
+                    .build()));
+        }
+        var loop = cluster.coordinatorNode.getLoop();
+        loop.setAfterEachEvent(() -> loop.consumeCpu(1_000_000));
+
+        long requestId = cluster.submit(Request.newBuilder().setStore(store), 20);
+
+        assertThat(cluster.await(requestId).getFailure().getCode()).isEqualTo("DEADLINE_EXCEEDED");
+        assertThat(cluster.writtenScans).isEmpty();
+    }
+
+    @Test
     void answersAStoreWhoseStationBecomesKnownWhileItsOwnPinIsLost() {
         ClusterState.Builder state = cluster.topology.getState().toBuilder().setEpoch(1);
         state.addGroups(state.getGroups(0).toBuilder().setId(1).clearStations().addStations("intake-9"));
