@@ -187,6 +187,7 @@ public final class ScanReplica implements Component, ScanSource {
     private void write(Peer sender, WriteRequest request) {
         TimeRange acceptedRange = getAcceptedRange();
         List<PendingAck> pendingAcks = new ArrayList<>(request.getBatchesCount());
+        int byteCount = 0;
         for (WriteBatch batch : request.getBatchesList()) {
             GroupReplica replica = replicaByGroupId.get(batch.getGroupId());
             RowBuffer rows = incomingRows.load(batch.getRows());
@@ -202,11 +203,12 @@ public final class ScanReplica implements Component, ScanSource {
                 }
                 return accepted;
             }));
+            byteCount += rows.getSize();
             pendingAcks.add(new PendingAck(replica, replica.getIncarnation(), ack));
         }
         if (!pendingAcks.isEmpty()) {
             // A duplicate waits too, because its first copy may not be durable yet.
-            store.writer.runAfterCommit(() -> addAcks(sender, pendingAcks));
+            store.writer.runAfterWrite(byteCount, () -> addAcks(sender, pendingAcks));
         }
     }
 

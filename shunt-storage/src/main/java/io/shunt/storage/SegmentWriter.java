@@ -23,6 +23,11 @@ final class SegmentWriter {
     /** The interval after a commit with one waiter, because a sequential caller gains nothing from a delay. */
     private static final long MIN_COMMIT_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
 
+    /** With concurrent writes, a commit of about 128 KiB is followed by the longest interval. */
+    private static final long INTERVAL_NANOS_PER_BYTE = 150;
+    /** Writes count as concurrent for this long after one has arrived while another was waiting. */
+    private static final long CONCURRENCY_WINDOW_NANOS = MILLISECONDS.toNanos(200);
+
     private static final int TARGET_SEGMENT_BYTES = 4 << 20;
     private static final int MAX_WAITER_COUNT = 16_384;
     private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
@@ -60,6 +65,8 @@ final class SegmentWriter {
     private boolean suspended = true;
     private boolean writing;
     private long earliestStartNanos;
+    private long concurrentUntilNanos;
+    private long unchargedWriteBytes;
     /** The segment that receives the next commit, or 0 if that commit starts a new one. */
     private int segmentId;
 
@@ -97,6 +104,15 @@ final class SegmentWriter {
     void append(byte[] rows, int offset) {
         next.rows.append(rows, offset);
         scheduleCommit();
+    }
+
+    /** Like {@link #runAfterCommit}, for a coordinator's write of {@code byteCount} bytes. Only such bytes pace commits. */
+    void runAfterWrite(int byteCount, Runnable action) {
+        if (!next.waiters.isEmpty() || !current.waiters.isEmpty()) {
+            concurrentUntilNanos = loop.nanoTime() + CONCURRENCY_WINDOW_NANOS;
+        }
+        unchargedWriteBytes += byteCount;
+        runAfterCommit(action);
     }
 
     /** Runs {@code action} when every row appended so far is durable, which can be within this call. */
@@ -170,14 +186,23 @@ final class SegmentWriter {
         }
         writing = true;
         // A token bucket: idle time earns one interval of credit, so that sparse writes are not delayed.
-        // The cost is quadratic, because a linear one lets independent writes commit alone up to 250 a second.
-        long waiterCount = Math.max(1, current.waiters.size());
-        earliestStartNanos = Math.max(earliestStartNanos, loop.nanoTime() - MAX_COMMIT_INTERVAL_NANOS)
-                + Math.min(MAX_COMMIT_INTERVAL_NANOS, waiterCount * waiterCount * MIN_COMMIT_INTERVAL_NANOS);
+        long nowNanos = loop.nanoTime();
+        earliestStartNanos =
+                Math.max(earliestStartNanos, nowNanos - MAX_COMMIT_INTERVAL_NANOS) + computeIntervalNanos(nowNanos);
+        unchargedWriteBytes = 0;
         int id = segmentId;
         int offset = segmentLength;
         RowBuffer rows = current.rows;
         executor.submit(() -> writeRows(id, offset, rows, timestamp), this::finishCommit, this::retryCommit);
+    }
+
+    /** Returns the time that the current commit takes from the token bucket. */
+    private long computeIntervalNanos(long nowNanos) {
+        // The cost is quadratic, because a linear one lets independent writes commit alone up to 250 a second.
+        long waiterCount = Math.max(1, current.waiters.size());
+        long waiterNanos = waiterCount * waiterCount * MIN_COMMIT_INTERVAL_NANOS;
+        long byteNanos = nowNanos < concurrentUntilNanos ? INTERVAL_NANOS_PER_BYTE * unchargedWriteBytes : 0;
+        return Math.min(MAX_COMMIT_INTERVAL_NANOS, Math.max(waiterNanos, byteNanos));
     }
 
     /** Runs on the executor's thread. */

@@ -48,6 +48,31 @@ class QuorumWriterTest {
     }
 
     @Test
+    void pacesLargeWritesThatSeldomOverlap() {
+        List<Write> writes = new ArrayList<>();
+        for (int index = 0; index < 100; index++) {
+            for (int count = index % 10 == 0 ? 2 : 1; count > 0; count--) {
+                writes.add(cluster.startWrite(cluster.createScans(1_500), Duration.ofMillis(25)));
+            }
+            cluster.runFor(Duration.ofMillis(10));
+        }
+        cluster.runFor(Duration.ofMillis(25));
+
+        assertThat(writes).allMatch(write -> "CONFIRMED".equals(write.outcome));
+        assertThat(cluster.get(0).getMetric("storage_commits_total")).isBetween(50L, 56L);
+    }
+
+    @Test
+    void doesNotPaceASequentialCallerByBytes() {
+        for (int index = 0; index < 20; index++) {
+            Write write = cluster.startWrite(cluster.createScans(1_500), Duration.ofSeconds(1));
+            cluster.runFor(Duration.ofMillis(5));
+
+            assertThat(write.outcome).isEqualTo("CONFIRMED");
+        }
+    }
+
+    @Test
     void sendsOneMessagePerReplicaForAllWritesOfAFlush() {
         cluster.addStation(4, 0, 1, 2);
         cluster.waitUntilAllReady();
