@@ -82,3 +82,8 @@ Neither had a violation. The real run shared 32 cores with a load average of 70 
   that path still missed up to 14% of the next 10 s on the loaded machine, and none afterwards.
 - The first screen took 135 to 142 ms in class initialization. Preloading on another thread during the connection brought
   that to 16 to 34 ms.
+
+## Restarts of a split sweep's parts
+
+While one part had pinned a version that the others did not get, they repeated back to back: 250 times in 300 ms on the virtual clock,
+with answers after 1 ms. Restarts for one version are now 5, 10, 20 ms and so on apart, which gives 7 requests. The first is still immediate.

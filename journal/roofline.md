@@ -101,7 +101,7 @@ A thread's cost is its scheduler time over 8 or 9 of those seconds. Profiles are
 | 7 | | 180,000 | 30.1 | 13.0, 9.8, 6.2, 1.1 | 0 of 1,079,353 |
 
 No rate above 180,000 scans/s was tried with the final code. The hypervisor stole 2 and 7 s in runs 6 and 7. Three other runs lost about
-15 cores to it and missed 22% to 93%; they are not listed. Run 5 had one violation of P6, in the cold load generator's first 30 ms of traffic.
+15 cores to it and missed 22% to 93%; they are not listed. Run 5 had one violation of P6, in the cold load generator's first 30 ms of traffic ([client-deadline.md](client-deadline.md)).
 
 The rate changes between runs, so the gain of each change is taken from the thread that it affects.
 
@@ -144,7 +144,7 @@ By thread in run 7, in µs for each scan:
 | Coordinator loops | 11.6 | In run 4, a fifth was sending and receiving, and the rest was flat and led by cache misses. Pages of a sweep as one array, and one cost sample for each block of cheap rows |
 | Rule workers | 5.5 | Matching is half of a slice, and creating the `Scan` for the scorer over a quarter |
 | Intake loops | 4.5 | Fewer wake-ups |
-| Commits | 3.8 | With fewer writers for each replica, few commits have a second waiter, and a node now makes 120 a second instead of 52. Pacing by bytes should return to the 2.2 of run 5 |
+| Commits | 3.8 | With fewer writers for each replica, few commits have a second waiter, and a node now makes 120 a second instead of 52. [Pacing by bytes](scan-commit.md#pacing-by-bytes) has since saved 1.7 |
 | Compilers | 2.5 | A longer run |
 | Catalog replicas, decision log, collections | 1.1, 0.5, 0.4 | |
 

@@ -59,3 +59,18 @@ fifth of the node's CPU. Direct I/O is the remaining option.
 
 At 60,000 rows/s on a node, a second's rows were too large for the cache to reuse their buffer, and collections were 9% of the samples.
 The limit for reuse is now 16 MiB. Its gain was not measured.
+
+## Pacing by bytes
+
+On `engine-overhead` few coordinators write to each replica, so most commits had one waiter and were not paced. A commit now also costs
+150 ns for each byte that coordinators wrote. Two replicas of each group had the change and two did not, so both sides wrote the same
+rows in the same run. The sides were swapped for the second run. Cells are the mean and range of 4 nodes in 3 windows of 3 s.
+
+| Variant | Scans/s | Write thread without, ms/s | With, ms/s | Gain for each scan |
+| --- | --- | --- | --- | --- |
+| Every commit below 512 KiB | 180,000 | 58 (41 to 71) | 36 (33 to 39) | 1.0 µs |
+| **Only within 200 ms of two overlapping writes, and no repaired rows** | 160,000 | 79 (73 to 85) | 45 (42 to 48) | 1.7 µs |
+
+By arithmetic, the first variant would hold a sequential caller to 50 stores a second and slow a recovery, so it was not kept.
+The cost is up to 20 ms before a screen is confirmed, as with many writers; that latency was measured only on the virtual clock.
+Commits below 27 KB are not affected. Both runs were stopped before their histories were checked.
