@@ -14,8 +14,7 @@ import java.util.Deque;
 final class ReplicaLink {
     static final long MIN_RETRY_NANOS = MILLISECONDS.toNanos(100);
     static final long MAX_RETRY_NANOS = SECONDS.toNanos(1);
-
-    private static final int MAX_MESSAGE_BYTES = 512 << 10;
+    static final int MAX_MESSAGE_BYTES = 512 << 10;
 
     private record QueuedBatch(Batch batch, int replicaIndex) {}
 

@@ -111,7 +111,8 @@ final class SegmentWriter {
         if (!next.waiters.isEmpty() || !current.waiters.isEmpty()) {
             concurrentUntilNanos = loop.nanoTime() + CONCURRENCY_WINDOW_NANOS;
         }
-        unchargedWriteBytes += byteCount;
+        // A full message is part of a bulk write, whose later messages would only be delayed.
+        unchargedWriteBytes += byteCount < ReplicaLink.MAX_MESSAGE_BYTES ? byteCount : 0;
         runAfterCommit(action);
     }
 

@@ -73,6 +73,25 @@ class QuorumWriterTest {
     }
 
     @Test
+    void doesNotPaceFullMessagesByBytes() {
+        cluster.startWrite(cluster.createScans(1), Duration.ofSeconds(1));
+        cluster.store(cluster.createScans(1));
+        cluster.runFor(Duration.ofMillis(50));
+
+        for (int index = 0; index < 10; index++) {
+            List<EncodedScan> scans = new ArrayList<>();
+            for (int byteCount = 0; byteCount < ReplicaLink.MAX_MESSAGE_BYTES; ) {
+                scans.addAll(cluster.createScans(1));
+                byteCount += Rows.HEADER_BYTES + scans.getLast().payload().size();
+            }
+            Write write = cluster.startWrite(scans, Duration.ofSeconds(1));
+            cluster.runFor(Duration.ofMillis(5));
+
+            assertThat(write.outcome).isEqualTo("CONFIRMED");
+        }
+    }
+
+    @Test
     void sendsOneMessagePerReplicaForAllWritesOfAFlush() {
         cluster.addStation(4, 0, 1, 2);
         cluster.waitUntilAllReady();
