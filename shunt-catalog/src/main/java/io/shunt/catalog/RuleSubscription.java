@@ -39,12 +39,6 @@ public final class RuleSubscription implements Component, RuleVersions {
     private static final long MIN_FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(40);
     private static final long MAX_FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
 
-    /** Busy workers start a change of this size at random times, because its download and collections are not paced. */
-    private static final int MIN_STAGGERED_BYTES = 512 << 10;
-
-    private static final long MAX_STAGGER_NANOS = MILLISECONDS.toNanos(350);
-    private static final double FULL_STAGGER_UTILIZATION = 0.5;
-
     private final NodeContext context;
     private final BackgroundExecutor background;
     private final IndexCache indexCache;
@@ -213,15 +207,7 @@ public final class RuleSubscription implements Component, RuleVersions {
                     hasInstallFailed = true;
                     retry(source, MAX_FETCH_TIMEOUT_NANOS);
                 });
-        Runnable download =
-                () -> blobs.download(source, transfer.getDelta(), build, () -> retry(source, MIN_FETCH_TIMEOUT_NANOS));
-        if (version > activeVersion && transfer.getDelta().getSize() >= MIN_STAGGERED_BYTES) {
-            double busyShare = Math.min(1, load.getUtilization() / FULL_STAGGER_UTILIZATION);
-            context.loop()
-                    .schedule((long) (context.loop().random().nextDouble() * busyShare * MAX_STAGGER_NANOS), download);
-        } else {
-            download.run();
-        }
+        blobs.download(source, transfer.getDelta(), build, () -> retry(source, MIN_FETCH_TIMEOUT_NANOS));
     }
 
     /** The build itself has lowered the measured speed, so the leader gets {@code loadBeforeBuild}. */

@@ -262,17 +262,6 @@ class RuleDistributionTest {
         assertThat(match(worker, cluster.pin("coordinator-0"), "ivory horn")).containsExactly("horn", "ivory");
     }
 
-    @ParameterizedTest
-    @CsvSource({"0, 20000, 0, 100", "0.6, 1000, 0, 20", "0.6, 20000, 150, 400"})
-    void onlyBusyWorkersStaggerTheirStartOfAnImport(float utilization, int ruleCount, long minMillis, long maxMillis) {
-        cluster.upsert("first");
-        setWorkerLoads(utilization, 0, 1);
-
-        assertThat(cluster.measure(() -> cluster.change(createRules("rule", ruleCount), List.of()))
-                        .toMillis())
-                .isBetween(minMillis, maxMillis);
-    }
-
     @Test
     void workersApplyLargeChangeInCompiledForm() {
         assertThat(distributeLargeChange(_ -> {})).containsExactly(true);
