@@ -50,4 +50,27 @@ compares the file with the active version and with the one before. That read rep
 created 32 streams for each modified rule. A replica now keeps its table's predecessor, and equal fields are skipped. Together that gives
 2.82 s (worst 2.83), three runs each, not alternating.
 
-Still open: at 200,000 rules the command takes 15 s against 7 s, and listing 1,000,000 rows takes twice as long over HTTP as through Java.
+## Rows over HTTP, and bulk writes
+
+Three runs, which did not alternate; other builds ran beside them. Cells are the median and the worst of three, in ms.
+
+| Operation | 7e60c12 | 007eea2 | 1bc6007, stopped after 50 s |
+| --- | --- | --- | --- |
+| Sweep 1,000,000 rows, Java | 2,293 (3,639) | 2,690 (2,780) | |
+| The same, HTTP | 4,859 (5,504) | 3,892 (3,927) | |
+| Screen 10,000, HTTP | 135 (168) | 187 (229) | 121 (172) |
+| Store 10,000, Java | 47 (54) | 59 (69) | 48 (54) |
+| Screen 1, command line | 1,233 (1,265) | 716 (764) | 599 (603) |
+
+- **HTTP took 2.6 s more than Java for 1,000,000 rows, and now takes 1.2 s more.** Of the I/O threads' samples, 65% wrote a row's JSON,
+  24% decoded the row, and `RowKey.toString` alone had 18%. `RowTranscoder` copies a row from its wire form to JSON without a string.
+  Rows with escapes, text outside ASCII or a scan, and the merged rows of a gateway's split sweep, still take the general path.
+- **[Pacing by bytes](scan-commit.md#pacing-by-bytes) probably slowed bulk writes**, whose messages overlap one another and so count as
+  concurrent. Full messages are exempt since 1bc6007. Unrelated operations were up to a quarter faster in that run too, so this is not proven.
+- **The command line had not regressed at 7e60c12.** The benchmark's nodes ran from another jar, so in a fresh checkout nothing recorded the
+  class cache of `bin/shunt`. The documented command now uses one jar.
+- **Wrong guess: that relocating the class cache dominates the start.** `shunt --version` took 0.60 to 0.74 s by default, 0.61 to 0.69 s with
+  `-XX:ArchiveRelocationMode=0`, and 0.58 to 0.63 s with `-XX:-AOTReplayTraining` as well, in three alternating runs. Neither was kept.
+
+Still open: the command line on large inputs. Of the samples of an import of 200,000 rules, 34% read and validate the file, 31% compare it
+with two versions, and 10% decode those. Half of an export's are in `CellText.format`.

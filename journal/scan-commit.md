@@ -73,4 +73,4 @@ rows in the same run. The sides were swapped for the second run. Cells are the m
 
 By arithmetic, the first variant would hold a sequential caller to 50 stores a second and slow a recovery, so it was not kept.
 The cost is up to 20 ms before a screen is confirmed, as with many writers; that latency was measured only on the virtual clock.
-Commits below 27 KB are not affected. Both runs were stopped before their histories were checked.
+Commits below 27 KB are not affected, nor are [full messages](interface-timings.md#rows-over-http-and-bulk-writes). Both runs were stopped before their histories were checked.
