@@ -119,9 +119,46 @@ Compiled rules from another release could silently miss matches. Their format th
 
 - The leader is bound by its quota for about 0.9 s: validation, of which a fifth is two SHA-256 passes without an intrinsic and a fifth the sort; two young
   collections of 35 to 70 ms, mostly first touches of the old generation's pages; and Ratis, whose append path runs too rarely to be compiled.
-- A slow leader does not hand over its leadership. In two runs a 20-rule change took 1.2 and 1.5 s at one.
-- A change that directly follows an import waits up to 125 ms for the leader's table to merge, and so misses 250 ms. Merging
-  while the workers build would hide that.
+
+## Slow acknowledgements
+
+**Problem.** The slowest acknowledgement was 9 s on `version-skew` and 15 s on `crash-recovery`, and T5's runs had 8 late changes of 36. I traced
+each step on real processes under cgroup limits. Builds and tests ran on the same machine at a low priority.
+
+| Symptom | Cause in the trace | Change | Result |
+| --- | --- | --- | --- |
+| 15 s | Not the loss of the majority, which lasts 4 s and delayed a change for 2.3 and 3.2 s. A change is due at 93 s, just as the partition ends. It is dropped, the coordinator then answers pings, and the client hedges after half of 30 s. With a partition that ends at each change, two took 15.08 and 15.05 s | Hedge a small change after 1 s, and ping after 25 ms of silence | Two dropped changes on `smoke` took 1.03 and 1.02 s. The full seed 3 was not rerun |
+| 8.4 s, twice in 32 s of `version-skew` | The holders had 9.3 and 9.7 cores for 7.5 and 6.5 busy ones, so the leader waited for the delayed rack. That rack fetched one version after another, so its delays added up | Offer up to 8 deltas for one fetch | One worker's lag was 7, 11, 16 and 19.5 s, and is 5.4 to 7.3 s. This shortened no acknowledgement in that run |
+| | The leader never asked a ready worker for its load again | Poll every 750 ms | 4.8 s at most, with no miss before or after. The load is near the threshold, so the wait ends at a low sample; 8 s remains possible |
+| Imports of 2.56 and 2.18 s | The 24 healthy workers reported 5.7 and 5.4 of their 12 cores, because the build had lowered their measured speed. The leader waited another 530 and 670 ms for the slow rack | Report the load before the build | That wait is 0 to 60 ms. Imports took 1.36 to 1.63 s in four runs |
+| 260 to 320 ms after an import | The table's merge, for which one change waited 84 ms | Merge on bytes and offsets | In three alternating C1 JVMs, the first merge fell from 25 to 43 ms of CPU to 12 to 14 ms, and from 19 to 10 MB. Six of seven such changes took 137 to 247 ms |
+| 1.2 and 1.5 s | The leader is in the slow rack. Forced, it took 1.02 s | It steps down after four stalls | 558 and 386 ms, still late: the election, and the new leader's cold code |
+
+Without a slow leader, the old build had 17 of 18 small changes in time, so that share did not measurably improve. Six runs of the new code,
+three of them with the staggered start below, had 50 of 54: two followed a step-down, one (420 ms) a pause of the leader, and one (286 ms) went
+through a coordinator in the slow rack.
+
+### What failed
+
+- A stall first had to last 30 ms. An idle leader at 0.05 cores is only 15 to 20 ms late, so it was detected during the change, after Ratis had already elected another.
+- I expected the offers of several deltas to end the 8 s waits. The load poll ended them first.
+- **Staggering the workers' start of an import** over 350 ms (commit 5819e80), because all of them download, collect and build at once, which about doubles
+  the median sweep in that second. It is not in the product:
+
+  | Seeds 1, 2, 3 | Commit to activation, ms | Import, s | Median sweep in the worst second, ms | Misses |
+  | --- | --- | --- | --- | --- |
+  | At once | 447, 567, 480 | 1.56, 1.63, 1.57 | 81, 122, 131 | 0, 0, 2 |
+  | Staggered | 602, 769, 670 | 2.05, 2.34, 1.65 | 96, 106, 98 | 0, 1, 0 |
+
+  The two late imports went through a coordinator in the slow rack, and reached validation after 562 and 622 ms instead of about 160.
+
+### Open
+
+- An import during the slow rack can still cost a query or two. A lower `PacedExecutor.MAX_UTILIZATION` was not tried.
+- A client that sends only rule changes does not know which coordinators are slow.
+- A leader that steps down names no successor, which would save the election timeout.
+- A repeated change can be refused while its first attempt is still at a paused coordinator. If another change makes it valid before that coordinator
+  resumes, it takes effect after the refusal. The earlier failover lets shorter pauses do this. It was found by reading, and not observed.
 
 ## A second large import
 

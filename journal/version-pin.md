@@ -80,7 +80,7 @@ there, and 170 to 220 ms on `fanout-tail`, both before the index builds became c
 
 The requested duration follows the slowest sweep of the last seconds, so one slow sweep made the next changes wait 220 ms, which alone nearly
 exhausts T5. The leader now sends each coordinator the successor, and ends the handover when all have answered that they run no older sweep.
-The timer remains as the bound. The model already lets a handover end at any time, and the notice is a pin reply to no request.
+The timer remains as the bound. The notice is a pin reply to no request. A disconnect counts as a consent.
 
 | Option | Assessment |
 | --- | --- |
@@ -90,6 +90,11 @@ The timer remains as the bound. The model already lets a handover end at any tim
 
 In one 20 s run of `version-skew` each, the median handover fell from 92 to 34 ms, and the clients' reruns for a version from 35 to 8.
 The notice also reaches a coordinator whose majority has not applied the activation yet, which probably explains the reruns.
+
+P3 and P4 hold whenever a handover ends, so removing the consent cannot violate them. `models/pin.pml -DCONSENT` therefore checks what the
+consent is for: after an early end, no sweep runs on an earlier version. It holds in 11.7 million states with two versions, and in 3.9 million with
+one version, a restart and a freeze. Four mutations violate it: no consent, a consent to an earlier successor, a consent while an old sweep runs,
+and a consent without learning the successor. I stopped the search with two versions and a freeze at 3 GB.
 
 ## Asking only a majority
 
