@@ -5,8 +5,6 @@ import io.shunt.api.ShuntException;
 import io.shunt.planner.CostModel;
 import io.shunt.planner.NodePool;
 import io.shunt.planner.Policy;
-import io.shunt.protocol.Topology;
-import io.shunt.protocol.wire.NodeRole;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -92,12 +90,10 @@ final class Admission {
         nextAdmissionNanos = nowNanos + (long) (PACED_SHARE * competitorCount * cpuNanos / pool.getCapacity(true));
     }
 
-    void setTopology(Topology topology) {
+    void setFleetSize(int coordinatorCount, int groupCount) {
         // Clients send sweeps to the coordinators that the replica groups prefer.
-        int coordinatorCount = Math.min(
-                topology.getMembers(NodeRole.COORDINATOR).size(),
-                topology.getState().getGroupsCount());
-        competitorCount = coordinatorCount * model.getJoinPool().getSubsetShare();
+        competitorCount =
+                Math.min(coordinatorCount, groupCount) * model.getJoinPool().getSubsetShare();
     }
 
     private long estimateUnqueuedCpuNanos(Sweep sweep) {

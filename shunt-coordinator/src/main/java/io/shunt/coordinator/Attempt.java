@@ -48,6 +48,7 @@ final class Attempt {
     /** Whether another attempt has taken over the rows, while this one may still finish first. */
     boolean duplicated;
 
+    boolean duplicationWasTried;
     int moveCount;
     int committedRowCount;
     long actualCpuNanos;

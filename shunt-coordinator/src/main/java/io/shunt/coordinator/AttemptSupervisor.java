@@ -1,5 +1,6 @@
 package io.shunt.coordinator;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.ErrorCode;
@@ -12,6 +13,7 @@ import io.shunt.planner.Trigger;
 import io.shunt.protocol.wire.TaskOutput;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Watches the score and join attempts of one query, and rewrites the plan when one leaves its validity range. */
 final class AttemptSupervisor {
@@ -25,7 +27,7 @@ final class AttemptSupervisor {
     private static final long MAX_ROW_STALL_NANOS = MILLISECONDS.toNanos(60);
 
     /** Below this utilization of the join workers, a duplicate costs less than the wait for a worker's suspicion. */
-    private static final double MAX_SPARE_UTILIZATION = 0.5;
+    private static final double MAX_DUPLICATION_UTILIZATION = 0.5;
 
     private final Engine engine;
     private final Query query;
@@ -104,10 +106,7 @@ final class AttemptSupervisor {
         } else {
             if (attempt.isQuiet(nowNanos, slackNanos)) {
                 engine.health.probe(attempt.link, nowNanos);
-                if (attempt.moveCount == 0
-                        && engine.model.getJoinPool().getUtilization() < MAX_SPARE_UTILIZATION
-                        && engine.health.isProbeLate(attempt.link, nowNanos)) {
-                    duplicate(attempt, nowNanos);
+                if (duplicateIfProbeIsLate(attempt, nowNanos)) {
                     return;
                 }
             }
@@ -115,23 +114,37 @@ final class AttemptSupervisor {
         }
     }
 
-    private void duplicate(Attempt attempt, long nowNanos) {
+    /** Tries once to duplicate a first attempt before its worker becomes suspect, and returns whether it did. */
+    private boolean duplicateIfProbeIsLate(Attempt attempt, long nowNanos) {
+        if (attempt.moveCount > 0
+                || attempt.duplicationWasTried
+                || engine.model.getJoinPool().getUtilization() >= MAX_DUPLICATION_UTILIZATION
+                || !engine.health.isProbeLate(attempt.link, nowNanos)) {
+            return false;
+        }
+        attempt.duplicationWasTried = true;
         List<Row> rows = attempt.getOwnedRows();
-        Plan<Row> plan = rows.isEmpty() ? null : planAlternative(attempt, rows, createContext(attempt, nowNanos));
-        if (plan != null && isUsable(plan, attempt, nowNanos)) {
+        Plan<Row> plan = findUsablePlan(attempt, rows, createContext(attempt, nowNanos));
+        if (plan != null) {
             pipeline.rewrite(
                     attempt, rows, plan, Trigger.TIME, attempt.describe() + " and its probe are overdue", nowNanos);
         }
+        return plan != null;
     }
 
-    /** Returns whether an alternative avoids the attempt's worker, and those that are suspect or lack the version. */
-    private boolean isUsable(Plan<Row> plan, Attempt attempt, long nowNanos) {
-        return plan.fragments().stream()
+    /** Plans an alternative. Returns null if it uses the attempt's worker, or one that is suspect or lacks the version. */
+    private @Nullable Plan<Row> findUsablePlan(Attempt attempt, List<Row> rows, PlanContext context) {
+        if (rows.isEmpty()) {
+            return null;
+        }
+        Plan<Row> plan = planAlternative(attempt, rows, context);
+        boolean isUsable = plan.fragments().stream()
                 .noneMatch(fragment -> fragment.node().equals(attempt.link.node)
                         || fragment.node().isSuspect()
                         || (fragment.operator().joins()
                                 && engine.policy.routesByVersion()
-                                && fragment.node().lacksVersion(query.getRuleVersion(), nowNanos)));
+                                && fragment.node().lacksVersion(context.ruleVersion(), context.nowNanos())));
+        return isUsable ? plan : null;
     }
 
     /** Re-optimizes a fragment that is later than its plan allowed, or so late that the deadline is at risk. */
@@ -146,22 +159,19 @@ final class AttemptSupervisor {
         }
         attempt.nextReviewNanos = nowNanos + ProgressLimits.getReviewIntervalNanos(slackNanos);
         List<Row> rows = attempt.getOwnedRows();
-        if (rows.isEmpty()) {
-            return;
-        }
         PlanContext context = createContext(attempt, nowNanos);
-        Plan<Row> plan = planAlternative(attempt, rows, context);
-        if (!isUsable(plan, attempt, nowNanos)) {
+        Plan<Row> plan = findUsablePlan(attempt, rows, context);
+        if (plan == null) {
             return;
         }
         long stayNanos = remainingNanos + (attempt.joins() ? 0 : engine.planner.predictDownstreamNanos(rows, context));
         Reoptimizer.Decision decision = Reoptimizer.decide(stayNanos, plan.durationNanos(), slackNanos);
         if (decision != Reoptimizer.Decision.STAY) {
-            if (engine.policy.reshapes()
-                    && starvedNanos > 0
-                    && attempt.link.node.getKnownWaitNanos(nowNanos, query.isSweep()) < 2 * starvedNanos) {
+            boolean isExplainedByQueue =
+                    attempt.link.node.getKnownWaitNanos(nowNanos, query.isSweep()) >= 2 * starvedNanos;
+            if (engine.policy.reshapes() && !isExplainedByQueue) {
                 raiseCostRatios(attempt, rows, nowNanos, slackNanos);
-                plan = planAlternative(attempt, rows, context);
+                plan = requireNonNullElse(findUsablePlan(attempt, rows, context), plan);
             }
             boolean costlierRows =
                     attempt.actualCpuNanos > attempt.fragment.cpuNanos() && attempt.fragment.cpuNanos() > 0;
@@ -179,8 +189,8 @@ final class AttemptSupervisor {
     }
 
     /**
-     * An attempt that stalls without a queue has either a slowed worker or a costly row. Assuming the row splits the
-     * others from it, and sends it to a fast worker, from which it is not moved again as soon.
+     * An attempt that stalls without a queue has either a slowed worker or a costly row. Higher estimates
+     * spread its rows over more and faster workers, from which they are not moved again as soon.
      */
     private void raiseCostRatios(Attempt attempt, List<Row> rows, long nowNanos, long slackNanos) {
         long stalledNanos =
@@ -189,7 +199,7 @@ final class AttemptSupervisor {
                 * attempt.link.node.getNominalSpeed()
                 / Math.max(1, engine.model.estimateCpuNanos(rows, attempt.joins()));
         if (ratio > 1) {
-            rows.forEach(row -> row.costRatio *= (float) ratio);
+            rows.forEach(row -> row.multiplyCostRatio(ratio));
         }
     }
 

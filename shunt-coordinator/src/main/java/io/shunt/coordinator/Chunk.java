@@ -64,8 +64,8 @@ final class Chunk {
         for (int index = 0; index < output.getScoreCpuNanosCount(); index++) {
             Row row = getRow(firstScoredIndex + index);
             // A row that is costly to score is probably as costly to join.
-            row.costRatio =
-                    (float) model.getScoreCosts().getOutlierRatio(row.getStreamHash(), output.getScoreCpuNanos(index));
+            row.setCostRatio(
+                    model.getScoreCosts().getOutlierRatio(row.getStreamHash(), output.getScoreCpuNanos(index)));
             model.getScoreCosts().record(row.getStreamHash(), output.getScoreCpuNanos(index));
             attempt.actualCpuNanos += output.getScoreCpuNanos(index);
         }

@@ -57,12 +57,17 @@ final class Engine {
         context.metrics().registerGauge("buffered_row_bytes", memory::getUsedBytes);
     }
 
+    /** Returns whether the join workers have too little spare CPU time to spend it on packets. */
+    boolean isJoinCongested() {
+        return model.getJoinPool().getUtilization() >= settings.spareUtilization();
+    }
+
     void setTopology(Topology newTopology) {
         if (newTopology.getEpoch() >= topology.getEpoch() && !newTopology.equals(topology)) {
             topology = newTopology;
             coordinatorCount = newTopology.getMembers(NodeRole.COORDINATOR).size();
             health.setTopology(newTopology);
-            admission.setTopology(newTopology);
+            admission.setFleetSize(coordinatorCount, newTopology.getState().getGroupsCount());
         }
     }
 }

@@ -286,31 +286,37 @@ final class GroupRead {
             if (read == null || read.pendingRead == null || read.state != Attempt.State.RUNNING) {
                 return;
             }
-            long slackNanos = sweep.getSlackNanos(nowNanos);
             long elapsedNanos = engine.health.getObservedNanos(read.startNanos, nowNanos);
-            if (engine.policy.recovery() == Policy.Recovery.NONE) {
-                read.requireConnection();
-            } else if (engine.policy.recovery() == Policy.Recovery.HEDGE) {
-                if (state == State.READING && engine.hedgeTimer.tryHedge(read.fragment, true, elapsedNanos)) {
-                    engine.hedgeTimer.recordFirstAttempt(read.fragment, true, elapsedNanos);
-                    abandonRead(read, State.LATE, Trigger.TIME, " is hedged", nowNanos);
-                }
-            } else {
-                long timeoutNanos = engine.health.getSilenceTimeoutNanos();
-                if (read.isQuiet(nowNanos, slackNanos)) {
-                    engine.health.probe(read.link, nowNanos);
-                }
-                if (read.isLost(nowNanos, slackNanos)) {
-                    read.end(Attempt.State.SUPERSEDED, nowNanos);
-                    abandonRead(read, State.IDLE, Trigger.TIME, " no longer has the read", nowNanos);
-                } else if (state == State.READING
-                        && read.link.suspect
-                        && elapsedNanos > ProgressLimits.getSuspectTimeoutNanos(slackNanos)) {
-                    abandonRead(read, State.LATE, Trigger.HEALTH, " is silent", nowNanos);
-                } else if (state == State.READING
-                        && elapsedNanos > Math.max(timeoutNanos, ProgressLimits.getReadTimeoutNanos(slackNanos))) {
-                    abandonRead(read, State.LATE, Trigger.TIME, " has not listed its rows in time", nowNanos);
-                }
+            switch (engine.policy.recovery()) {
+                case REPLAN -> abandonIfLate(read, elapsedNanos, nowNanos);
+                case HEDGE -> hedgeIfLate(read, elapsedNanos, nowNanos);
+                case NONE -> read.requireConnection();
+            }
+        }
+
+        private void hedgeIfLate(Attempt read, long elapsedNanos, long nowNanos) {
+            if (state == State.READING && engine.hedgeTimer.tryHedge(read.fragment, true, elapsedNanos)) {
+                engine.hedgeTimer.recordFirstAttempt(read.fragment, true, elapsedNanos);
+                abandonRead(read, State.LATE, Trigger.TIME, " is hedged", nowNanos);
+            }
+        }
+
+        private void abandonIfLate(Attempt read, long elapsedNanos, long nowNanos) {
+            long slackNanos = sweep.getSlackNanos(nowNanos);
+            long timeoutNanos = engine.health.getSilenceTimeoutNanos();
+            if (read.isQuiet(nowNanos, slackNanos)) {
+                engine.health.probe(read.link, nowNanos);
+            }
+            if (read.isLost(nowNanos, slackNanos)) {
+                read.end(Attempt.State.SUPERSEDED, nowNanos);
+                abandonRead(read, State.IDLE, Trigger.TIME, " no longer has the read", nowNanos);
+            } else if (state == State.READING
+                    && read.link.suspect
+                    && elapsedNanos > ProgressLimits.getSuspectTimeoutNanos(slackNanos)) {
+                abandonRead(read, State.LATE, Trigger.HEALTH, " is silent", nowNanos);
+            } else if (state == State.READING
+                    && elapsedNanos > Math.max(timeoutNanos, ProgressLimits.getReadTimeoutNanos(slackNanos))) {
+                abandonRead(read, State.LATE, Trigger.TIME, " has not listed its rows in time", nowNanos);
             }
         }
 

@@ -36,9 +36,6 @@ abstract sealed class Query permits Screen, Sweep {
 
     private static final long MIN_REPORTED_STALL_NANOS = MILLISECONDS.toNanos(50);
 
-    /** A late query with many requests always has one about to expire, for which every worker would reject it. */
-    private static final long MIN_SHARED_SLACK_NANOS = MILLISECONDS.toNanos(50);
-
     final Engine engine;
     final QueryScheduler scheduler;
     final long arrivalNanos;
@@ -47,17 +44,8 @@ abstract sealed class Query permits Screen, Sweep {
 
     final List<Row> rows = new ArrayList<>();
 
-    /** The earliest deadline of the requests. It advances when that one has passed. */
-    private long deadlineNanos;
-
-    private long latestDeadlineNanos = Long.MIN_VALUE;
-    private int waitingRequestCount;
-    private int openRequestCount;
     private Cancellable pinRequest = () -> {};
     private @Nullable Pin pin;
-    /** The version that joins use until the pin confirms it. No result depends on it before that. */
-    private @Nullable Pin assumedPin;
-
     private long pinnedAtNanos = -1;
     private long progressReportedAtNanos;
     private long reservedBytes;
@@ -69,24 +57,19 @@ abstract sealed class Query permits Screen, Sweep {
         this.engine = engine;
         this.scheduler = scheduler;
         this.arrivalNanos = firstClient.arrivalNanos();
-        this.deadlineNanos = firstClient.deadlineNanos();
         this.progressReportedAtNanos = arrivalNanos;
         this.pipeline = new RowPipeline(engine, this);
     }
 
-    abstract List<? extends QueryRequest> getRequests();
+    abstract RequestSet<?> getRequests();
 
     abstract boolean isSweep();
 
     /** Starts the work that does not need the pin. */
     abstract void onStart(long nowNanos);
 
-    /** Returns the version that this query uses: the pinned one, or its successor. */
-    Pin chooseVersion(Pin newPin, long nowNanos) {
-        return newPin;
-    }
-
-    abstract void onPinned(Pin pin, long nowNanos);
+    /** Calls {@link #setPin}, unless the requests move to another query. */
+    abstract void onPinned(Pin newPin, long nowNanos);
 
     /** Called on each tick. */
     abstract void superviseInput(long nowNanos);
@@ -108,32 +91,14 @@ abstract sealed class Query permits Screen, Sweep {
         runStep(nowNanos, () -> {
             engine.model.refresh(nowNanos, engine.newestRuleVersion);
             engine.admission.checkQueue(this, nowNanos);
-            pinRequest = pins.add(this::setPin);
+            pinRequest = pins.add(this::receivePin);
             onStart(nowNanos);
         });
     }
 
-    /** Starts the query, and lets its joins overlap with its pin, which is expected to equal {@code expectedPin}. */
-    final void startAhead(PinRounds pins, Pin expectedPin, long nowNanos) {
-        assumedPin = expectedPin;
-        start(pins, nowNanos);
-    }
-
-    /** Starts the query with the pin that its requests got in an earlier query. */
-    final void startPinned(Pin earlierPin, long nowNanos) {
-        pin = earlierPin;
-        pinnedAtNanos = nowNanos;
-        runStep(nowNanos, () -> onStart(nowNanos));
-    }
-
-    /** Abandons a query whose joins used another version than that of {@code newPin}. */
-    void rerunWith(Pin newPin, long nowNanos) {
-        throw new IllegalStateException("only a screen can start ahead of its pin");
-    }
-
     final void tick(long nowNanos) {
         boolean pinTimedOut = pin == null && nowNanos - arrivalNanos > MAX_PIN_WAIT_NANOS;
-        if (isRunning() && (pinTimedOut || nowNanos >= deadlineNanos)) {
+        if (isRunning() && (pinTimedOut || getRequests().isAnyExpired(nowNanos))) {
             expireRequests(pinTimedOut ? Long.MAX_VALUE : nowNanos, nowNanos);
         }
         runStep(nowNanos, () -> {
@@ -145,20 +110,8 @@ abstract sealed class Query permits Screen, Sweep {
         });
     }
 
-    /** Fails the waiting requests whose deadline is at most {@code maxDeadlineNanos}. */
     private void expireRequests(long maxDeadlineNanos, long nowNanos) {
-        long nextDeadlineNanos = Long.MAX_VALUE;
-        for (QueryRequest request : getRequests()) {
-            long requestDeadlineNanos = request.client.deadlineNanos();
-            if (request.isWaiting() && requestDeadlineNanos <= maxDeadlineNanos) {
-                request.fail(getTimeoutFailure(requestDeadlineNanos, nowNanos), nowNanos);
-            } else if (request.isWaiting()) {
-                nextDeadlineNanos = Math.min(nextDeadlineNanos, requestDeadlineNanos);
-            }
-        }
-        if (isRunning()) {
-            deadlineNanos = nextDeadlineNanos;
-        }
+        getRequests().expire(maxDeadlineNanos, request -> request.failWithTimeout(nowNanos));
     }
 
     /**
@@ -180,11 +133,7 @@ abstract sealed class Query permits Screen, Sweep {
     }
 
     final void sendProgress() {
-        for (QueryRequest request : getRequests()) {
-            if (request.isWaiting()) {
-                request.sendProgress();
-            }
-        }
+        getRequests().forEachWaiting(QueryRequest::sendProgress);
     }
 
     final void onOutput(Attempt attempt, TaskOutput output, long nowNanos) {
@@ -207,11 +156,11 @@ abstract sealed class Query permits Screen, Sweep {
 
     /** Applies one event, then starts what it made possible. Any exception ends this query and no other. */
     final void runStep(long nowNanos, Runnable step) {
-        if (isRunning() && nowNanos >= deadlineNanos && isShared()) {
+        if (isRunning() && getRequests().isAnyExpired(nowNanos) && isShared()) {
             expireRequests(nowNanos, nowNanos);
         }
         // The tick ends an expired query, after the input that may hold its cancellation has been read.
-        if (!isRunning() || nowNanos >= deadlineNanos) {
+        if (!isRunning() || getRequests().isAnyExpired(nowNanos)) {
             return;
         }
         try {
@@ -237,23 +186,23 @@ abstract sealed class Query permits Screen, Sweep {
         return pin != null && isInputKnown() && pipeline.getJoinedCount() == rows.size();
     }
 
-    private void setPin(Pin newPin) {
+    private void receivePin(Pin newPin) {
         long nowNanos = engine.loop.nanoTime();
         runStep(nowNanos, () -> {
             if (newPin.ruleVersion() == 0) {
                 throw new ShuntException(
                         ErrorCode.NO_RULE_VERSION, "the catalog has no rule version yet; import rules first");
             }
-            if (assumedPin != null
-                    && (assumedPin.ruleVersion() != newPin.ruleVersion()
-                            || !assumedPin.contentHash().equals(newPin.contentHash()))) {
-                rerunWith(newPin, nowNanos);
-                return;
-            }
-            pin = chooseVersion(newPin, nowNanos);
-            pinnedAtNanos = nowNanos;
-            onPinned(pin, nowNanos);
+            onPinned(newPin, nowNanos);
         });
+    }
+
+    final void setPin(Pin newPin, long nowNanos) {
+        if (pin != null) {
+            throw new IllegalStateException("the query is already pinned to rule_version=" + pin.ruleVersion());
+        }
+        pin = newPin;
+        pinnedAtNanos = nowNanos;
     }
 
     final @Nullable Pin getPin() {
@@ -261,13 +210,13 @@ abstract sealed class Query permits Screen, Sweep {
     }
 
     /** Returns the version for joins, or null if they have to wait. */
-    final @Nullable Pin getJoinPin() {
-        return pin == null ? assumedPin : pin;
+    @Nullable
+    Pin getJoinPin() {
+        return pin;
     }
 
-    /** Returns the time until the earliest deadline, unless that is too close to plan for and a later one is not. */
     final long getSlackNanos(long nowNanos) {
-        return Math.max(deadlineNanos - nowNanos, Math.min(latestDeadlineNanos - nowNanos, MIN_SHARED_SLACK_NANOS));
+        return getRequests().getSlackNanos(nowNanos);
     }
 
     final PlanContext createPlanContext(long nowNanos, @Nullable NodeModel replacedNode, int moveCount) {
@@ -325,37 +274,19 @@ abstract sealed class Query permits Screen, Sweep {
         history.addRevision(nowNanos, trigger, reason, rewrites, replacedAttempt, pipeline.getCheckpointedCount());
     }
 
-    /** Accounts for a request that the subclass has added. */
-    final void countRequest(QueryRequest request) {
-        deadlineNanos = Math.min(deadlineNanos, request.client.deadlineNanos());
-        latestDeadlineNanos = Math.max(latestDeadlineNanos, request.client.deadlineNanos());
-        waitingRequestCount++;
-        openRequestCount++;
-    }
-
-    /** Accounts for a waiting request that has moved to another query. */
-    final void uncountRequest(long nowNanos) {
-        waitingRequestCount--;
-        closeRequest(nowNanos);
-    }
-
     final void onResponding(long nowNanos) {
-        waitingRequestCount--;
+        getRequests().recordResponding();
         endAttempts(Attempt.State.SUPERSEDED, nowNanos);
-    }
-
-    final void onRequestEnded(QueryRequest request, boolean wasWaiting, long nowNanos) {
-        waitingRequestCount -= wasWaiting ? 1 : 0;
-        closeRequest(nowNanos);
-        scheduler.onRequestEnded(request);
     }
 
     void fail(Failure failure, long nowNanos) {
         getRequests().forEach(request -> request.fail(failure, nowNanos));
     }
 
-    private void closeRequest(long nowNanos) {
-        if (--openRequestCount == 0) {
+    /** Called when a request has ended or has moved to another query. The last one ends this query. */
+    final void onRequestClosed(boolean wasWaiting, long nowNanos) {
+        getRequests().recordClosed(wasWaiting);
+        if (isEnded()) {
             endAttempts(Attempt.State.UNFINISHED, nowNanos);
             pinRequest.cancel();
             engine.admission.remove(this);
@@ -409,11 +340,11 @@ abstract sealed class Query permits Screen, Sweep {
     }
 
     final boolean isRunning() {
-        return waitingRequestCount > 0;
+        return getRequests().hasWaiting();
     }
 
     final boolean isEnded() {
-        return openRequestCount == 0;
+        return !getRequests().hasOpen();
     }
 
     final boolean isShared() {
@@ -427,11 +358,6 @@ abstract sealed class Query permits Screen, Sweep {
 
     final int getReplanCount() {
         return history.getReplanCount();
-    }
-
-    /** Returns the id that the parts of a split sweep share, or 0. */
-    long getSharedQueryId() {
-        return 0;
     }
 
     abstract boolean listsClearRows();

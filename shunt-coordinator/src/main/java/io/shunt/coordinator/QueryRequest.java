@@ -24,6 +24,7 @@ sealed class QueryRequest implements EndedQuery permits ScreenRequest {
     /** In the order of the result. */
     List<Row> rows = List.of();
 
+    private final long queryId;
     private final boolean explain;
     private int earlierReplanCount;
     private boolean responding;
@@ -31,16 +32,23 @@ sealed class QueryRequest implements EndedQuery permits ScreenRequest {
     private long endNanos = -1;
     private @Nullable Failure failure;
 
-    QueryRequest(Query query, ClientRequest client, boolean explain) {
+    // A shared query keeps running after this request has ended.
+    private long finalRuleVersion;
+    private int finalReplanCount;
+
+    /** {@code parentQueryId} is the id that the parts of a split sweep have in common, or 0. */
+    QueryRequest(Query query, ClientRequest client, boolean explain, long parentQueryId) {
         this.query = query;
         this.client = client;
         this.explain = explain;
         this.executionId = query.engine.loop.random().nextLong();
+        this.queryId = parentQueryId != 0 ? parentQueryId : executionId;
     }
 
     /** Leaves the present query, which has been abandoned. */
-    final void moveTo(Query newQuery) {
+    final void moveTo(Query newQuery, long nowNanos) {
         earlierReplanCount = getReplanCount();
+        query.onRequestClosed(/* wasWaiting= */ true, nowNanos);
         query = newQuery;
     }
 
@@ -73,17 +81,24 @@ sealed class QueryRequest implements EndedQuery permits ScreenRequest {
         }
     }
 
-    /** Ends the request without a response, because the client gave up {@code delayNanos} ago. */
+    final void failWithTimeout(long nowNanos) {
+        fail(query.getTimeoutFailure(client.deadlineNanos(), nowNanos), nowNanos);
+    }
+
+    /** Ends the request without a response, because the client cancelled it {@code delayNanos} ago. */
     final void cancel(long nowNanos, long delayNanos) {
-        // A client that gives up near the deadline has timed out; one that gives up earlier has failed over.
+        // A client that cancels near the deadline has timed out; one that cancels earlier has failed over.
         cancelled = client.deadlineNanos() - (nowNanos - delayNanos) > client.getTimeoutNanos() / 10;
         failure = query.getTimeoutFailure(client.deadlineNanos(), nowNanos);
         end(nowNanos);
     }
 
     final void end(long nowNanos) {
+        finalRuleVersion = getRuleVersion();
+        finalReplanCount = getReplanCount();
         endNanos = nowNanos;
-        query.onRequestEnded(this, !responding, nowNanos);
+        query.onRequestClosed(!responding, nowNanos);
+        query.scheduler.onRequestEnded(this);
     }
 
     /** Returns whether neither a result nor a failure has been decided. */
@@ -101,7 +116,7 @@ sealed class QueryRequest implements EndedQuery permits ScreenRequest {
 
     @Override
     public final long getQueryId() {
-        return query.getSharedQueryId() != 0 ? query.getSharedQueryId() : executionId;
+        return queryId;
     }
 
     @Override
@@ -121,12 +136,12 @@ sealed class QueryRequest implements EndedQuery permits ScreenRequest {
 
     @Override
     public final long getRuleVersion() {
-        return query.getRuleVersion();
+        return isEnded() ? finalRuleVersion : query.getRuleVersion();
     }
 
     @Override
     public final int getReplanCount() {
-        return earlierReplanCount + query.getReplanCount();
+        return isEnded() ? finalReplanCount : earlierReplanCount + query.getReplanCount();
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.shunt.coordinator;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.Cancellable;
@@ -21,30 +19,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Starts queries in batches, and checks the running ones on a periodic tick. A batch shares one pin round and one write
  * to each replica, which are most of a screen's packets. An idle coordinator starts a query at once and does not tick.
- * A busy one reads its input only on ticks, because a wake-up with cold caches costs more than the packets that it handles.
+ * {@link BatchPacer} sets the intervals of a busy one.
  */
 final class QueryScheduler {
     private static final int MAX_RUNNING_QUERY_COUNT = 100_000;
-    private static final double MIN_OVERLAP_SHARE = 0.1;
-    private static final double MIN_DEFERRAL_OVERLAP_SHARE = 0.8;
-
-    /** After a batch this large, throughput limits the coordinator more than latency does, so batches are further apart. */
-    private static final int MIN_BULK_REQUEST_COUNT = 64;
-
-    /** Input waits for a tick only while every deadline spans this many ticks. */
-    private static final int MIN_TICKS_PER_DEADLINE = 25;
-
-    /**
-     * Busy coordinators together start one pin round in this time, which is half of what 5 catalog replicas can serve.
-     * Up to about 60 coordinators, batches are further apart anyway. See journal/fleet-growth.md.
-     */
-    private static final long FLEET_PIN_INTERVAL_NANOS = 200_000;
-
-    private static final long SPARE_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
     private final Engine engine;
     private final EventLoop loop;
     private final PinRounds pins;
+    private final BatchPacer pacer;
     private final List<QueryObserver> observers;
     private final Map<ClientRequest.Key, QueryRequest> requestByKey = new LinkedHashMap<>();
     private final List<Query> startedQueries = new ArrayList<>();
@@ -58,24 +41,17 @@ final class QueryScheduler {
 
     private boolean ticking;
     private boolean hasNewSweep;
-    private boolean isUnderBulkLoad;
-    private int arrivedRequestCount;
+
     private Cancellable batchTimer = () -> {};
     private long batchDueNanos = Long.MAX_VALUE;
     private long lastBatchNanos;
     private long successorVersion;
-    private boolean defersInput;
-    /** Whether ticks are twice as frequent and screens are joined ahead of their pin. See journal/real-machines.md. */
-    private boolean favorsLatency;
-
-    private long busyAtNanos;
-    /** The recent share of queries that arrived while another one was running. */
-    private double overlapShare;
 
     QueryScheduler(Engine engine, VersionPinner pinner, List<QueryObserver> observers) {
         this.engine = engine;
         this.loop = engine.loop;
         this.pins = new PinRounds(pinner, loop, this::onPinned);
+        this.pacer = new BatchPacer(engine);
         this.observers = observers;
         pinner.setSweepMonitor(this::hasSweepBefore);
     }
@@ -134,9 +110,9 @@ final class QueryScheduler {
     }
 
     /** Starts a query for requests that are already registered and pinned. */
-    void startPinned(Query query, Pin pin) {
-        startedQueries.add(query);
-        query.startPinned(pin, loop.nanoTime());
+    void startPinned(Screen screen, Pin pin) {
+        startedQueries.add(screen);
+        screen.startPinned(pin, loop.nanoTime());
         startTicking();
     }
 
@@ -147,12 +123,9 @@ final class QueryScheduler {
     }
 
     private void register(QueryRequest request) {
-        overlapShare += ((requestByKey.isEmpty() ? 0 : 1) - overlapShare) / 16;
-        // A sweep shares little with a batch, and has more stages ahead of it.
-        long maxIntervalNanos = request.client.getTimeoutNanos() / (request.isSweep() ? 100 : isUnderBulkLoad ? 8 : 12);
-        requestBatch(Math.min(engine.settings.batchIntervalNanos(), maxIntervalNanos));
+        pacer.recordArrival(!requestByKey.isEmpty());
+        requestBatch(pacer.getBatchIntervalNanos(request));
         requestByKey.put(request.client.key(), request);
-        arrivedRequestCount++;
     }
 
     Cancellable requestPin(Consumer<Pin> onPinned) {
@@ -167,9 +140,7 @@ final class QueryScheduler {
     /** Ensures that a batch starts, no later than {@code intervalNanos} after the previous one. */
     private void requestBatch(long intervalNanos) {
         long nowNanos = loop.nanoTime();
-        // A caller that waits for each answer before its next query would gain nothing from a wait.
-        long dueNanos =
-                overlapShare < MIN_OVERLAP_SHARE ? nowNanos : Math.max(nowNanos, lastBatchNanos + intervalNanos);
+        long dueNanos = pacer.isSequential() ? nowNanos : Math.max(nowNanos, lastBatchNanos + intervalNanos);
         if (dueNanos < batchDueNanos) {
             batchDueNanos = dueNanos;
             scheduleBatch(nowNanos);
@@ -179,7 +150,7 @@ final class QueryScheduler {
     private void scheduleBatch(long nowNanos) {
         batchTimer.cancel();
         // While input waits for ticks, so do batches.
-        if (!defersInput) {
+        if (!pacer.defersInput()) {
             batchTimer = loop.schedule(batchDueNanos - nowNanos, this::runBatch);
         }
     }
@@ -249,7 +220,7 @@ final class QueryScheduler {
             query.tick(nowNanos);
             shortestTimeoutNanos = Math.min(shortestTimeoutNanos, query.getSlackNanos(query.arrivalNanos));
         }
-        if (batchDueNanos <= nowNanos + getTickNanos() / 2) {
+        if (batchDueNanos <= nowNanos + pacer.getTickNanos() / 2) {
             startBatch(nowNanos);
         } else {
             startArrivalsAhead(nowNanos);
@@ -257,23 +228,16 @@ final class QueryScheduler {
         flush();
 
         ticking = !startedQueries.isEmpty() || pins.hasUnsentCallers() || engine.health.isProbing();
-        defersInput = ticking
-                && overlapShare >= MIN_DEFERRAL_OVERLAP_SHARE
-                && shortestTimeoutNanos >= MIN_TICKS_PER_DEADLINE * engine.settings.tickNanos();
-        favorsLatency = checkSpareCapacity(nowNanos) && defersInput;
-        if (defersInput) {
-            loop.deferInput(loop.nanoTime() + getTickNanos());
+        pacer.recordTick(nowNanos, ticking, shortestTimeoutNanos);
+        if (pacer.defersInput()) {
+            loop.deferInput(loop.nanoTime() + pacer.getTickNanos());
         }
         if (ticking) {
-            loop.schedule(getTickNanos(), this::tick);
+            loop.schedule(pacer.getTickNanos(), this::tick);
         }
         if (batchDueNanos != Long.MAX_VALUE) {
             scheduleBatch(nowNanos);
         }
-    }
-
-    private long getTickNanos() {
-        return engine.settings.tickNanos() / (favorsLatency ? 2 : 1);
     }
 
     private void runBatch() {
@@ -288,8 +252,7 @@ final class QueryScheduler {
         batchTimer.cancel();
         lastBatchNanos = nowNanos;
         batchDueNanos = Long.MAX_VALUE;
-        isUnderBulkLoad = arrivedRequestCount >= MIN_BULK_REQUEST_COUNT;
-        arrivedRequestCount = 0;
+        pacer.recordBatch();
         awaitsBatch = false;
         startArrivals(findExpectedPin(), nowNanos);
     }
@@ -304,19 +267,9 @@ final class QueryScheduler {
 
     /** Returns the version with which screens are joined while they wait for their batch and pin, or null. */
     private @Nullable Pin findExpectedPin() {
-        return favorsLatency && engine.newestRuleVersion != 0 && successorVersion <= engine.newestRuleVersion
+        return pacer.favorsLatency() && engine.newestRuleVersion != 0 && successorVersion <= engine.newestRuleVersion
                 ? newestPin
                 : null;
-    }
-
-    /** Returns whether this coordinator and the join workers have had CPU time for more packets for a while. */
-    private boolean checkSpareCapacity(long nowNanos) {
-        if (Screen.hasCheapRows(engine.model)
-                || engine.load.isOverloaded(nowNanos)
-                || engine.model.getJoinPool().getUtilization() >= engine.settings.spareUtilization()) {
-            busyAtNanos = nowNanos;
-        }
-        return nowNanos - busyAtNanos >= SPARE_DELAY_NANOS;
     }
 
     private void startArrivals(@Nullable Pin expectedPin, long nowNanos) {
@@ -326,21 +279,16 @@ final class QueryScheduler {
         startedQueries.addAll(batch);
         for (Query query : batch) {
             hasNewSweep |= query.isSweep();
-            if (expectedPin == null || query.isSweep()) {
-                query.start(pins, nowNanos);
-            } else {
-                query.startAhead(pins, expectedPin, nowNanos);
+            if (query instanceof Screen screen) {
+                screen.assumePin(expectedPin);
             }
+            query.start(pins, nowNanos);
         }
     }
 
     private void flush() {
-        long intervalNanos = engine.coordinatorCount * FLEET_PIN_INTERVAL_NANOS;
-        // In a large fleet, many coordinators with few queries each would saturate the catalog too.
-        boolean isExemptWhileIdle =
-                overlapShare < MIN_OVERLAP_SHARE && intervalNanos <= engine.settings.batchIntervalNanos();
         // Sweeps are few, and cannot read before their pin.
-        long minIntervalNanos = hasNewSweep || isExemptWhileIdle ? 0 : intervalNanos;
+        long minIntervalNanos = hasNewSweep ? 0 : pacer.getMinPinIntervalNanos();
         hasNewSweep = false;
         if (!awaitsBatch || minIntervalNanos > engine.settings.batchIntervalNanos()) {
             pins.flush(engine.handover.getHandoverNanos(loop.nanoTime()), minIntervalNanos);

@@ -26,7 +26,7 @@ final class Row implements PlannedRow {
     private boolean held;
 
     int moveCount;
-    float costRatio = 1;
+    private float costRatio = 1;
 
     Row(RowKey key, ByteString payload, ScanFields fields) {
         this.keyHigh = key.high();
@@ -86,6 +86,15 @@ final class Row implements PlannedRow {
         if (owner != null || match != null) {
             throw new IllegalStateException("row_key=" + getKey() + " is assigned although it is owned or joined");
         }
+    }
+
+    /** Records a measured cost, which replaces any estimate from a stall. */
+    void setCostRatio(double measuredRatio) {
+        costRatio = (float) measuredRatio;
+    }
+
+    void multiplyCostRatio(double factor) {
+        costRatio *= (float) factor;
     }
 
     RowKey getKey() {

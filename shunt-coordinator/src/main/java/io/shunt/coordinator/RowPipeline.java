@@ -14,9 +14,9 @@ import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 
 /**
@@ -39,8 +39,9 @@ final class RowPipeline {
     private final Engine engine;
     private final Query query;
     private final AttemptSupervisor supervisor;
-    /** Scored rows come first, so that the join does not wait for the scoring of all rows. */
-    private final Deque<Row> pendingRows = new ArrayDeque<>(4);
+    // The pending rows. Scored ones are planned first, so that the join does not wait for the scoring of all rows.
+    private final Queue<Row> scoredRows = new ArrayDeque<>(0);
+    private final Queue<Row> unscoredRows = new ArrayDeque<>(4);
 
     private final List<Row> deferredRows = new ArrayList<>(0);
     /** The attempts that can own rows. */
@@ -68,7 +69,7 @@ final class RowPipeline {
 
     /** Estimates the CPU time of the joins that are neither finished nor sent to a worker. */
     long estimateUnqueuedJoinCpuNanos() {
-        long rowCount = pendingRows.size();
+        long rowCount = getPendingCount();
         for (Attempt attempt : activeAttempts) {
             rowCount += attempt.joins() || attempt.duplicated
                     ? 0
@@ -82,19 +83,15 @@ final class RowPipeline {
     }
 
     int getPendingCount() {
-        return pendingRows.size();
+        return scoredRows.size() + unscoredRows.size();
     }
 
     void addPending(Row row, long nowNanos) {
-        if (pendingRows.isEmpty()) {
+        if (getPendingCount() == 0) {
             pendingSinceNanos = nowNanos;
         }
         row.release();
-        if (row.isScored()) {
-            pendingRows.addFirst(row);
-        } else {
-            pendingRows.addLast(row);
-        }
+        (row.isScored() ? scoredRows : unscoredRows).add(row);
     }
 
     /** Tracks a read whose worker goes on to score {@code attempt.rows}. */
@@ -108,8 +105,8 @@ final class RowPipeline {
             deferredRows.forEach(row -> addPending(row, nowNanos - MAX_GATHER_NANOS));
             deferredRows.clear();
         }
-        if (!pendingRows.isEmpty() && !isGathering(nowNanos)) {
-            List<Row> rows = takeWindow(/* joins= */ true);
+        if (getPendingCount() > 0 && !isGathering(nowNanos)) {
+            List<Row> rows = takeJoinWindow();
             if (!rows.isEmpty()) {
                 startPlan(rows, engine.planner.plan(rows, query.createPlanContext(nowNanos, null, 0)), nowNanos);
             }
@@ -126,7 +123,7 @@ final class RowPipeline {
                 MIN_GATHER_NANOS,
                 MAX_GATHER_NANOS);
         if (nowNanos - pendingSinceNanos >= Math.min(gatherNanos, query.getSlackNanos(nowNanos) / 6)
-                || pendingRows.size() >= MAX_PLAN_ROW_COUNT) {
+                || getPendingCount() >= MAX_PLAN_ROW_COUNT) {
             return false;
         }
         if (!query.isInputKnown()) {
@@ -140,23 +137,30 @@ final class RowPipeline {
         return false;
     }
 
-    /** Takes the pending rows that the window of a stage has room for. Unscored rows also need room for scoring. */
-    private List<Row> takeWindow(boolean joins) {
-        long freeCpuNanos = getFreeCpuNanos(joins);
-        boolean mayScore = getFreeCpuNanos(/* joins= */ false) > 0;
-        List<Row> rows = new ArrayList<>(freeCpuNanos > 0 ? Math.min(pendingRows.size(), MAX_PLAN_ROW_COUNT) : 0);
-        while (!pendingRows.isEmpty() && freeCpuNanos > 0 && rows.size() < MAX_PLAN_ROW_COUNT) {
-            Row row = joins ? pendingRows.getFirst() : pendingRows.getLast();
-            if (row.isScored() ? !joins : !mayScore) {
-                break;
-            }
-            var _ = joins ? pendingRows.removeFirst() : pendingRows.removeLast();
-            if (row.match == null) {
+    /** Takes the pending rows that the join's window has room for. Unscored rows also need room for scoring. */
+    private List<Row> takeJoinWindow() {
+        List<Row> rows = new ArrayList<>();
+        long freeCpuNanos = takeRows(scoredRows, getFreeCpuNanos(/* joins= */ true), /* joins= */ true, rows);
+        if (getFreeCpuNanos(/* joins= */ false) > 0) {
+            takeRows(unscoredRows, freeCpuNanos, /* joins= */ true, rows);
+        }
+        return rows;
+    }
+
+    /** Moves rows from {@code queue} to {@code rows} until they need {@code maxCpuNanos}, and returns what is left of it. */
+    private long takeRows(Queue<Row> queue, long maxCpuNanos, boolean joins, List<Row> rows) {
+        long freeCpuNanos = maxCpuNanos;
+        while (!queue.isEmpty() && freeCpuNanos > 0 && rows.size() < MAX_PLAN_ROW_COUNT) {
+            Row row = queue.remove();
+            // A replaced attempt can score or join a row while it is pending.
+            if (!joins && row.isScored()) {
+                scoredRows.add(row);
+            } else if (row.match == null) {
                 rows.add(row);
                 freeCpuNanos -= engine.model.estimateCpuNanos(row, joins);
             }
         }
-        return rows;
+        return freeCpuNanos;
     }
 
     /** Returns the room in the window of the join or of separate scoring, or 0 if it is too little for a plan. */
@@ -177,8 +181,9 @@ final class RowPipeline {
 
     /** Uses the time in which the join's window is full to score rows on intake nodes. */
     private void scoreAhead(long nowNanos) {
-        if (!pendingRows.isEmpty() && getFreeCpuNanos(/* joins= */ true) == 0) {
-            List<Row> rows = takeWindow(/* joins= */ false);
+        if (!unscoredRows.isEmpty() && getFreeCpuNanos(/* joins= */ true) == 0) {
+            List<Row> rows = new ArrayList<>();
+            takeRows(unscoredRows, getFreeCpuNanos(/* joins= */ false), /* joins= */ false, rows);
             if (!rows.isEmpty()) {
                 startPlan(rows, engine.planner.planScoring(rows, query.createPlanContext(nowNanos, null, 0)), nowNanos);
             }
@@ -326,14 +331,15 @@ final class RowPipeline {
                 return "cause=" + cause + ": waiting for " + attempt.describe();
             }
         }
-        return "cause=capacity: " + (pendingRows.size() + deferredRows.size()) + " rows were not started";
+        return "cause=capacity: " + (getPendingCount() + deferredRows.size()) + " rows were not started";
     }
 
     /** Throws {@link IllegalStateException} unless every row is joined, held, pending or owned by an active attempt. */
     void checkInvariants() {
         Set<Row> waitingRows = new HashSet<>(deferredRows);
-        waitingRows.addAll(pendingRows);
-        if (waitingRows.size() != deferredRows.size() + pendingRows.size()) {
+        waitingRows.addAll(scoredRows);
+        waitingRows.addAll(unscoredRows);
+        if (waitingRows.size() != deferredRows.size() + getPendingCount()) {
             throw new IllegalStateException("a row is pending twice");
         }
         int actualJoinedCount = 0;

@@ -31,7 +31,11 @@ final class Screen extends Query {
     private static final int MAX_SHARED_ROW_COUNT = 512;
     private static final int MAX_SHARED_REPLAN_COUNT = 2;
 
-    private final List<ScreenRequest> requests = new ArrayList<>(1);
+    private final RequestSet<ScreenRequest> requests = new RequestSet<>();
+
+    /** The version that joins use until the pin confirms it. No result depends on it before that. */
+    private @Nullable Pin assumedPin;
+
     private List<NodeModel> homeReplicas = List.of();
     private int payloadCount;
     private boolean decoded;
@@ -64,17 +68,33 @@ final class Screen extends Query {
     void addRequest(ScreenRequest request) {
         requests.add(request);
         payloadCount += request.decoder.getPayloadCount();
-        countRequest(request);
+    }
+
+    /** Lets the joins overlap with the pin, which is expected to equal {@code expectedPin}. */
+    void assumePin(@Nullable Pin expectedPin) {
+        assumedPin = expectedPin;
+    }
+
+    /** Starts the query with the pin that its requests got in an earlier query. */
+    void startPinned(Pin earlierPin, long nowNanos) {
+        setPin(earlierPin, nowNanos);
+        runStep(nowNanos, () -> onStart(nowNanos));
     }
 
     @Override
-    List<ScreenRequest> getRequests() {
+    @Nullable
+    Pin getJoinPin() {
+        return getPin() == null ? assumedPin : getPin();
+    }
+
+    @Override
+    RequestSet<ScreenRequest> getRequests() {
         return requests;
     }
 
     @Override
     void onStart(long nowNanos) {
-        forEachWaitingRequest(request -> reserveMemory(request.decoder.estimateHeapBytes()));
+        requests.forEachWaiting(request -> reserveMemory(request.decoder.estimateHeapBytes()));
         decodeScans(nowNanos);
     }
 
@@ -93,16 +113,18 @@ final class Screen extends Query {
     }
 
     private boolean hasOnlyKnownStations() {
-        for (ScreenRequest request : requests) {
-            if (request.isWaiting() && !request.decoder.hasOnlyStationsOf(engine.topology)) {
-                return false;
-            }
-        }
-        return true;
+        return requests.allWaitingMatch(request -> request.decoder.hasOnlyStationsOf(engine.topology));
     }
 
     @Override
-    void onPinned(Pin pin, long nowNanos) {
+    void onPinned(Pin newPin, long nowNanos) {
+        if (assumedPin != null
+                && (assumedPin.ruleVersion() != newPin.ruleVersion()
+                        || !assumedPin.contentHash().equals(newPin.contentHash()))) {
+            moveRequests(screen -> scheduler.startPinned(screen, newPin), nowNanos);
+            return;
+        }
+        setPin(newPin, nowNanos);
         if (decoded && !inputKnown) {
             acceptInput(nowNanos);
         }
@@ -111,9 +133,9 @@ final class Screen extends Query {
     private void acceptInput(long nowNanos) {
         validateRequests(nowNanos, request -> request.decoder.requireStationsOf(engine.topology));
         RowIndex sharedRows = isShared() ? new RowIndex(rows) : null;
-        forEachWaitingRequest(request -> addRows(request, sharedRows, nowNanos));
+        requests.forEachWaiting(request -> addRows(request, sharedRows, nowNanos));
         inputKnown = true;
-        forEachWaitingRequest(request -> request.startWrite(nowNanos));
+        requests.forEachWaiting(request -> request.startWrite(nowNanos));
     }
 
     /** A scan that several requests hold is one row of {@code sharedRows}. */
@@ -139,21 +161,13 @@ final class Screen extends Query {
 
     /** Fails each request for which {@code validation} throws {@link ShuntException}, and no other. */
     private void validateRequests(long nowNanos, Consumer<ScreenRequest> validation) {
-        forEachWaitingRequest(request -> {
+        requests.forEachWaiting(request -> {
             try {
                 validation.accept(request);
             } catch (ShuntException e) {
                 request.fail(Failures.fromException(e), nowNanos);
             }
         });
-    }
-
-    private void forEachWaitingRequest(Consumer<ScreenRequest> action) {
-        for (ScreenRequest request : requests) {
-            if (request.isWaiting()) {
-                action.accept(request);
-            }
-        }
     }
 
     @Override
@@ -168,7 +182,7 @@ final class Screen extends Query {
                 || (ScreenRequest.isStoreWaitOver(waitNanos, getSlackNanos(nowNanos))
                         && nowNanos - checkedAtNanos >= engine.settings.tickNanos() / 2)) {
             checkedAtNanos = nowNanos;
-            forEachWaitingRequest(request -> request.respondIfDue(waitNanos, nowNanos));
+            requests.forEachWaiting(request -> request.respondIfDue(waitNanos, nowNanos));
         }
     }
 
@@ -191,24 +205,17 @@ final class Screen extends Query {
         super.fail(failure, nowNanos);
     }
 
-    @Override
-    void rerunWith(Pin newPin, long nowNanos) {
-        moveRequests(screen -> scheduler.startPinned(screen, newPin), nowNanos);
-    }
-
     private void rerunRequestsAlone(long nowNanos) {
         moveRequests(scheduler::startSoon, nowNanos);
     }
 
     private void moveRequests(Consumer<Screen> starter, long nowNanos) {
-        forEachWaitingRequest(request -> {
+        requests.moveWaiting(request -> {
             var screen = new Screen(engine, scheduler, request.client);
-            request.moveTo(screen);
+            request.moveTo(screen, nowNanos);
             screen.addRequest(request);
             starter.accept(screen);
-            uncountRequest(nowNanos);
         });
-        requests.removeIf(request -> !equals(request.query));
     }
 
     @Override

@@ -25,7 +25,7 @@ final class ScreenRequest extends QueryRequest {
     private @Nullable Failure writeFailure;
 
     ScreenRequest(Screen screen, ClientRequest client, ScanDecoder decoder, boolean explain) {
-        super(screen, client, explain);
+        super(screen, client, explain, /* parentQueryId= */ 0);
         this.decoder = decoder;
     }
 

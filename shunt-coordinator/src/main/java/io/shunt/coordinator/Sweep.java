@@ -49,6 +49,7 @@ final class Sweep extends Query {
     private static final long HANDOVER_MARGIN_NANOS = MILLISECONDS.toNanos(50);
 
     final QueryRequest request;
+    private final RequestSet<QueryRequest> requests = new RequestSet<>();
     private final SweepQuery query;
     private final List<GroupRead> openReads = new ArrayList<>();
     private final double extent;
@@ -60,9 +61,9 @@ final class Sweep extends Query {
     /** Throws {@link ShuntException} if the window or the filter is invalid. */
     Sweep(Engine engine, QueryScheduler scheduler, ClientRequest client, SweepQuery query) {
         super(engine, scheduler, client);
-        this.request = new QueryRequest(this, client, query.getExplain());
+        this.request = new QueryRequest(this, client, query.getExplain(), query.getQueryId());
         request.rows = rows;
-        countRequest(request);
+        requests.add(request);
         this.query = query;
         Instant from = ScanCodec.decodeTime(query.getFrom());
         Instant to = ScanCodec.decodeTime(query.getTo());
@@ -101,20 +102,15 @@ final class Sweep extends Query {
     }
 
     @Override
-    long getSharedQueryId() {
-        return query.getQueryId();
-    }
-
-    @Override
-    List<QueryRequest> getRequests() {
-        return List.of(request);
+    RequestSet<QueryRequest> getRequests() {
+        return requests;
     }
 
     @Override
     void onStart(long nowNanos) {}
 
-    @Override
-    Pin chooseVersion(Pin newPin, long nowNanos) {
+    /** Returns the pinned version, or its successor if there is time to wait for that. */
+    private Pin chooseVersion(Pin newPin, long nowNanos) {
         Pin.Successor successor = newPin.successor();
         return successor != null && getSlackNanos(Math.max(nowNanos, successor.dueNanos())) > HANDOVER_MARGIN_NANOS
                 ? new Pin(successor.ruleVersion(), successor.contentHash(), newPin.topology())
@@ -123,7 +119,8 @@ final class Sweep extends Query {
 
     /** Reads start after the pin, because its topology has every station and replica address that a writer used. */
     @Override
-    void onPinned(Pin pin, long nowNanos) {
+    void onPinned(Pin newPin, long nowNanos) {
+        setPin(chooseVersion(newPin, nowNanos), nowNanos);
         Map<Integer, GroupRead> readByGroupId = new LinkedHashMap<>();
         Topology topology = engine.topology;
         for (String station : listStations()) {

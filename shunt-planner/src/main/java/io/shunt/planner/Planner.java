@@ -38,6 +38,11 @@ public final class Planner {
 
     private static final long MAX_ENLARGED_PIECE_NANOS = MILLISECONDS.toNanos(40);
 
+    /** The share of the slack that scoring one piece on an intake node may take. */
+    private static final double MAX_INTAKE_SLACK_SHARE = 0.2;
+
+    private static final double MAX_MOVED_INTAKE_SLACK_SHARE = 0.05;
+
     private final Policy policy;
     private final CostModel model;
     private final NodeRanking ranking;
@@ -198,7 +203,9 @@ public final class Planner {
     private boolean isTooSlowOnIntake(long cpuNanos, PlanContext context) {
         double speed = model.getIntakePool().getMeanSpeed(context.sweep());
         return speed < model.getJoinPool().getMeanSpeed(context.sweep())
-                && cpuNanos / speed > context.slackNanos() / (context.moveCount() == 0 ? 5.0 : 20.0);
+                && cpuNanos / speed
+                        > context.slackNanos()
+                                * (context.moveCount() == 0 ? MAX_INTAKE_SLACK_SHARE : MAX_MOVED_INTAKE_SLACK_SHARE);
     }
 
     /** Splits rows, in order, into pieces that each take a small share of the slack on a typical join node. */

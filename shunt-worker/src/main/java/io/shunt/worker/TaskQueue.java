@@ -11,7 +11,7 @@ import java.util.TreeSet;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The tasks of a worker in order of deadline, and their predicted CPU time. */
+/** The tasks of a worker in order of their due time, and their predicted CPU time. */
 final class TaskQueue {
     private final Map<ActiveTask.Key, ActiveTask> taskByKey = new LinkedHashMap<>();
     private final NavigableSet<ActiveTask> runnableTasks = new TreeSet<>(ActiveTask.EARLIEST_DUE_FIRST);
