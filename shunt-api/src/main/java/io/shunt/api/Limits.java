@@ -10,7 +10,7 @@ public final class Limits {
     public static final int MAX_SCAN_FIELD_LENGTH = 2_048;
     public static final int MAX_REQUEST_BYTES = 64 << 20;
 
-    /** A sweep's encoded {@code where}, which every read of a page carries and compiles. */
+    /** A sweep's encoded {@code where}, which every read of a page carries. */
     public static final int MAX_FILTER_BYTES = 256 << 10;
 
     public static final Duration MAX_DEADLINE = Duration.ofSeconds(60);

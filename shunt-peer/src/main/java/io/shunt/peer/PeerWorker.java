@@ -14,8 +14,8 @@ import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;
+import io.shunt.worker.PageFilter;
 import io.shunt.worker.StandInScorer;
-import io.shunt.worker.Worker;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +37,7 @@ final class PeerWorker {
         }
     }
 
+    private final PageFilter pageFilter = new PageFilter();
     private final Processor processor;
     private final Scorer scorer;
     private final RulerMatcher matcher;
@@ -63,7 +64,7 @@ final class PeerWorker {
     /** Reads a page, and scores its rows if the task asks for that. */
     CompletableFuture<TaskOutput> read(ScanSource source, Task task, Context context) {
         var read = new CompletableFuture<ScanPage>();
-        source.read(task.getRange(), page -> read.complete(Worker.filterPage(page, task)));
+        source.read(task.getRange(), page -> read.complete(pageFilter.filterPage(page, task)));
         return read.thenCompose(page -> {
             Task.Builder scoring = task.toBuilder();
             if (task.getScoreReadRows()) {

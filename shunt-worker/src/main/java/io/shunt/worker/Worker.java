@@ -8,10 +8,7 @@ import io.shunt.protocol.Metrics;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Processor;
-import io.shunt.protocol.RuleCodec;
 import io.shunt.protocol.RuleVersions;
-import io.shunt.protocol.ScanFields;
-import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
@@ -21,10 +18,8 @@ import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput.Rejection;
 import io.shunt.protocol.wire.WorkerLoad;
-import io.shunt.rules.ScanFilter;
 import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +38,7 @@ public final class Worker implements Component {
     private static final long MAX_QUEUED_BYTES = 24 << 20;
     private static final long DRAIN_POLL_NANOS = MILLISECONDS.toNanos(10);
 
+    private final PageFilter pageFilter = new PageFilter();
     private final EventLoop loop;
     private final WorkerSettings settings;
     private final @Nullable ScanSource scanSource;
@@ -173,24 +169,9 @@ public final class Worker implements Component {
         }
         scanSource.read(task.request.getRange(), page -> {
             if (queue.contains(task)) {
-                admitPage(task, filterPage(page, task.request));
+                admitPage(task, pageFilter.filterPage(page, task.request));
             }
         });
-    }
-
-    /** Applies the {@code where} of {@code request}. */
-    public static ScanPage filterPage(ScanPage page, Task request) {
-        if (!request.hasWhere()) {
-            return page;
-        }
-        Predicate<ScanFields> filter = ScanFilter.compile(RuleCodec.decode(request.getWhere()));
-        var parser = new ScanParser();
-        return page.toBuilder()
-                .clearRows()
-                .addAllRows(page.getRowsList().stream()
-                        .filter(row -> filter.test(parser.locateFields(row.getPayload())))
-                        .toList())
-                .build();
     }
 
     /** Returns the whole page, and scores as many of its rows as finish in the allowed time. */
