@@ -83,7 +83,7 @@ public final class HistoryChecker {
     }
 
     void recordResult(PendingQuery query, QueryResult result) {
-        recordOutcome(query);
+        recordOutcome(query, "a result");
         versionOrder.checkResult(query, result.ruleVersion());
         List<Row> rows = query.getScreenedRows();
         for (int index = 0; index < Math.min(rows.size(), result.rows().size()); index++) {
@@ -101,19 +101,21 @@ public final class HistoryChecker {
     }
 
     void recordError(PendingQuery query, ErrorCode code) {
-        recordOutcome(query);
+        recordOutcome(query, code.name());
         if (code == ErrorCode.NO_RULE_VERSION) {
             versionOrder.checkRead(query, query.getStartNanos(), query.getEndNanos(), 0);
         }
     }
 
-    private void recordOutcome(PendingQuery query) {
+    private void recordOutcome(PendingQuery query, String outcome) {
         advanceTo(query.getEndNanos());
         long overrunNanos = query.getEndNanos() - query.getDeadlineNanos();
         if (!pendingQueries.remove(query)) {
             violations.add(Promise.P6, query + " has a second outcome");
         } else if (overrunNanos > settings.deadlineGrace().toNanos()) {
-            violations.add(Promise.P6, "%s ended %s after its deadline".formatted(query, Times.format(overrunNanos)));
+            violations.add(
+                    Promise.P6,
+                    "%s ended %s after its deadline, with %s".formatted(query, Times.format(overrunNanos), outcome));
         }
     }
 
