@@ -3,6 +3,7 @@ package io.shunt.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.api.ErrorCode;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
@@ -36,6 +37,15 @@ final class CatalogCall extends RoutedCall<CatalogResponse> {
     @Override
     boolean isIdempotent() {
         return !isWrite() || catalogRequest.hasChangeRules();
+    }
+
+    /** Another change can make this one valid before an earlier, delayed attempt reaches the catalog. */
+    @Override
+    boolean isRefusalFinal(ErrorCode code) {
+        return switch (code) {
+            case INVALID_ARGUMENT, CONFIRMATION_REQUIRED, LIMIT_EXCEEDED -> false;
+            default -> true;
+        };
     }
 
     @Override

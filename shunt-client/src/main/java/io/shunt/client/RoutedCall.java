@@ -155,7 +155,11 @@ abstract class RoutedCall<T> extends Call<T> {
         }
         AttemptReason reason = findRetryReason(failure);
         if (reason == null) {
-            fail(failure);
+            if (attemptCount > 1 && !isRefusalFinal(ErrorCode.valueOf(failure.getCode()))) {
+                failWithUnknownOutcome(failure);
+            } else {
+                fail(failure);
+            }
             return;
         }
         if (reason == AttemptReason.UNAVAILABLE) {
@@ -172,6 +176,11 @@ abstract class RoutedCall<T> extends Call<T> {
         } else {
             fail(failure);
         }
+    }
+
+    /** Returns whether a request that was refused with {@code code} would be refused at any later time too. */
+    boolean isRefusalFinal(ErrorCode code) {
+        return true;
     }
 
     /** Returns null if another coordinator would give the same answer. */

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestTest {
@@ -262,6 +263,25 @@ class RequestTest {
 
         assertThat(cluster.waitFor(future)).isLessThan(100);
         assertThat(future).isCompletedWithValue(1L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1,CONFIRMATION_REQUIRED,CONFIRMATION_REQUIRED",
+        "2,CONFIRMATION_REQUIRED,OUTCOME_UNKNOWN",
+        "2,VERSION_CONFLICT,VERSION_CONFLICT"
+    })
+    void reportsRefusalOnlyIfNoEarlierAttemptCanStillApply(
+            int refusedAttemptNumber, ErrorCode refusal, ErrorCode expected) {
+        cluster.setHandler(exchange -> {
+            if (cluster.exchanges.size() == refusedAttemptNumber) {
+                exchange.fail(refusal);
+            }
+        });
+        var future = cluster.client.changeRules(CHANGE, Duration.ofSeconds(30));
+
+        cluster.waitFor(future);
+        assertThat(getErrorCode(future)).isEqualTo(expected);
     }
 
     @Test
