@@ -23,6 +23,8 @@ final class CoordinatorLink {
     private static final double KEPT_SHARE_RESPONSE_NANOS = MILLISECONDS.toNanos(300);
     private static final double LOAD_MEMORY_NANOS = MILLISECONDS.toNanos(500);
 
+    private static final double EXCLUSION_MEMORY_NANOS = SECONDS.toNanos(10);
+
     /** In order of preference. */
     enum Health {
         HEALTHY,
@@ -46,6 +48,8 @@ final class CoordinatorLink {
     private double load;
     private double keptShare = 1;
     private long loadReportedAtNanos;
+    private double exclusionCount;
+    private long excludedAtNanos;
 
     CoordinatorLink(Peer peer) {
         this.peer = peer;
@@ -84,8 +88,16 @@ final class CoordinatorLink {
     void setHealth(Health newHealth, long nowNanos) {
         if (newHealth == Health.HEALTHY && health != Health.HEALTHY && health != Health.CONNECTING) {
             restartSlowStart(nowNanos);
+        } else if (newHealth == Health.UNRESPONSIVE && health == Health.HEALTHY) {
+            exclusionCount = getRecentExclusionCount(nowNanos) + 1;
+            excludedAtNanos = nowNanos;
         }
         health = newHealth;
+    }
+
+    /** Returns how often the link has become unresponsive, with older events counting less. */
+    double getRecentExclusionCount(long nowNanos) {
+        return exclusionCount * Math.max(0, 1 - (nowNanos - excludedAtNanos) / EXCLUSION_MEMORY_NANOS);
     }
 
     /** Drops the link's share of new calls to almost none, from where it rises. A relapse makes the rise slower. */

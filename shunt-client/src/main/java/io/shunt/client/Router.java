@@ -32,6 +32,11 @@ final class Router {
     /** With a bound of 1, all sweeps would go to the few links that have not stalled lately. */
     private static final double MIN_WEIGHT_WITHOUT_STATION = 0.5;
 
+    /** A slowed coordinator answers probes promptly while it is idle, and stalls again as soon as its share rises. */
+    private static final double MAX_EXCLUSION_COUNT = 2.5;
+
+    private static final double MAX_EXCLUSION_COUNT_WITHOUT_STATION = 2;
+
     // The link with the lowest sum wins, and each penalty outweighs all those below it.
     private static final int BUSY_PENALTY = 1;
     private static final int SLOW_START_PENALTY = 2;
@@ -148,7 +153,9 @@ final class Router {
             // The fraction prefers the link that is furthest into its slow start.
             penalty += SLOW_START_PENALTY + (1 - weight);
         }
-        if (divertsCall(call, link, nowNanos) || !link.getPeer().isWritable()) {
+        boolean isFlapping = link.getRecentExclusionCount(nowNanos)
+                > (call.getScanStation() == null ? MAX_EXCLUSION_COUNT_WITHOUT_STATION : MAX_EXCLUSION_COUNT);
+        if (isFlapping || divertsCall(call, link, nowNanos) || !link.getPeer().isWritable()) {
 
             penalty += BUSY_PENALTY;
         }

@@ -78,6 +78,30 @@ class RoutingTest {
     }
 
     @Test
+    void avoidsACoordinatorThatStallsUnderAnyLoadUntilItRecovers() {
+        ScriptedCoordinator slowed = cluster.get(0);
+        slowed.handler = exchange -> {
+            slowed.node.getLoop().pause();
+            cluster.runAfter(60, slowed.node.getLoop()::resume);
+            exchange.answerAfter(1);
+        };
+        cluster.runScreens(20_000, index -> index % 6);
+
+        assertThat(cluster.client
+                        .getMetrics()
+                        .getCounter("client_coordinator_exclusions_total")
+                        .sum())
+                .isBetween(3L, 12L);
+
+        slowed.handler = ScriptedCoordinator.Exchange::answer;
+        cluster.runScreens(8_000, index -> index % 6);
+        slowed.exchanges.clear();
+        cluster.runScreens(600, index -> index % 6);
+
+        assertThat(slowed.exchanges).hasSize(100);
+    }
+
+    @Test
     void spreadsSweeps() {
         for (int index = 0; index < 600; index++) {
             cluster.waitFor(cluster.sweep());
