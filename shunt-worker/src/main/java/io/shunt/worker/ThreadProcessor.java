@@ -29,13 +29,17 @@ public final class ThreadProcessor implements Processor {
 
         long readNanos() {
             long elapsedNanos = System.nanoTime() - baseWallNanos;
-            if (elapsedNanos >= MAX_EXTRAPOLATION_NANOS) {
-                baseCpuNanos = THREADS.getCurrentThreadCpuTime();
-                baseWallNanos = System.nanoTime();
-                elapsedNanos = 0;
-            }
-            lastReadingNanos = Math.max(lastReadingNanos, baseCpuNanos + elapsedNanos);
+            lastReadingNanos = Math.max(
+                    lastReadingNanos,
+                    elapsedNanos < MAX_EXTRAPOLATION_NANOS ? baseCpuNanos + elapsedNanos : readExactNanos());
             return lastReadingNanos;
+        }
+
+        long readExactNanos() {
+            // In this order, an extrapolated reading is never too low.
+            baseWallNanos = System.nanoTime();
+            baseCpuNanos = THREADS.getCurrentThreadCpuTime();
+            return baseCpuNanos;
         }
     }
 
@@ -82,11 +86,12 @@ public final class ThreadProcessor implements Processor {
 
     @Override
     public void burn(long cpuNanos) {
-        long endCpuNanos = THREADS.getCurrentThreadCpuTime() + cpuNanos;
+        CpuClock clock = CPU_CLOCKS.get();
+        long endCpuNanos = clock.readNanos() + cpuNanos;
         // Reading CPU time is a system call, so the inner loop spins on the monotonic clock.
         for (long remainingNanos = cpuNanos;
                 remainingNanos > 0;
-                remainingNanos = endCpuNanos - THREADS.getCurrentThreadCpuTime()) {
+                remainingNanos = endCpuNanos - clock.readExactNanos()) {
             long endNanos = System.nanoTime() + remainingNanos;
             while (System.nanoTime() - endNanos < 0) {
                 // Thread.onSpinWait would make a hypervisor deschedule the virtual CPU.
