@@ -154,7 +154,8 @@ final class AttemptSupervisor {
                 Math.max(attempt.rowsReceivedAtNanos, attempt.startNanos + attempt.fragment.durationNanos()), nowNanos);
         long remainingNanos = Math.max(attempt.expectedFinishNanos - nowNanos, starvedNanos);
         boolean withinRange = nowNanos + remainingNanos - attempt.startNanos <= attempt.fragment.validForNanos();
-        if (withinRange && remainingNanos < slackNanos / 2) {
+        if ((withinRange && remainingNanos < slackNanos / 2)
+                || (remainingNanos < slackNanos && isQueuedInCongestion(attempt, nowNanos))) {
             return;
         }
         attempt.nextReviewNanos = nowNanos + ProgressLimits.getReviewIntervalNanos(slackNanos);
@@ -186,6 +187,14 @@ final class AttemptSupervisor {
                 attempt.end(Attempt.State.SUPERSEDED, nowNanos);
             }
         }
+    }
+
+    /** Returns whether a move would only exchange one long queue for another, with packets that lengthen both. */
+    private boolean isQueuedInCongestion(Attempt attempt, long nowNanos) {
+        return query.isSweep()
+                && attempt.joins()
+                && engine.model.isJoinCongested()
+                && !attempt.link.node.isDegraded(nowNanos);
     }
 
     /**

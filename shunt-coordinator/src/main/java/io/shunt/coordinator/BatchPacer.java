@@ -57,7 +57,7 @@ final class BatchPacer {
         defersInput = keepsTicking
                 && overlapShare >= MIN_DEFERRAL_OVERLAP_SHARE
                 && shortestTimeoutNanos >= MIN_TICKS_PER_DEADLINE * engine.settings.tickNanos();
-        if (Screen.hasCheapRows(engine.model) || engine.load.isOverloaded(nowNanos) || engine.isJoinCongested()) {
+        if (Screen.hasCheapRows(engine.model) || engine.load.isOverloaded(nowNanos) || engine.model.isJoinCongested()) {
             busyAtNanos = nowNanos;
         }
         favorsLatency = defersInput && nowNanos - busyAtNanos >= SPARE_DELAY_NANOS;

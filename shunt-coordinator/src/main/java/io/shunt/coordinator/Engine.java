@@ -57,11 +57,6 @@ final class Engine {
         context.metrics().registerGauge("buffered_row_bytes", memory::getUsedBytes);
     }
 
-    /** Returns whether the join workers have too little spare CPU time to spend it on packets. */
-    boolean isJoinCongested() {
-        return model.getJoinPool().getUtilization() >= settings.spareUtilization();
-    }
-
     void setTopology(Topology newTopology) {
         if (newTopology.getEpoch() >= topology.getEpoch() && !newTopology.equals(topology)) {
             topology = newTopology;

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param tickNanos how often the running queries are checked
  * @param batchIntervalNanos how often a busy coordinator starts a batch of queries, unless their deadlines need more
  * @param minSilenceNanos how long a probe may go unanswered, on top of the network's usual delay
- * @param spareUtilization below this utilization of the join workers, a coordinator spends packets on latency
  * @param forcedCheckpoint for tests: every query is replanned when it first reaches this checkpoint
  */
 record SchedulerSettings(
@@ -21,7 +20,7 @@ record SchedulerSettings(
         long tickNanos,
         long batchIntervalNanos,
         long minSilenceNanos,
-        double spareUtilization,
+
         @Nullable Checkpoint forcedCheckpoint) {
     static SchedulerSettings parse(String policyName, Map<String, String> values) {
         Tuning tuning = new Tuning(values);
@@ -31,7 +30,6 @@ record SchedulerSettings(
                 (long) (Math.max(0.1, tuning.takeNumber("tick_ms", 4)) * 1e6),
                 (long) (tuning.takeNumber("batch_ms", 16) * 1e6),
                 (long) (tuning.takeNumber("silence_ms", 10) * 1e6),
-                tuning.takeNumber("spare_utilization", 0.75),
                 checkpoint.isEmpty() ? null : Checkpoint.valueOf(checkpoint.toUpperCase(Locale.ROOT)));
         tuning.requireAllTaken();
         return settings;

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A query whose rows arrive with its requests. It stores them while it scores and joins them.
  *
- * <p>Where a row costs less than a plan and its messages, the requests of one batch share a query. It runs against their
+ * <p>Where a row costs less than a plan and its messages, or the join workers need the CPU time that messages take,
+ * the requests of one batch share a query. It runs against their
  * earliest deadline. Each request is validated, written, answered and timed out on its own, and if the query fails or
  * keeps moving, each runs again alone, because the cause may be another request's row. An overloaded
  * coordinator, which is then the likelier cause, keeps them together. See journal/roofline.md.
@@ -27,6 +28,9 @@ final class Screen extends Query {
     private static final long MAX_SHARED_ROW_CPU_NANOS = MICROSECONDS.toNanos(50);
     /** A worker finishes this much in one slice, so no request waits long for the rows of the others. */
     private static final long MAX_SHARED_CPU_NANOS = MICROSECONDS.toNanos(2_500);
+
+    /** Two slices, because congested workers gain more from fewer packets. See journal/scheduler.md. */
+    private static final long MAX_CONGESTED_SHARED_CPU_NANOS = 2 * MAX_SHARED_CPU_NANOS;
 
     private static final int MAX_SHARED_ROW_COUNT = 512;
     private static final int MAX_SHARED_REPLAN_COUNT = 2;
@@ -50,9 +54,11 @@ final class Screen extends Query {
     /** Returns whether this query, which has not started, can take a further request with that many scans. */
     boolean hasRoomFor(int scanCount) {
         int rowCount = payloadCount + scanCount;
+        boolean isCongested = engine.model.isJoinCongested();
         return isRunning()
-                && hasCheapRows(engine.model)
-                && rowCount * estimateRowCpuNanos(engine.model) <= MAX_SHARED_CPU_NANOS
+                && (isCongested || hasCheapRows(engine.model))
+                && rowCount * estimateRowCpuNanos(engine.model)
+                        <= (isCongested ? MAX_CONGESTED_SHARED_CPU_NANOS : MAX_SHARED_CPU_NANOS)
                 && Math.max(rowCount, requests.size()) <= MAX_SHARED_ROW_COUNT;
     }
 

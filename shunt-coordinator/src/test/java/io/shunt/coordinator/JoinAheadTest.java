@@ -67,12 +67,11 @@ class JoinAheadTest {
     private TestCluster createBusyCluster(Map<String, String> tuning) {
         TestCluster cluster = TestCluster.createWarm("adaptive", tuning);
         sendScreens(cluster);
-        cluster.network.drop((_, _, envelope) -> {
+        cluster.network.observe((_, _, envelope) -> {
             Task task = envelope.getExecution().getTask();
             if (hasScan(task) && task.getRuleVersion() != 0) {
                 joinedVersions.add(task.getRuleVersion());
             }
-            return false;
         });
         return cluster;
     }

@@ -25,11 +25,11 @@ class SharedScreenTest {
     private static final List<EncodedScan> SECOND_SCANS = createScans(4).subList(1, 4);
 
     private final List<Task> tasks = new ArrayList<>();
-    private TestCluster cluster = startBusyCluster(1_000);
+    private TestCluster cluster = startBusyCluster(1_000, Map.of());
 
     /** Returns a cluster that has learned the cost of rows, and collects its next requests in one batch. */
-    private TestCluster startBusyCluster(long scoreCostNanos) {
-        var newCluster = new TestCluster(1, "adaptive", Map.of(), scoreCostNanos);
+    private TestCluster startBusyCluster(long scoreCostNanos, Map<String, String> tuning) {
+        var newCluster = new TestCluster(1, "adaptive", tuning, scoreCostNanos);
         newCluster.await(newCluster.screen(createScans(200), 5_000));
         long requestId = 0;
         for (int count = 0; count < 16; count++) {
@@ -39,11 +39,10 @@ class SharedScreenTest {
         newCluster.scheduler.runFor(Duration.ofSeconds(1));
         newCluster.await(newCluster.screen(createScans(1), 5_000));
         newCluster.writtenScans.clear();
-        newCluster.network.drop((_, _, envelope) -> {
+        newCluster.network.observe((_, _, envelope) -> {
             if (envelope.getExecution().hasTask()) {
                 tasks.add(envelope.getExecution().getTask());
             }
-            return false;
         });
         return newCluster;
     }
@@ -72,12 +71,23 @@ class SharedScreenTest {
 
     @Test
     void sharesNoTaskWhenRowsAreCostly() {
-        cluster = startBusyCluster(200_000);
+        cluster = startBusyCluster(200_000, Map.of());
         screen(FIRST_SCANS, 150);
 
         cluster.await(screen(SECOND_SCANS, 150));
 
         assertThat(tasks).extracting(Task::getPayloadsCount).containsExactly(2, 3);
+    }
+
+    @Test
+    void sharesCostlyRowsWhileTheJoinWorkersAreCongested() {
+        cluster = startBusyCluster(200_000, Map.of("spare_utilization", "0"));
+
+        long firstId = screen(FIRST_SCANS, 150);
+        assertExactResult(cluster.await(screen(SECOND_SCANS, 150)), SECOND_SCANS, 1);
+
+        assertExactResult(cluster.await(firstId), FIRST_SCANS, 1);
+        assertThat(tasks).extracting(Task::getPayloadsCount).containsExactly(4);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.ConditionsRecord;
@@ -136,7 +137,9 @@ class SweepTest {
 
         assertExactResult(
                 response,
-                scans.stream().filter(scan -> scan.decode().weightG() <= 1_000).toList(),
+                scans.stream()
+                        .filter(scan -> ScanCodec.decode(scan.payload()).weightG() <= 1_000)
+                        .toList(),
                 1);
     }
 
@@ -184,11 +187,10 @@ class SweepTest {
 
     private Set<Integer> observeReadGroupIds() {
         Set<Integer> readGroupIds = new HashSet<>();
-        cluster.network.drop((_, _, envelope) -> {
+        cluster.network.observe((_, _, envelope) -> {
             if (envelope.getExecution().getTask().hasRange()) {
                 readGroupIds.add(envelope.getExecution().getTask().getRange().getGroupId());
             }
-            return false;
         });
         return readGroupIds;
     }

@@ -384,11 +384,10 @@ final class TestCluster {
     /** Runs until a message that matches is sent, and returns the worker that sends or receives it. */
     TestWorker runUntilMessage(Predicate<ExecutionMessage> predicate) {
         List<TestWorker> matches = new ArrayList<>();
-        Cancellable observer = network.drop((sender, receiver, envelope) -> {
+        Cancellable observer = network.observe((sender, receiver, envelope) -> {
             if (envelope.hasExecution() && predicate.test(envelope.getExecution())) {
                 matches.add(workers.getOrDefault(receiver, workers.get(sender)));
             }
-            return false;
         });
         scheduler.runUntil(() -> !matches.isEmpty(), Duration.ofSeconds(1));
         observer.cancel();
@@ -410,16 +409,16 @@ final class TestCluster {
         Scorer scorer = new StandInScorer("risk", 0, null);
         List<RowVerdict> expectedRows = scans.stream()
                 .map(scan -> {
-                    boolean blocked = scan.decode().weightG() >= version * 1_000;
+                    boolean blocked = ScanCodec.decode(scan.payload()).weightG() >= version * 1_000;
                     return RowVerdict.newBuilder()
                             .setKeyHigh(scan.key().high())
                             .setKeyLow(scan.key().low())
                             .setStation(scan.station())
-                            .setId(scan.decode().id())
-                            .setParcel(scan.decode().parcel())
+                            .setId(ScanCodec.decode(scan.payload()).id())
+                            .setParcel(ScanCodec.decode(scan.payload()).parcel())
                             .setBlocked(blocked)
                             .addAllRuleIds(blocked ? List.of("heavy-" + version) : List.of())
-                            .addScores(scorer.score(scan.decode()))
+                            .addScores(scorer.score(ScanCodec.decode(scan.payload())))
                             .build();
                 })
                 .toList();

@@ -1,13 +1,19 @@
 package io.shunt.planner;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Fills candidate nodes with the pieces of one stage, each piece going to the node that would finish it first. */
 final class Assignment<R extends PlannedRow> {
     private static final long MIN_TOLERANCE_NANOS = MILLISECONDS.toNanos(10);
+
+    /** A degraded node takes one of this many parts of a sweep's piece, because the whole piece could use up the slack. */
+    private static final int DEGRADED_PART_COUNT = 3;
 
     private final CostModel model;
     private final boolean joins;
@@ -18,13 +24,20 @@ final class Assignment<R extends PlannedRow> {
         private final NodeModel node;
         private final long rankNanos;
         private final double speed;
+        private final boolean isDegraded;
         private final List<R> rows = new ArrayList<>();
         private long cpuNanos;
 
-        Candidate(NodeModel node, long rankNanos, double speed) {
+        Candidate(NodeModel node, long rankNanos, double speed, boolean isDegraded) {
             this.node = node;
             this.rankNanos = rankNanos;
             this.speed = speed;
+            this.isDegraded = isDegraded;
+        }
+
+        void addRows(List<R> newRows, long newCpuNanos) {
+            rows.addAll(newRows);
+            cpuNanos += newCpuNanos;
         }
 
         double getCostNanos(long pieceCpuNanos, double price) {
@@ -39,8 +52,11 @@ final class Assignment<R extends PlannedRow> {
         this.context = context;
         this.candidates = new ArrayList<>(nodes.size());
         for (NodeModel node : nodes) {
-            candidates.add(
-                    new Candidate<>(node, ranking.rank(node, joins, context), ranking.predictSpeed(node, context)));
+            candidates.add(new Candidate<>(
+                    node,
+                    ranking.rank(node, joins, context),
+                    ranking.predictSpeed(node, context),
+                    ranking.isDegraded(node, context)));
         }
     }
 
@@ -51,21 +67,40 @@ final class Assignment<R extends PlannedRow> {
     /** Assigns a piece unless it costs at least {@code maxCostNanos} everywhere, with its running time at {@code price}. */
     boolean assignIfCheaper(List<R> piece, double price, double maxCostNanos) {
         long cpuNanos = model.estimateCpuNanos(piece, joins);
+        Candidate<R> best = findCheapest(candidate -> candidate.getCostNanos(cpuNanos, price), maxCostNanos);
+        if (best != null) {
+            best.addRows(piece, cpuNanos);
+        }
+        return best != null;
+    }
+
+    /** Assigns a piece of a sweep, of which degraded nodes can take parts. */
+    void assignInParts(List<R> piece) {
+        List<R> rest = piece;
+        while (!rest.isEmpty()) {
+            int partRowCount = Math.ceilDiv(rest.size(), DEGRADED_PART_COUNT);
+            long cpuNanos = model.estimateCpuNanos(rest, joins);
+            long partCpuNanos = cpuNanos * partRowCount / rest.size();
+            Candidate<R> best = requireNonNull(findCheapest(
+                    candidate -> candidate.getCostNanos(candidate.isDegraded ? partCpuNanos : cpuNanos, 1),
+                    Double.POSITIVE_INFINITY));
+            int rowCount = best.isDegraded ? partRowCount : rest.size();
+            best.addRows(rest.subList(0, rowCount), best.isDegraded ? partCpuNanos : cpuNanos);
+            rest = rest.subList(rowCount, rest.size());
+        }
+    }
+
+    private @Nullable Candidate<R> findCheapest(ToDoubleFunction<Candidate<R>> getCostNanos, double maxCostNanos) {
         Candidate<R> best = null;
         double bestCostNanos = maxCostNanos;
         for (Candidate<R> candidate : candidates) {
-            double costNanos = candidate.getCostNanos(cpuNanos, price);
+            double costNanos = getCostNanos.applyAsDouble(candidate);
             if (costNanos < bestCostNanos) {
                 best = candidate;
                 bestCostNanos = costNanos;
             }
         }
-        if (best == null) {
-            return false;
-        }
-        best.rows.addAll(piece);
-        best.cpuNanos += cpuNanos;
-        return true;
+        return best;
     }
 
     void addFragmentsTo(List<Fragment<R>> fragments) {

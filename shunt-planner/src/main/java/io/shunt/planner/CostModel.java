@@ -17,6 +17,7 @@ public final class CostModel {
     private NodePool joinPool = new NodePool(List.of(), 0, 1);
 
     private final boolean spreadsCoordinators;
+    private final double spareUtilization;
 
     /** The time that fragments take beyond their other estimates, such as a reply's wait for the coordinator's tick. */
     private double screenResidualNanos;
@@ -25,6 +26,7 @@ public final class CostModel {
 
     public CostModel(Policy policy) {
         spreadsCoordinators = policy.selection() != Policy.Selection.GLOBAL_MINIMUM;
+        spareUtilization = policy.spareUtilization();
         scoreCosts = new RowCostModel(policy.streamCosts());
         joinCosts = new RowCostModel(policy.streamCosts());
     }
@@ -62,6 +64,11 @@ public final class CostModel {
 
     public NodePool getJoinPool() {
         return joinPool;
+    }
+
+    /** Returns whether the join workers have too little spare CPU time to spend it on packets. */
+    public boolean isJoinCongested() {
+        return joinPool.getUtilization() >= spareUtilization;
     }
 
     public NodePool getIntakePool() {

@@ -130,7 +130,7 @@ public final class NodeModel {
         poolScreenUtilization = utilization;
     }
 
-    boolean isDegraded(long nowNanos) {
+    public boolean isDegraded(long nowNanos) {
         return predictSpeed(nowNanos, false) < 0.4 * load.nominalSpeed();
     }
 

@@ -66,6 +66,10 @@ final class NodeRanking {
                 : node.predictSpeed(context.nowNanos(), context.sweep());
     }
 
+    boolean isDegraded(NodeModel node, PlanContext context) {
+        return policy.selection() != Policy.Selection.LATENCY && node.isDegraded(context.nowNanos());
+    }
+
     /** Returns the rank of a replica for a read, which does not wait in the stage queue. */
     long rankReplica(NodeModel node, PlanContext context) {
         long nowNanos = context.nowNanos();
@@ -87,8 +91,9 @@ final class NodeRanking {
             penaltyNanos +=
                     (long) (node.getFreshness(context.nowNanos()) * LAST_RESORT_NANOS / 4) + context.slackNanos();
         }
-        if (context.sweep() && policy.selection() != Policy.Selection.LATENCY && node.isDegraded(context.nowNanos())) {
-            // Screens can take all the capacity that such a node has left, and a sweep would starve behind them.
+        // A congested pool needs the capacity that degraded nodes have left. Sweeps take it, as they have time to move
+        // again.
+        if (isDegraded(node, context) && !(joins && context.sweep() && model.isJoinCongested())) {
             penaltyNanos += context.slackNanos() / 2;
         }
         NodeModel replacedNode = context.replacedNode();

@@ -78,7 +78,7 @@ public final class Planner {
             candidates.add(lastJoinNode);
         }
         Assignment<R> assignment = new Assignment<>(model, ranking, candidates, true, context);
-        pieces.forEach(assignment::assignToCheapest);
+        pieces.forEach(context.sweep() ? assignment::assignInParts : assignment::assignToCheapest);
         assignment.addFragmentsTo(fragments);
         lastJoinNode = fragments.getLast().node();
         return createPlan(fragments, List.of(), context);

@@ -10,6 +10,7 @@ package io.shunt.planner;
  * @param sharesHealth whether new fragments avoid a node that another query found silent
  * @param streamCosts whether row costs are learned for each stream
  * @param routesByVersion whether joins avoid nodes that reported lacking the pinned version
+ * @param spareUtilization below this utilization of the join workers, packets are spent on latency; above it, they are saved
  * @param hedgePercentile the latency percentile after which {@link Recovery#HEDGE} duplicates a fragment
  * @param hedgeBudget duplicates for each first attempt
  */
@@ -23,6 +24,7 @@ public record Policy(
         boolean streamCosts,
 
         boolean routesByVersion,
+        double spareUtilization,
         double hedgePercentile,
         double hedgeBudget) {
 
@@ -69,6 +71,7 @@ public record Policy(
                 tuning.takeBoolean("shared_health", replans),
                 tuning.takeBoolean("stream_costs", recovery != Recovery.HEDGE),
                 tuning.takeBoolean("version_routing", true),
+                tuning.takeNumber("spare_utilization", 0.75),
                 tuning.takeNumber("hedge_percentile", 90),
                 tuning.takeNumber("hedge_budget", 0.2));
     }

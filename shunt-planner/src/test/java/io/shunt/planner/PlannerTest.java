@@ -111,6 +111,25 @@ class PlannerTest {
                 .containsExactlyInAnyOrderElementsOf(ruleNodes.subList(3, 6));
     }
 
+    @ParameterizedTest
+    @CsvSource({"true,0.9,true", "true,0.5,false", "false,0.9,false"})
+    void usesADegradedNodeOnlyForPartsOfASweepInACongestedPool(boolean sweep, double utilization, boolean expected) {
+        ruleNodes.forEach(node -> node.recordLoad(NOW_NANOS, new Load(0, 0, 0, 1, 1, 1, 0, utilization), 1, 1));
+        NodeModel degradedNode = ruleNodes.getFirst();
+        degradedNode.recordLoad(NOW_NANOS, new Load(0, 0, 0, 0.1, 1, 1, 0, 0), 1, 1);
+        List<TestRow> rows = createRows(1_000, true);
+
+        Plan<TestRow> plan =
+                planner.plan(rows, new PlanContext(NOW_NANOS, SLACK_NANOS, sweep, 1, List.of(), null, 0, 0));
+
+        // A whole piece would take 150 ms there, and the other nodes finish in 80 ms.
+        assertThat(plan.fragments().stream()
+                        .anyMatch(fragment -> fragment.node().equals(degradedNode)))
+                .isEqualTo(expected);
+        assertThat(plan.durationNanos()).isLessThan(MILLISECONDS.toNanos(100));
+        assertThat(plan.fragments()).flatExtracting(Fragment::rows).containsExactlyInAnyOrderElementsOf(rows);
+    }
+
     @Test
     void learnsAConstantErrorOfItsPredictions() {
         List<TestRow> rows = createRows(2, true);

@@ -11,8 +11,4 @@ public record EncodedScan(String station, Instant scannedAt, RowKey key, ByteStr
         ByteString payload = ScanCodec.encode(scan);
         return new EncodedScan(scan.station(), scan.scannedAt(), ScanCodec.computeKey(payload), payload);
     }
-
-    public Scan decode() {
-        return ScanCodec.decode(payload);
-    }
 }
