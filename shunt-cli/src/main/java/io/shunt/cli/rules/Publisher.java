@@ -75,7 +75,7 @@ final class Publisher {
                 UUID.randomUUID().toString(),
                 allowsMassDelete));
         DiffPrinter.print(diff, MAX_PUBLISHED_DIFF_COUNT, output);
-        output.printf("Published version %d with %d rules%n", version, ruleCount)
+        output.printf("Published version %d with %d %s%n", version, ruleCount, ruleCount == 1 ? "rule" : "rules")
                 .flush();
     }
 }
