@@ -19,6 +19,9 @@ abstract class QueryCall<T> extends RoutedCall<T> {
     /** The wait ends this long before the result's deadline, which leaves room for a pause of the client. */
     private static final long HOLD_MARGIN_NANOS = MILLISECONDS.toNanos(50);
 
+    /** The time for cancellations to reach the workers, and for their shorter queues to reach the coordinators. */
+    private static final long CANCELLATION_DELAY_NANOS = MILLISECONDS.toNanos(30);
+
     private final @Nullable VersionSequencer sequencer;
     private @Nullable QueryResult result;
 
@@ -26,6 +29,7 @@ abstract class QueryCall<T> extends RoutedCall<T> {
     private long newestAttemptVersion;
 
     private long newestRerunStartNanos = Long.MAX_VALUE;
+    private long longestReplacedRerunNanos;
 
     QueryCall(CallContext context, Request request, Deadline deadline, @Nullable String station) {
         super(context, request, deadline, station);
@@ -126,6 +130,15 @@ abstract class QueryCall<T> extends RoutedCall<T> {
             requireNonNull(sequencer).setLowestVersion(this, version);
             rerunIfOlderThan(version);
             cancelAttemptsOlderThan(version);
+            repeatRefusedRerun(version);
+        }
+    }
+
+    /** A rerun can be refused for the queue of the attempt that it replaces, so it is repeated without that attempt. */
+    private void repeatRefusedRerun(long version) {
+        if (!isFinished() && hasRunningAttempt() && hasOnlyAttemptsOlderThan(version) && canAttempt()) {
+            cancelAttempts();
+            setTimer(nanoTime() + CANCELLATION_DELAY_NANOS, this::startRerun);
         }
     }
 
@@ -143,9 +156,18 @@ abstract class QueryCall<T> extends RoutedCall<T> {
         boolean hasCurrentAttempt = getAttempts().stream()
                 .anyMatch(attempt -> attempt.isRunning() && attempt.getPinnedVersion() >= version);
         if (newestAttemptVersion < version && !hasCurrentAttempt && canAttempt() && !lacksTimeForRerun()) {
-            newestRerunStartNanos = nanoTime();
-            dispatch(AttemptReason.VERSION);
+            startRerun();
         }
+    }
+
+    private void startRerun() {
+        longestReplacedRerunNanos = getLongestRerunNanos();
+        newestRerunStartNanos = nanoTime();
+        dispatch(AttemptReason.VERSION);
+    }
+
+    private long getLongestRerunNanos() {
+        return Math.max(longestReplacedRerunNanos, nanoTime() - newestRerunStartNanos);
     }
 
     /**
@@ -154,7 +176,7 @@ abstract class QueryCall<T> extends RoutedCall<T> {
      */
     private boolean lacksTimeForRerun() {
         long remainingNanos = deadline.endNanos() - nanoTime();
-        return remainingNanos < getMinRetryTimeNanos() && newestRerunStartNanos < nanoTime() - remainingNanos;
+        return remainingNanos < getMinRetryTimeNanos() && remainingNanos < getLongestRerunNanos();
     }
 
     private boolean hasOnlyAttemptsOlderThan(long version) {

@@ -2,6 +2,7 @@ package io.shunt.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.SweepRequest;
@@ -83,6 +84,26 @@ class VersionOrderTest {
 
         assertThat(cluster.coordinators.stream().flatMap(coordinator -> coordinator.cancelledIds.stream()))
                 .hasSize(1);
+        cluster.waitFor(sweep);
+        assertThat(deliveredVersions).containsExactly(2L, 2L);
+    }
+
+    @Test
+    void repeatsRefusedRerunAfterCancellingTheAttemptThatItReplaces() {
+        cluster.setHandler(exchange -> {
+            boolean isRerun = exchange.request.hasSweep() && exchange.ruleVersion == 2;
+            if (isRerun && cluster.exchanges.stream().noneMatch(ScriptedCoordinator.Exchange::isCancelled)) {
+                exchange.fail(ErrorCode.OVERLOADED);
+            } else {
+                reportVersion(exchange);
+                exchange.answerAfter(exchange.ruleVersion == 2 ? 8 : 295);
+            }
+        });
+        var sweep = recordDelivery(cluster.sweep());
+        cluster.runFor(100);
+        cluster.ruleVersion = 2;
+        cluster.waitFor(recordDelivery(screen()));
+
         cluster.waitFor(sweep);
         assertThat(deliveredVersions).containsExactly(2L, 2L);
     }
