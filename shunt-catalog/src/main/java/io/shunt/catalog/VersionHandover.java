@@ -1,6 +1,5 @@
 package io.shunt.catalog;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.Cancellable;
@@ -20,7 +19,7 @@ import java.util.Set;
  * early when no coordinator runs an older sweep. See journal/version-pin.md.
  */
 final class VersionHandover {
-    private static final long MAX_DURATION_NANOS = MILLISECONDS.toNanos(250);
+    private static final long MAX_DURATION_NANOS = SECONDS.toNanos(1);
     private static final long REQUEST_LIFETIME_NANOS = SECONDS.toNanos(1);
 
     private final EventLoop loop;

@@ -50,7 +50,7 @@ class VersionHandoverTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 0, 0", "200, 0, 200", "60000, 0, 250", "200, 1100, 0"})
+    @CsvSource({"0, 0, 0", "200, 0, 200", "60000, 0, 1000", "200, 1100, 0"})
     void handoverLastsAsRecentlyRequestedUpToItsLimit(long requestedMillis, long idleMillis, long expectedMillis) {
         cluster.upsert("second");
         requestHandover(requestedMillis);

@@ -10,17 +10,23 @@ final class HandoverEstimator {
 
     private static final long MEMORY_NANOS = SECONDS.toNanos(2);
 
-    private long peakLatencyNanos;
+    /** A sweep may delay a rule change by this much, or by half of its timeout if that is longer. */
+    private static final long MAX_SHORT_HANDOVER_NANOS = MILLISECONDS.toNanos(250);
+
+    private long peakNanos;
     private long peakAtNanos;
 
-    void recordSweep(long latencyNanos, long nowNanos) {
-        if (latencyNanos >= peakLatencyNanos || nowNanos - peakAtNanos > MEMORY_NANOS) {
-            peakLatencyNanos = latencyNanos;
+    /** Records how long a sweep ran until its rows were joined. */
+    void recordSweep(long latencyNanos, long timeoutNanos, long nowNanos) {
+        long handoverNanos =
+                Math.clamp(latencyNanos - CLIENT_HOLD_NANOS, 0, Math.max(MAX_SHORT_HANDOVER_NANOS, timeoutNanos / 2));
+        if (handoverNanos >= peakNanos || nowNanos - peakAtNanos > MEMORY_NANOS) {
+            peakNanos = handoverNanos;
             peakAtNanos = nowNanos;
         }
     }
 
     long getHandoverNanos(long nowNanos) {
-        return nowNanos - peakAtNanos > 2 * MEMORY_NANOS ? 0 : Math.max(0, peakLatencyNanos - CLIENT_HOLD_NANOS);
+        return nowNanos - peakAtNanos > 2 * MEMORY_NANOS ? 0 : peakNanos;
     }
 }

@@ -203,7 +203,7 @@ final class Sweep extends Query {
     void onRowsJoined(long nowNanos) {
         if (!joined) {
             joined = true;
-            engine.handover.recordSweep(nowNanos - arrivalNanos, nowNanos);
+            engine.handover.recordSweep(nowNanos - arrivalNanos, request.client.getTimeoutNanos(), nowNanos);
         }
         // A result with a successor's version obliges all later queries to use it, which only a pin can ensure.
         if (getRuleVersion() <= engine.newestRuleVersion) {

@@ -15,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HandoverTest {
@@ -93,6 +94,17 @@ class HandoverTest {
 
         cluster.scheduler.runFor(Duration.ofSeconds(5));
         assertThat(readRequestedHandoverMillis()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400,450,250", "900,2000,840", "1900,2000,1000"})
+    void requestsALongHandoverOnlyForASweepWithALongTimeout(
+            long latencyMillis, long timeoutMillis, long expectedMillis) {
+        var estimator = new HandoverEstimator();
+
+        estimator.recordSweep(MILLISECONDS.toNanos(latencyMillis), MILLISECONDS.toNanos(timeoutMillis), 0);
+
+        assertThat(estimator.getHandoverNanos(0)).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
     }
 
     private long readRequestedHandoverMillis() {
