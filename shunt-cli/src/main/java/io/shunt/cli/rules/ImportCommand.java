@@ -87,8 +87,11 @@ final class ImportCommand implements Callable<Integer> {
         }
         String message = TextTable.escapeText(newerVersions.stream()
                 .limit(MAX_LISTED_VERSION_COUNT)
-                .map(info -> "version %d by %s (%s)"
-                        .formatted(info.getVersion(), info.getAuthor(), RuleField.quote(info.getComment())))
+                .map(info -> "version %d by %s%s"
+                        .formatted(
+                                info.getVersion(),
+                                info.getAuthor(),
+                                info.getComment().isEmpty() ? "" : " (" + RuleField.quote(info.getComment()) + ")"))
                 .collect(Collectors.joining(
                         ", ",
                         "the file predates, and would undo, ",
