@@ -32,8 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Authorizes the requests of clients, runs their queries, and forwards their other requests. */
 public final class Coordinator implements Component {
-    /** After this wait for a pin, clients are told to use another coordinator. */
-    private static final long MAX_HEALTHY_PIN_WAIT_NANOS = MILLISECONDS.toNanos(30);
     /** How long readiness waits for workers that do not answer. */
     private static final long MAX_CONNECT_NANOS = SECONDS.toNanos(2);
 
@@ -144,8 +142,7 @@ public final class Coordinator implements Component {
     }
 
     private void answerPing(Peer client, long ping, long nowNanos) {
-        boolean isCutOff = scheduler.getPinWaitNanos(nowNanos)
-                > MAX_HEALTHY_PIN_WAIT_NANOS + engine.health.getSilenceTimeoutNanos();
+        boolean isCutOff = scheduler.isCutOffFromCatalog(nowNanos);
         Pong.Builder pong = Pong.newBuilder()
                 .setPing(ping)
                 .setAcceptingQueries(!isCutOff && !isDraining() && getUnreadyReason() == null)

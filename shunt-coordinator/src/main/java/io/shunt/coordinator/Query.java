@@ -36,6 +36,9 @@ abstract sealed class Query permits Screen, Sweep {
 
     private static final long MIN_REPORTED_STALL_NANOS = MILLISECONDS.toNanos(50);
 
+    private static final Failure PIN_TIMEOUT = Failures.create(
+            ErrorCode.CATALOG_UNAVAILABLE, "cause=pin: no majority of the catalog replicas answered in time");
+
     final Engine engine;
     final QueryScheduler scheduler;
     final long arrivalNanos;
@@ -90,10 +93,19 @@ abstract sealed class Query permits Screen, Sweep {
     final void start(PinRounds pins, long nowNanos) {
         runStep(nowNanos, () -> {
             engine.model.refresh(nowNanos, engine.newestRuleVersion);
-            engine.admission.checkQueue(this, nowNanos);
+            requireAdmission(nowNanos);
             pinRequest = pins.add(this::receivePin);
             onStart(nowNanos);
         });
+    }
+
+    private void requireAdmission(long nowNanos) {
+        try {
+            engine.admission.checkQueue(this, nowNanos);
+        } catch (ShuntException refusal) {
+            // A partition also freezes the workers' reports, so their last load is not the cause.
+            throw scheduler.isCutOffFromCatalog(nowNanos) ? Failures.toException(PIN_TIMEOUT) : refusal;
+        }
     }
 
     final void tick(long nowNanos) {
@@ -322,8 +334,7 @@ abstract sealed class Query permits Screen, Sweep {
                     "cause=coordinator: it stalled until late_ms=" + lateNanos / 1_000_000);
         }
         if (pin == null || (pin.ruleVersion() > engine.newestRuleVersion && isJoined())) {
-            return Failures.create(
-                    ErrorCode.CATALOG_UNAVAILABLE, "cause=pin: no majority of the catalog replicas answered in time");
+            return PIN_TIMEOUT;
         }
         if (!isInputKnown()) {
             return describeMissingInput();

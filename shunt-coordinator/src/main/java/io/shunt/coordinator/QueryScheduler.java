@@ -1,5 +1,7 @@
 package io.shunt.coordinator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.Cancellable;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryScheduler {
     private static final int MAX_RUNNING_QUERY_COUNT = 100_000;
+
+    /** After this wait for a pin, clients are told to use another coordinator. */
+    private static final long MAX_HEALTHY_PIN_WAIT_NANOS = MILLISECONDS.toNanos(30);
 
     private final Engine engine;
     private final EventLoop loop;
@@ -71,9 +76,10 @@ final class QueryScheduler {
         return requestByKey.size();
     }
 
-    /** Returns for how long a pin has been outstanding, apart from this coordinator's own stalls. */
-    long getPinWaitNanos(long nowNanos) {
-        return engine.health.getObservedNanos(nowNanos - pins.getWaitNanos(nowNanos), nowNanos);
+    /** Returns whether a pin has been outstanding for long, apart from this coordinator's own stalls. */
+    boolean isCutOffFromCatalog(long nowNanos) {
+        return engine.health.getObservedNanos(nowNanos - pins.getWaitNanos(nowNanos), nowNanos)
+                > MAX_HEALTHY_PIN_WAIT_NANOS + engine.health.getSilenceTimeoutNanos();
     }
 
     /** Tells the health monitor that the loop is running. */

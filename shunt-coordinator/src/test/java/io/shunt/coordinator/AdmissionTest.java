@@ -40,6 +40,16 @@ class AdmissionTest {
     }
 
     @Test
+    void refusesAsUnavailableWhileTheCatalogHasNoMajority() {
+        cluster.catalogAvailable = false;
+        runSweeps(1, 1_000);
+
+        List<Long> requestIds = runSweeps(30, 0);
+
+        assertThat(requestIds).extracting(id -> getFailure(id).getCode()).containsOnly("CATALOG_UNAVAILABLE");
+    }
+
+    @Test
     void pacesSweepsOnlyWhileOverloadLasts() {
         addCompetingCoordinators(3);
         runSweeps(100, 5);
