@@ -87,3 +87,14 @@ Neither had a violation. The real run shared 32 cores with a load average of 70 
 
 While one part had pinned a version that the others did not get, they repeated back to back: 250 times in 300 ms on the virtual clock,
 with answers after 1 ms. Restarts for one version are now 5, 10, 20 ms and so on apart, which gives 7 requests. The first is still immediate.
+
+## A slowed coordinator kept its traffic
+
+A coordinator at a tenth of a core answers probes promptly while it is idle. Its slow start was therefore back at 250 ms each time that it stalled again. With a slow rack on real processes, two clients
+excluded coordinators 10.7 times a second and failed over 38 calls a second. Counting recent exclusions as a reason to divert made that 3.5 and 16, in one run each.
+**Wrong guess: that these calls were the `belt` p99.** It stayed at 144 ms.
+
+## Refused reruns
+
+At a rule change in congestion, a simulated run refused all five reruns of its sweeps, for the queue of the attempts that they were to replace. The client now cancels the older attempt and repeats the rerun 30 ms later.
+A scripted test covers it; its gain on a workload was not measured.

@@ -106,7 +106,9 @@ wrong answer and no lost data. The faults below were found by reading, and none 
 
 ### Findings in the query path, the catalog and the client
 
-They are stated as of 7e60c12.
+They are stated as of 7e60c12. Every proposal was carried out, with three exceptions. `BulkFileWriter` logs its fallback but keeps it for writes, which a file system
+with large blocks can refuse. Three test-only methods stay, since tests need them. `ScanDecoder` keeps its linear search for up to eight scans, whose gain was not measured alone.
+`QueryScheduler` also lost its pacing to `BatchPacer`.
 
 | Where | Finding | Proposal |
 | --- | --- | --- |

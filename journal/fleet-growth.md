@@ -75,3 +75,17 @@ One run each of the whole workload:
 
 A screen still waits up to 67 ms for its coordinator's next pin round, so the `belt` p99 cannot reach 50 ms, and a screen with a deadline of 150 ms has little time for a failover.
 Relaying pins through 42 of the coordinators was estimated at 20 ms plus the relay's own stalls, and was not built.
+
+## 805 processes on one machine
+
+Commit bc606db ran `larkspur` with `throttle` limits on 32 cores, at 2,000 scans/s and 5 sweeps/s, for 70 s with the random faults and one rule change. The machine used 75 GiB, and no promise was violated.
+
+| Role | Cores | Largest process, MiB |
+| --- | --- | --- |
+| Intake | 5.3 | 135 |
+| Rule and mixed | 2.9, of which up to 1.6 are stand-ins | 140 |
+| Coordinator | 3.4 | 188 |
+| Catalog | 0.7 | 184 |
+
+It missed 364 of 70,306 screens and 2 of 337 sweeps. All those screens fell in the second in which the version became active, when the nodes used 30 cores instead of 12. The likely cause, which was not traced, is the one cost
+that still grows with coordinators times workers: each coordinator probes its 175 join workers for the new version. On separate machines that is 25 probes for each worker.

@@ -60,3 +60,8 @@ On 32 virtual CPUs with `throttle` limits, `rack-stampede` often had a send lag 
 - A time slice of 100 µs (`sched_setattr`) needs none. It cut the mean wait for a CPU to a third of the nodes', and its effect on the tail was not measured. On coordinators and intake nodes it changed no latency.
 
 Outside its traffic, such a run spends 12 s starting 99 nodes, 3 s on the first rules, 2 s on the audit and 3 s on the check. The first run of a new jar spends 15 s more on its class cache. None of these had a cheap gain.
+
+## Stalls on a fresh virtual machine
+
+With real-time priority, four runs of a slow rack still had a send lag of 13 to 67 ms at the 99.9th percentile, and one missed 19 screens in a single stall. The heap grew to 3.3 GiB before its second
+collection. With a pre-touched heap and a minor collection every 2 s, none of the next 20 runs exceeded 10 ms. The two flags were not separated, and the runs did not alternate.

@@ -211,3 +211,43 @@ On `rack-stampede` with seed 1, the 90th percentile missed 511 screens and 154 s
 On commit e95ce1d, 30 of `rack-stampede`'s 37 missed sweeps were refusals. **Wrong guess: that admission had become too strict.** In the simulator at 7,450 scans/s with six seeds,
 a bound of 105% of the slack instead of 85% missed 76 sweeps instead of 65, and lowered the goodput of over by 2%. Not tried: refusing only some of the sweeps that all
 coordinators see above the bound at the same moment.
+
+## Packets in congestion
+
+During `rack-stampede`'s slow rack, the join workers spent 1.3 of their 12 cores outside the stand-ins. The profile was flat: about 160 µs for each received packet and its reply, and
+only 1.1% of all CPU in matching. Three real runs of 20 s with one seed:
+
+| Change, on top of the row above | Tasks/s | Packets/s sent | Cores outside the stand-ins | `sweep` p99, ms |
+| --- | --- | --- | --- | --- |
+| None | 4,656 | 4,279 | 1.30 | 345 |
+| The screens of a batch share a plan, up to 5 ms of CPU | 2,608 | 3,543 | 1.14 | 360 |
+| The largest pieces for every sweep; not kept | 1,897 | 2,959 | 1.03 | 400 |
+
+Other load on the host moves that cost between 0.93 and 1.3 cores for nearly the same code, without any steal time, so the choices below come from the simulator. A throwaway patch charged each worker's
+packets to its CPU limit, which is harsher than real processes are. "slow" has 6,300 scans/s and 24 seeds of 20 s: about 24,000 sweeps and 1.5 million screens.
+"hard" is `rack-stampede-hard` with 16 seeds, and "over" has 8 seeds. A cell is missed screens / missed sweeps.
+
+| Change, on top of the row above | slow | hard | over, rows/s |
+| --- | --- | --- | --- |
+| None | 7 / 546 | 78 / 4,517 | 24,743 |
+| A queued sweep fragment moves only if it would miss | 5 / 364 | 71 / 4,400 | 25,098 |
+| Shared screens | 14 / 232 | 514 / 3,965 | 26,284 |
+| Degraded nodes serve sweeps instead of screens | 0 / 392 | 1 / 4,150 | |
+| They take a third of a piece | 1 / 247 | 1 / 4,692 | |
+| Only in congestion; with the client's changes of commit bc606db | **2 / 200** | **3 / 4,681** | **26,387** |
+
+A shared piece of nine rows took over 100 ms on a slowed worker, and held four screens. Leaving such workers idle instead missed 3 / 827 on slow, so their 2.5% of the capacity matters.
+The result trades 4% more missed sweeps on hard for almost no missed screen. On real processes, the last three rows made no clear difference in two pairs of runs.
+
+| Tried and dropped | Missed sweeps on slow, with / without | Note |
+| --- | --- | --- |
+| Probing a quiet worker after a quarter of the slack, not a seventh | 210 / 226 | Within the seeds' spread |
+| A wider validity range for sweeps | 210 / 206 | |
+| Pieces as long as the queue, not half | 210 / 174 | |
+| Screens avoid sweep queues twice as strongly | 210 / 215 | |
+| Duplicating a shared screen once it is later than an alternative takes | 313 / 232 | 1 missed screen instead of 14 |
+| No rejection once half of a sweep is joined | 197 / 200 | |
+| No rejection from the fourth attempt on | 432 / 200 | 183 missed screens on over |
+| Keeping the original attempt of a move | 470 / 200 | |
+| All sweeps on three coordinators; 12 seeds | 140 / 122 | **Wrong guess: that fewer, better informed planners balance better.** One real run with 5 coordinators had suggested it, and a second did not |
+| C2 on join workers, after six times the warm-up | | 1.29 cores instead of 1.03, in one real run with blocking compilation |

@@ -96,6 +96,12 @@ consent is for: after an early end, no sweep runs on an earlier version. It hold
 one version, a restart and a freeze. Four mutations violate it: no consent, a consent to an earlier successor, a consent while an old sweep runs,
 and a consent without learning the successor. I stopped the search with two versions and a freeze at 3 GB.
 
+### Sweeps that take longer than the interval between changes
+
+In random-fault seed 6761, a sweep of 500 ms with a deadline of 2 s met six versions, and was rerun until it timed out. The limit of 250 ms had been chosen for deadlines of 500 ms.
+It is now half of the sweep's deadline, up to 1 s, and that seed has no miss. The cost is a later acknowledgement while such a sweep runs. Changes that keep coming
+faster than a sweep of over 1 s can finish still starve it at a client that also screens.
+
 ## Asking only a majority
 
 On the virtual clock, with five replicas each paused 1% of the time for 100 to 600 ms, a 1 ms round trip and a rule change
