@@ -123,6 +123,39 @@ With 0 or 130 µs a row and 8 intake nodes, coordinators are large enough for th
 
 The same harness ran again on commit 3231438 in its three configurations, with 557,538 queries and no violation.
 
+## Repeat on separate machines, with saturation and power loss
+
+A fourth model, which had written none of the code, repeated the check with a new Java recorder and a Python checker with its own matcher. Four 8-core
+virtual machines ran 4 coordinators, 4 join workers, the intake nodes and the catalog over TLS. A fifth ran three Java clients and the HTTP callers.
+
+- **Load:** screens with duplicates, invalid scans and deadlines from 3 ms; 20 sweeps/s, half with `where`; stores, with bursts of over 10,000 scans/s; rule reads; and about 3
+  rule versions a second that flip verdicts, some without an idempotency key. Ids held quotes and supplementary characters, and those of scans also control characters.
+- **Faults in runs 1 to 4:** 392 pauses; stalls of the leader, which stepped down 8 times; partitions; and kills of every role on kept and empty disks. Catalog replicas returned on old
+  disks in runs 1 to 3, and the other roles in runs 2 and 3. Run 4 also lost and reordered packets. Run 5 lasted 72 s instead of 205 s, with one partition and one paused majority.
+- **End of every run:** all servers lost power, in runs 2 to 5 during a burst of stores, and one returned with empty disks. They restarted without a join cost.
+  Then every scan was swept, and every acknowledged key was replayed.
+
+| Run | Commit | Intake nodes; replicas | Join, µs | Java screens/s | Requests | Rows checked | Versions | Samples with joins at least 75% busy | Queries without a majority; 429 among them |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | bc606db | 8; 5 | 1,000 | 400 to 2,800 | 349,699 | 1,827,874 | 714 | 42 of 157 | 16,598; 83 |
+| 2 | bc606db | 68; 3 | 330 | 500 to 1,500 | 230,849 | 1,327,897 | 677 | 0 of 136 | 3,821; 11 |
+| 3 | bc606db | 8; 3 | 0 | 1,500 to 3,000 | 481,279 | 2,650,351 | 718 | 0 of 162 | 24,155; 0 |
+| 4 | bc606db | 8; 5 | 1,000 | 2,400 to 3,000 | 573,125 | 2,424,494 | 681 | 117 of 153 | 15,996; 16 |
+| 5 | 703d509 | 8; 5 | 1,000 | 400 to 2,800 | 116,793 | 421,778 | 181 | 11 of 50 | 30,970; 52 |
+
+**No run violated P1 to P5 or P8.** No Java answer was late, no error carried a verdict, and no query was answered without a majority. No rule change was applied twice,
+and none of the 582 refused ones was applied. The checker detected all 17 errors planted in each record. In runs 1 and 4, 74 of 246 traced screens shared a plan.
+In all, 3,115 explained screens were joined before their pin. Run 2 answered 1,868 Java sweeps of all 68 stations, which is wide enough to be split.
+
+| Finding | Evidence |
+| --- | --- |
+| **P7's status codes did not hold:** queries without a majority got 429 | The last column. Run 5 includes the fix 20ac8f4, and still had 36 sweeps and 16 screens. The 8 screens that were read had `cause=coordinator`, not `cause=capacity` |
+| Under lasting overload, sweeps did not succeed within 2 s of a majority's return | 11.2 s in run 4, which refused 68% of all its sweeps. In runs 3 and 5, queries took at most 0.6 s and rule changes 1.3 s |
+| HTTP responses reached the caller over 50 ms past the deadline | 1,394 in runs 2 to 4, timed with connection setup: 1,208 at a pause of their coordinator, 118 during a partition or packet loss, 65 within 30 s of its restart, and 3 others. The cause of the last 68, all in run 2, was not established; nor was that of 8 late errors in run 5 |
+
+Not covered: membership changes, tokens and roles, limits, retention, clock steps, rule files, the gateway, cancellation and `party` matching. Workers were paused for 3 s to make them
+lag, but the offer of several deltas was not observed directly. Commit 703d509 was not run with split sweeps or kills of single nodes.
+
 ## Single statements
 
 287 checks cover validation, row identity, idempotency, mass deletion, rule files, 14 routes for each role and after
