@@ -222,12 +222,14 @@ public final class Coordinator implements Component {
         }
         // Serving a backlog of nearly expired requests would keep an overloaded coordinator overloaded.
         long remainingNanos = request.getTimeoutNanos();
-        double minRemainingShare =
-                engine.load.isBacklogged(request.arrivalNanos()) ? BACKLOG_MIN_REMAINING_SHARE : MIN_REMAINING_SHARE;
+        boolean isBacklogged = engine.load.isBacklogged(request.arrivalNanos());
+        double minRemainingShare = isBacklogged ? BACKLOG_MIN_REMAINING_SHARE : MIN_REMAINING_SHARE;
         if (engine.policy.shedsQueries()
                 && remainingNanos < minRemainingShare * MICROSECONDS.toNanos(message.getTimeoutMicros())) {
             throw new ShuntException(
-                    ErrorCode.OVERLOADED,
+                    isBacklogged && !scheduler.isCutOffFromCatalog(request.arrivalNanos())
+                            ? ErrorCode.OVERLOADED
+                            : ErrorCode.DEADLINE_EXCEEDED,
                     "cause=coordinator: the request waited in a queue until remaining_ms="
                             + remainingNanos / 1_000_000);
         }

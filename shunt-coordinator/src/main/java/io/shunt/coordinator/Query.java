@@ -36,9 +36,6 @@ abstract sealed class Query permits Screen, Sweep {
 
     private static final long MIN_REPORTED_STALL_NANOS = MILLISECONDS.toNanos(50);
 
-    private static final Failure PIN_TIMEOUT = Failures.create(
-            ErrorCode.CATALOG_UNAVAILABLE, "cause=pin: no majority of the catalog replicas answered in time");
-
     final Engine engine;
     final QueryScheduler scheduler;
     final long arrivalNanos;
@@ -49,6 +46,10 @@ abstract sealed class Query permits Screen, Sweep {
 
     private Cancellable pinRequest = () -> {};
     private @Nullable Pin pin;
+
+    /** A refusal waits for the pin, because the error must be another one if the catalog has no majority. */
+    private @Nullable ShuntException deferredRefusal;
+
     private long pinnedAtNanos = -1;
     private long progressReportedAtNanos;
     private long reservedBytes;
@@ -93,19 +94,15 @@ abstract sealed class Query permits Screen, Sweep {
     final void start(PinRounds pins, long nowNanos) {
         runStep(nowNanos, () -> {
             engine.model.refresh(nowNanos, engine.newestRuleVersion);
-            requireAdmission(nowNanos);
             pinRequest = pins.add(this::receivePin);
+            try {
+                engine.admission.checkQueue(this, nowNanos);
+            } catch (ShuntException e) {
+                deferredRefusal = e;
+                return;
+            }
             onStart(nowNanos);
         });
-    }
-
-    private void requireAdmission(long nowNanos) {
-        try {
-            engine.admission.checkQueue(this, nowNanos);
-        } catch (ShuntException refusal) {
-            // A partition also freezes the workers' reports, so their last load is not the cause.
-            throw scheduler.isCutOffFromCatalog(nowNanos) ? Failures.toException(PIN_TIMEOUT) : refusal;
-        }
     }
 
     final void tick(long nowNanos) {
@@ -204,6 +201,9 @@ abstract sealed class Query permits Screen, Sweep {
             if (newPin.ruleVersion() == 0) {
                 throw new ShuntException(
                         ErrorCode.NO_RULE_VERSION, "the catalog has no rule version yet; import rules first");
+            }
+            if (deferredRefusal != null) {
+                throw deferredRefusal;
             }
             onPinned(newPin, nowNanos);
         });
@@ -334,7 +334,8 @@ abstract sealed class Query permits Screen, Sweep {
                     "cause=coordinator: it stalled until late_ms=" + lateNanos / 1_000_000);
         }
         if (pin == null || (pin.ruleVersion() > engine.newestRuleVersion && isJoined())) {
-            return PIN_TIMEOUT;
+            return Failures.create(
+                    ErrorCode.CATALOG_UNAVAILABLE, "cause=pin: no majority of the catalog replicas answered in time");
         }
         if (!isInputKnown()) {
             return describeMissingInput();

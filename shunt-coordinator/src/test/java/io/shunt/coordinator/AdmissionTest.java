@@ -42,7 +42,6 @@ class AdmissionTest {
     @Test
     void refusesAsUnavailableWhileTheCatalogHasNoMajority() {
         cluster.catalogAvailable = false;
-        runSweeps(1, 1_000);
 
         List<Long> requestIds = runSweeps(30, 0);
 
