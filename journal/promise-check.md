@@ -132,7 +132,7 @@ virtual machines ran 4 coordinators, 4 join workers, the intake nodes and the ca
   rule versions a second that flip verdicts, some without an idempotency key. Ids held quotes and supplementary characters, and those of scans also control characters.
 - **Faults in runs 1 to 4:** 392 pauses; stalls of the leader, which stepped down 8 times; partitions; and kills of every role on kept and empty disks. Catalog replicas returned on old
   disks in runs 1 to 3, and the other roles in runs 2 and 3. Run 4 also lost and reordered packets. Run 5 lasted 72 s instead of 205 s, with one partition and one paused majority.
-- **End of every run:** all servers lost power, in runs 2 to 5 during a burst of stores, and one returned with empty disks. They restarted without a join cost.
+- **End of every run:** all servers lost power, in runs 2 to 6 during a burst of stores, and one returned with empty disks. They restarted without a join cost.
   Then every scan was swept, and every acknowledged key was replayed.
 
 | Run | Commit | Intake nodes; replicas | Join, µs | Java screens/s | Requests | Rows checked | Versions | Samples with joins at least 75% busy | Queries without a majority; 429 among them |
@@ -142,10 +142,11 @@ virtual machines ran 4 coordinators, 4 join workers, the intake nodes and the ca
 | 3 | bc606db | 8; 3 | 0 | 1,500 to 3,000 | 481,279 | 2,650,351 | 718 | 0 of 162 | 24,155; 0 |
 | 4 | bc606db | 8; 5 | 1,000 | 2,400 to 3,000 | 573,125 | 2,424,494 | 681 | 117 of 153 | 15,996; 16 |
 | 5 | 703d509 | 8; 5 | 1,000 | 400 to 2,800 | 116,793 | 421,778 | 181 | 11 of 50 | 30,970; 52 |
+| 6 | 42405f3 | 8; 5 | 1,000 | 2,400 to 3,000 | 572,984 | 2,343,214 | 675 | 115 of 161 | 32,972; 0 |
 
 **No run violated P1 to P5 or P8.** No Java answer was late, no error carried a verdict, and no query was answered without a majority. No rule change was applied twice,
-and none of the 582 refused ones was applied. The checker detected all 17 errors planted in each record. In runs 1 and 4, 74 of 246 traced screens shared a plan.
-In all, 3,115 explained screens were joined before their pin. Run 2 answered 1,868 Java sweeps of all 68 stations, which is wide enough to be split.
+and none of the 715 refused ones was applied. The checker detected all 17 errors planted in each record (18 in run 6). In runs 1 and 4, 74 of 246 traced screens shared a plan.
+In all, 3,194 explained screens were joined before their pin. Run 2 answered 1,868 Java sweeps of all 68 stations, which is wide enough to be split.
 
 | Finding | Evidence |
 | --- | --- |
@@ -155,6 +156,16 @@ In all, 3,115 explained screens were joined before their pin. Run 2 answered 1,8
 
 Not covered: membership changes, tokens and roles, limits, retention, clock steps, rule files, the gateway, cancellation and `party` matching. Workers were paused for 3 s to make them
 lag, but the offer of several deltas was not observed directly. Commit 703d509 was not run with split sweeps or kills of single nodes.
+
+**Run 6, after the fix 42405f3, passed the checks of P1 to P8.** It had run 4's configuration and kinds of fault, old disks for every role, and two outages of the majority, a pause and a
+partition of 6.7 s each. No 429 arrived during either, and the checker detected a planted one. It added 140 wider sweeps with deadlines of 2 s, but only 20 were answered and one of those took
+over 500 ms, so handovers of up to 1 s are barely covered. The configurations of runs 2 and 3 were not repeated on this commit. An earlier attempt recorded nothing, because the recorder did not start.
+
+| Finding in run 6 | Evidence |
+| --- | --- |
+| Saturation by screens starves sweeps, with or without an outage | 64% of sweeps were refused. Before the first outage, six intervals of 9.8 to 17.3 s had no answered sweep. After the pause, the first took 10.2 s, and came 0.5 s after screens fell from 3,000/s to 2,400/s. Of the 230 failures until then, 176 were `cause=capacity` with a median `predicted_ms` of 1,340, 6 `cause=capacity` with `wait_ms`, 37 `cause=rejection` from busy workers, and 11 timeouts. After the partition it took 1.0 s; screens and rule changes took at most 1.1 s both times |
+| A refusal's `remaining_ms` can exceed the request's deadline | `remaining_ms=2260` for a sweep with a deadline of 73 ms. The cause was not established |
+| HTTP responses reached the caller over 50 ms past the deadline | 239: 232 at a pause of their coordinator, 6 during a partition or packet loss, and 1 without an established cause |
 
 ## Single statements
 
