@@ -130,3 +130,12 @@ All 10,000 seeds then showed three more failures. Two were the `static` policy w
 In seed 6400, five sweeps missed during one overload with dropped cancellations, three at loads above 1 and two below, one at 0.83. No schedule passes that seed, and which sweeps give way
 is the scheduler's choice. So a miss during an infeasible one is excused too. A seed without an infeasible interval still allows no miss. Two attempts left that seed failing and were
 dropped: an admission margin of at most 75 ms, and a load taken up to later deadlines too, which gave 0.97.
+
+## Seeds 6761 and 8029
+
+Changes to the catalog and the scheduler shifted the timing of every seed, and these two then failed the liveness check. Both drop cancellations and have one join worker. The check was not changed.
+
+- In 6761, rule changes came faster than a `lookback` sweep could finish. A [longer handover](version-pin.md#sweeps-that-take-longer-than-the-interval-between-changes) fixed it.
+- In 8029, five reruns need about 2.5 s of joins in the 1.8 s that remain, so no schedule answers all. The join load of the last one was 0.87 to 0.92, because it omits the rows that the other
+  missed sweeps lack, and the scoring that forced replans put on the join worker. **This seed still fails.**
+- Tried and dropped: pings that carry the client's delivered version, so that a coordinator ends older sweeps without a cancellation. It fixed neither seed.

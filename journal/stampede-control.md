@@ -1,7 +1,7 @@
 # Stampede control and the data path
 
 Both trade-offs were built in commit a22c924, behind the tuning keys `credits` and `direct_join`, which the product does not have.
-The variants are those of [scheduler.md](scheduler.md), in the simulator, with three seeds. Neither was run on real processes.
+The variants are those of [scheduler.md](scheduler.md), in the simulator, with three seeds. Real processes follow below.
 
 ## Credits, or random choice with rejection
 
@@ -29,6 +29,19 @@ instead of four. Rows that a replica scores as it reads them still went through 
 
 The direct path saved no CPU. It must wait for the pin, chooses the join worker earlier, and has no scored checkpoint, so a move scores
 again. Shunt keeps the path through the coordinator.
+
+## Both on real processes
+
+Commit a22c924 ran a small `rack-stampede` on one 8-core virtual machine with `throttle` limits: 8 intake and 5 rule workers, 4 coordinators, 1,050 scans/s and 25 sweeps/s. In 30 s, one rack was
+slow for 16 and another paused three times. The variants alternated over three seeds of about 750 sweeps each, and no screen missed.
+
+| Variant | Sweeps missed | Cores in use |
+| --- | --- | --- |
+| As in the product | 17, 35, 28 | 5.45 to 5.59 |
+| With credits | 23, 65, 28 | 5.49 to 5.58 |
+| Direct path | 46, 20, 37 | 5.48 to 5.64 |
+
+Neither gains anything, as in the simulator. The hypervisor took 0.5 core in the run with 65 misses, and six runs had a send lag over 10 ms, so the differences are within the noise.
 
 ## Wrong guess: that the best node of all would be stampeded
 
