@@ -251,3 +251,11 @@ The result trades 4% more missed sweeps on hard for almost no missed screen. On 
 | Keeping the original attempt of a move | 470 / 200 | |
 | All sweeps on three coordinators; 12 seeds | 140 / 122 | **Wrong guess: that fewer, better informed planners balance better.** One real run with 5 coordinators had suggested it, and a second did not |
 | C2 on join workers, after six times the warm-up | | 1.29 cores instead of 1.03, in one real run with blocking compilation |
+
+### The result on real processes
+
+With three full seeds, `rack-stampede` went from 12 missed screens and 37 sweeps (commit e95ce1d, another machine) to 2 and 20. T3 did not improve: 3.4% before and 3.7% after.
+In one pair of runs of `overload`'s burst alone, goodput rose from 25,400 to 27,654 rows/s, and 90 missed screens became 1.
+
+The full `overload` was worse than on the earlier machine: 73% of join capacity instead of 80%, and 0.26% of screens instead of 0.013%. Each seed lost 213 to 526 screens in the burst's first second.
+One run without the changes of this section lost 174 there, so they are at least not the only cause.
