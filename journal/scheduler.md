@@ -258,4 +258,4 @@ With three full seeds, `rack-stampede` went from 12 missed screens and 37 sweeps
 In one pair of runs of `overload`'s burst alone, goodput rose from 25,400 to 27,654 rows/s, and 90 missed screens became 1.
 
 The full `overload` was worse than on the earlier machine: 73% of join capacity instead of 80%, and 0.26% of screens instead of 0.013%. Each seed lost 213 to 526 screens in the burst's first second.
-One run without the changes of this section lost 174 there, so they are at least not the only cause.
+One run without the changes of this section lost 174 there, so they are at least not the only cause. A run without report windows, whose start reads every node's metrics, still missed 115 screens by the burst's third second, on a contended host.
