@@ -137,5 +137,6 @@ Changes to the catalog and the scheduler shifted the timing of every seed, and t
 
 - In 6761, rule changes came faster than a `lookback` sweep could finish. A [longer handover](version-pin.md#sweeps-that-take-longer-than-the-interval-between-changes) fixed it.
 - In 8029, five reruns need about 2.5 s of joins in the 1.8 s that remain, so no schedule answers all. The join load of the last one was 0.87 to 0.92, because it omits the rows that the other
-  missed sweeps lack, and the scoring that forced replans put on the join worker. **This seed still fails.**
+  missed sweeps lack, and the scoring that forced replans put on the join worker. The reruns themselves were the defect; see [the handover](version-pin.md#a-follower-cut-the-next-handover-short).
+  Since that fix all 10,000 seeds pass the unchanged check, and no miss is excused.
 - Tried and dropped: pings that carry the client's delivered version, so that a coordinator ends older sweeps without a cancellation. It fixed neither seed.

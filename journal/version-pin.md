@@ -102,6 +102,21 @@ In random-fault seed 6761, a sweep of 500 ms with a deadline of 2 s met six vers
 It is now half of the sweep's deadline, up to 1 s, and that seed has no miss. The cost is a later acknowledgement while such a sweep runs. Changes that keep coming
 faster than a sweep of over 1 s can finish still starve it at a client that also screens.
 
+### A follower cut the next handover short
+
+Seed 8029 still reran five such sweeps. **Wrong guess: that no schedule could answer them, so that the check was at fault.** Only the reruns were infeasible. Three causes, in the order found:
+
+| Change, on top of the row above | Missed queries in that seed |
+| --- | --- |
+| None | 5 |
+| A sweep's predicted latency counts as soon as its input is known. Only ended sweeps had counted, so the first long one was always rerun. The limit is the deadline less 250 ms, up to 2 s | 1 |
+| A sweep of over 310 ms asks for that whole limit, since consent ends the handover early | 1 |
+| A follower starts a new handover although the timer of the previous one still runs | 0 |
+
+The leader ends a handover by consent, and followers learn the version by a write-back, which had left their timers running. The next change then inherited the rest of that timer, and
+the first follower whose timer fired ended the handover for all. The seed's last sweep now takes 1,988 of its 2,000 ms, so it is close to the join worker's capacity.
+Seeds 6400 and 6939, whose misses had been excused, have none either.
+
 ## Asking only a majority
 
 On the virtual clock, with five replicas each paused 1% of the time for 100 to 600 ms, a 1 ms round trip and a rule change

@@ -200,6 +200,10 @@ public final class CatalogReplica implements Component {
         if (!wasCurrent) {
             replica.handover().cancel();
         } else if (isNewVersion) {
+            // A follower learns of an early end only by a write-back. Its timer would cut the next handover short.
+            if (!replica.isLeader() && known.ruleVersion() >= applied.getActiveVersion()) {
+                replica.handover().cancel();
+            }
             replica.handover().start(state.activeVersion());
         }
         CatalogPosition position = state.getPosition(known.topology().getEpoch());

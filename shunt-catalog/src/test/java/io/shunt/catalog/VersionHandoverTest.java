@@ -50,7 +50,7 @@ class VersionHandoverTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 0, 0", "200, 0, 200", "60000, 0, 1000", "200, 1100, 0"})
+    @CsvSource({"0, 0, 0", "200, 0, 200", "60000, 0, 2000", "200, 1100, 0"})
     void handoverLastsAsRecentlyRequestedUpToItsLimit(long requestedMillis, long idleMillis, long expectedMillis) {
         cluster.upsert("second");
         requestHandover(requestedMillis);
@@ -147,6 +147,20 @@ class VersionHandoverTest {
         cluster.await(cluster.startCall("coordinator-1", createUpsert("third"), TestCluster.ADMIN));
 
         assertThat(receiverIds).containsExactly(leaderId);
+    }
+
+    @Test
+    void handoverLastsItsFullDurationAfterThePreviousOneEndedEarly() {
+        monitorSweeps(new AtomicLong(2));
+        requestHandover(250);
+        cluster.upsert("second");
+        runFor(150);
+        requestHandover(250);
+
+        var _ = activate(createUpsert("third"), 3);
+        runFor(200);
+
+        assertThat(pin().ruleVersion()).isEqualTo(2);
     }
 
     @Test

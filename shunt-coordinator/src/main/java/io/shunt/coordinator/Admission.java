@@ -109,15 +109,26 @@ final class Admission {
         }
     }
 
-    private void checkSweep(Sweep sweep, long cpuNanos, double slackShare, long nowNanos) {
-        NodePool pool = model.getJoinPool();
+    /** Predicts the time until an admitted sweep is joined, if it overtakes no other. */
+    long predictJoinNanos(Sweep sweep) {
+        return (long) (predictWaitNanos(sweep)
+                + estimateUnqueuedCpuNanos(sweep) / model.getJoinPool().getCapacity(true));
+    }
+
+    private double predictWaitNanos(Sweep sweep) {
         long unqueuedCpuNanos = 0;
         for (Sweep other : admittedSweeps) {
             if (!other.equals(sweep)) {
                 unqueuedCpuNanos += Math.min(estimateUnqueuedCpuNanos(other), other.pipeline.getWindowCpuNanos());
             }
         }
-        double waitNanos = pool.getMeanWaitNanos(true) + unqueuedCpuNanos / pool.getCapacity(true);
+        NodePool pool = model.getJoinPool();
+        return pool.getMeanWaitNanos(true) + unqueuedCpuNanos / pool.getCapacity(true);
+    }
+
+    private void checkSweep(Sweep sweep, long cpuNanos, double slackShare, long nowNanos) {
+        NodePool pool = model.getJoinPool();
+        double waitNanos = predictWaitNanos(sweep);
         double runNanos = cpuNanos / pool.getCapacity(true);
         // A sweep that is large beside the queue is admitted: it is not the load that would make it miss.
         if (waitNanos > runNanos) {

@@ -10,16 +10,19 @@ final class HandoverEstimator {
 
     private static final long MEMORY_NANOS = SECONDS.toNanos(2);
 
-    /** A sweep may delay a rule change by this much, or by half of its timeout if that is longer. */
+    /** A sweep may delay a rule change by this much, or until this long before its deadline. */
     private static final long MAX_SHORT_HANDOVER_NANOS = MILLISECONDS.toNanos(250);
 
     private long peakNanos;
     private long peakAtNanos;
 
-    /** Records how long a sweep ran until its rows were joined. */
+    /** Records the predicted or actual time from the arrival of a sweep until its rows are joined. */
     void recordSweep(long latencyNanos, long timeoutNanos, long nowNanos) {
-        long handoverNanos =
-                Math.clamp(latencyNanos - CLIENT_HOLD_NANOS, 0, Math.max(MAX_SHORT_HANDOVER_NANOS, timeoutNanos / 2));
+        long handoverNanos = Math.max(0, latencyNanos - CLIENT_HOLD_NANOS);
+        if (handoverNanos > MAX_SHORT_HANDOVER_NANOS) {
+            // A few long sweeps multiply each other's latency, and the handover ends early once they have ended.
+            handoverNanos = Math.max(MAX_SHORT_HANDOVER_NANOS, timeoutNanos - MAX_SHORT_HANDOVER_NANOS);
+        }
         if (handoverNanos >= peakNanos || nowNanos - peakAtNanos > MEMORY_NANOS) {
             peakNanos = handoverNanos;
             peakAtNanos = nowNanos;

@@ -176,6 +176,11 @@ final class Sweep extends Query {
         startReads(1, nowNanos);
         if (openReads.isEmpty()) {
             engine.admission.checkInput(this, nowNanos);
+            // The sweeps that have ended say nothing about a longer one, or about a queue that has just grown.
+            engine.handover.recordSweep(
+                    nowNanos - arrivalNanos + engine.admission.predictJoinNanos(this),
+                    request.client.getTimeoutNanos(),
+                    nowNanos);
         }
     }
 

@@ -97,7 +97,7 @@ class HandoverTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"400,450,250", "900,2000,840", "1900,2000,1000"})
+    @CsvSource({"400,450,250", "300,2000,240", "400,2000,1750"})
     void requestsALongHandoverOnlyForASweepWithALongTimeout(
             long latencyMillis, long timeoutMillis, long expectedMillis) {
         var estimator = new HandoverEstimator();
@@ -105,6 +105,16 @@ class HandoverTest {
         estimator.recordSweep(MILLISECONDS.toNanos(latencyMillis), MILLISECONDS.toNanos(timeoutMillis), 0);
 
         assertThat(estimator.getHandoverNanos(0)).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
+    }
+
+    @Test
+    void requestsHandoverWhileTheFirstLongSweepIsStillRunning() {
+        cluster.storeEverywhere(createScans(6_000).subList(scans.size(), 6_000));
+        long requestId = cluster.sweep(2_000);
+        cluster.scheduler.runFor(Duration.ofMillis(100));
+
+        assertThat(readRequestedHandoverMillis()).isEqualTo(1_750);
+        assertThat(cluster.findResponse(requestId)).isEmpty();
     }
 
     private long readRequestedHandoverMillis() {
