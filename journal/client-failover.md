@@ -98,3 +98,28 @@ excluded coordinators 10.7 times a second and failed over 38 calls a second. Cou
 
 At a rule change in congestion, a simulated run refused all five reruns of its sweeps, for the queue of the attempts that they were to replace. The client now cancels the older attempt and repeats the rerun 30 ms later.
 A scripted test covers it; its gain on a workload was not measured.
+
+## Avoiding many coordinators at once
+
+`overload` lost 213 to 526 screens in the first second of its burst. A trace of each coordinator at 50 ms showed the sequence. About 400 ms into the burst, the host was 85 to 90% busy, and
+several coordinators stalled for 30 to 100 ms. Clients excluded them, and then kept them in slow start. One coordinator got 419 requests in 50 ms while another got 9, stalled in
+turn, and the failover budget ran out. Slow start outranked the load in the routing, and so the avoidance itself spread the fault.
+
+- **Wrong guess: class loading or a collection.** Coordinators loaded at most six classes in that second, and paused for at most 5 ms.
+- Only a run's first burst missed, so cold code probably starts the stalls. That was not established.
+
+The simulator reproduces the cascade with coordinator pauses added to 8 s of the burst: "short" are 30 to 80 ms for 8% of the time, and "long" 100 to 600 ms for 5%. Workers' packets were charged to their
+CPU limits. A cell is missed screens, of about 72,000 for each seed.
+
+| Variant | short, 4 seeds | short, 6 seeds | long, 6 seeds |
+| --- | --- | --- | --- |
+| Before | 9,805 | 15,670 | 1,042 |
+| Slow start fades out with the projected load of the other coordinators | 5,497 | | |
+| Exclusions count only beyond twice the median | 7,818 | | |
+| **Both** | **1,811** | **2,724** | **66** |
+| No slow start at all, with relative exclusions; it is [needed](#what-each-mechanism-gains) for a late coordinator | 1,492 | | |
+| Both, and a failover budget of 25% instead of 10% | | 4,168 | 66 |
+| Both, and a pong timeout that triples with that load | 1,021 | 1,924 | 407 |
+
+Twelve other fault shapes at the base rate (slow, delayed, flapping and partitioned racks, slow disks, slow coordinators; two seeds each) missed 10 queries before and 4 after.
+A cancelled request no longer has its timeout described, which saves a coordinator work just when clients leave it. That was not measured by itself.

@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * that has traffic also has fresh reports from the workers.
  */
 final class Router {
-    /** Below this load a coordinator keeps all its calls. */
-    private static final double MIN_BUSY_LOAD = 0.4;
-
     /** Over this range of excess load, a coordinator loses from none to all of its calls without a station. */
     private static final double DIVERSION_RANGE = 0.2;
 
@@ -50,7 +47,7 @@ final class Router {
     private final List<List<CoordinatorLink>> groupOrders = new ArrayList<>();
     private List<CoordinatorLink> links = List.of();
     private long loadUpdatedAtNanos;
-    private double busyLoad = MIN_BUSY_LOAD;
+    private RoutingThresholds thresholds = RoutingThresholds.IDLE;
 
     Router(EventLoop loop) {
         this.loop = loop;
@@ -96,7 +93,7 @@ final class Router {
             return null;
         }
         long nowNanos = loop.nanoTime();
-        updateBusyLoad(nowNanos);
+        updateThresholds(nowNanos);
         List<CoordinatorLink> order = getOrder(call.getRoutingStation());
         int firstIndex = groupOrders.isEmpty() ? loop.random().nextInt(order.size()) : 0;
         CoordinatorLink best = null;
@@ -127,7 +124,7 @@ final class Router {
      * because they are small and gain from sharing batches.
      */
     private boolean divertsCall(RoutedCall<?> call, CoordinatorLink link, long nowNanos) {
-        double excess = (link.getLoad(nowNanos) - busyLoad) / DIVERSION_RANGE;
+        double excess = (link.getLoad(nowNanos) - thresholds.busyLoad()) / DIVERSION_RANGE;
         double keptShare =
                 link.getKeptShare() * Math.min(1, 1 - (call.getScanStation() == null ? excess : (excess - 1) / 2));
         return keptShare < 1 && loop.random().nextDouble() >= keptShare;
@@ -146,14 +143,14 @@ final class Router {
                 retryPenalty |= SAME_RACK_PENALTY;
             }
         }
-        double weight = link.getWeight(nowNanos);
+        double weight = Math.max(thresholds.minWeight(), link.getWeight(nowNanos));
         // A call without a station, such as a sweep, can be large, so it is not used to try out a link.
         boolean isTrial = call.getScanStation() == null && weight < MIN_WEIGHT_WITHOUT_STATION;
         if (weight < 1 && (isTrial || loop.random().nextDouble() >= weight)) {
             // The fraction prefers the link that is furthest into its slow start.
             penalty += SLOW_START_PENALTY + (1 - weight);
         }
-        boolean isFlapping = link.getRecentExclusionCount(nowNanos)
+        boolean isFlapping = link.getRecentExclusionCount(nowNanos) - thresholds.usualExclusionCount()
                 > (call.getScanStation() == null ? MAX_EXCLUSION_COUNT_WITHOUT_STATION : MAX_EXCLUSION_COUNT);
         if (isFlapping || divertsCall(call, link, nowNanos) || !link.getPeer().isWritable()) {
 
@@ -162,23 +159,19 @@ final class Router {
         return penalty + retryPenalty;
     }
 
-    private void updateBusyLoad(long nowNanos) {
+    private void updateThresholds(long nowNanos) {
         long elapsedNanos = nowNanos - loadUpdatedAtNanos;
         if (elapsedNanos < LOAD_UPDATE_INTERVAL_NANOS) {
             return;
         }
         loadUpdatedAtNanos = nowNanos;
-        double loadSum = 0;
-        int linkCount = 0;
+        thresholds = RoutingThresholds.compute(
+                links.stream()
+                        .filter(link -> isConnected(link) && link.getMember() != null)
+                        .toList(),
+                nowNanos);
         for (CoordinatorLink link : links) {
-            if (link.isHealthy() && link.getMember() != null) {
-                loadSum += link.getLoad(nowNanos);
-                linkCount++;
-            }
-        }
-        busyLoad = Math.max(MIN_BUSY_LOAD, loadSum / Math.max(1, linkCount));
-        for (CoordinatorLink link : links) {
-            link.adjustKeptShare(busyLoad + DIVERSION_RANGE / 2, elapsedNanos, nowNanos);
+            link.adjustKeptShare(thresholds.busyLoad() + DIVERSION_RANGE / 2, elapsedNanos, nowNanos);
         }
     }
 

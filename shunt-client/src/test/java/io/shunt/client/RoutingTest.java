@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.protocol.ScanCodec;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RoutingTest {
@@ -87,11 +89,7 @@ class RoutingTest {
         };
         cluster.runScreens(20_000, index -> index % 6);
 
-        assertThat(cluster.client
-                        .getMetrics()
-                        .getCounter("client_coordinator_exclusions_total")
-                        .sum())
-                .isBetween(3L, 12L);
+        assertThat(countExclusions()).isBetween(3L, 12L);
 
         slowed.handler = ScriptedCoordinator.Exchange::answer;
         cluster.runScreens(8_000, index -> index % 6);
@@ -99,6 +97,50 @@ class RoutingTest {
         cluster.runScreens(600, index -> index % 6);
 
         assertThat(slowed.exchanges).hasSize(100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.1, false", "0.5, true"})
+    void skipsSlowStartWhenTheOtherCoordinatorsLackTheCapacity(float load, boolean expectsFullShare) {
+        List<ScriptedCoordinator> stalled = cluster.coordinators.subList(0, 3);
+        cluster.coordinators.forEach(coordinator -> coordinator.loadPerRequest = load * 6 / 100);
+        cluster.runScreens(1_200, index -> index % 6);
+
+        stalled.forEach(coordinator -> coordinator.node.getLoop().pause());
+        cluster.runAfter(
+                60,
+                () -> stalled.forEach(coordinator -> coordinator.node.getLoop().resume()));
+        cluster.runAfter(100, cluster.exchanges::clear);
+        cluster.runScreens(200, index -> index % 6);
+
+        long returnedCount = cluster.exchanges.stream()
+                .filter(exchange -> stalled.contains(exchange.getCoordinator()))
+                .count();
+        assertThat(returnedCount > 0.4 * cluster.exchanges.size())
+                .as("%d of %d", returnedCount, cluster.exchanges.size())
+                .isEqualTo(expectsFullShare);
+    }
+
+    @Test
+    void keepsUsingCoordinatorsThatStallAsOftenAsMostOthers() {
+        List<ScriptedCoordinator> stalled = cluster.coordinators.subList(0, 5);
+        for (int startMillis = 0; startMillis < 1_500; startMillis += 500) {
+            cluster.runAfter(
+                    startMillis,
+                    () -> stalled.forEach(
+                            coordinator -> coordinator.node.getLoop().pause()));
+            cluster.runAfter(
+                    startMillis + 60,
+                    () -> stalled.forEach(
+                            coordinator -> coordinator.node.getLoop().resume()));
+        }
+        cluster.runScreens(1_400, index -> index % 6);
+
+        cluster.get(5).exchanges.clear();
+        cluster.runScreens(300, index -> index % 6);
+
+        assertThat(countExclusions()).isEqualTo(15);
+        assertThat(cluster.get(5).exchanges).hasSize(50);
     }
 
     @Test
@@ -139,5 +181,12 @@ class RoutingTest {
         assertThat(cluster.exchanges).hasSize(40);
         assertThat(arrivalTimes.stream().map(nanos -> nanos - startNanos))
                 .containsExactly(100_000L, 1_100_000L, 2_100_000L);
+    }
+
+    private long countExclusions() {
+        return cluster.client
+                .getMetrics()
+                .getCounter("client_coordinator_exclusions_total")
+                .sum();
     }
 }

@@ -2,6 +2,8 @@ package io.shunt.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.api.ErrorCode;
+import io.shunt.protocol.Failures;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Progress;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * and on its own, with a complete result, a failure or a cancellation.
  */
 sealed class QueryRequest implements EndedQuery permits ScreenRequest {
+    private static final Failure CANCELLED =
+            Failures.create(ErrorCode.DEADLINE_EXCEEDED, "the client cancelled the request");
+
     final ClientRequest client;
     /** Keeps the result pages apart from those of a duplicated request. */
     final long executionId;
@@ -89,7 +94,7 @@ sealed class QueryRequest implements EndedQuery permits ScreenRequest {
     final void cancel(long nowNanos, long delayNanos) {
         // A client that cancels near the deadline has timed out; one that cancels earlier has failed over.
         cancelled = client.deadlineNanos() - (nowNanos - delayNanos) > client.getTimeoutNanos() / 10;
-        failure = query.getTimeoutFailure(client.deadlineNanos(), nowNanos);
+        failure = cancelled ? CANCELLED : query.getTimeoutFailure(client.deadlineNanos(), nowNanos);
         end(nowNanos);
     }
 
