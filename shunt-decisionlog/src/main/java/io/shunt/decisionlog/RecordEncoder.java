@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.Verdict;
 import io.shunt.coordinator.EndedQuery;
+import io.shunt.json.JsonBuffer;
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ResultJson;
 import io.shunt.protocol.ScanFields;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import io.shunt.json.JsonBuffer;
 import io.shunt.json.JsonOutput;
 import io.shunt.protocol.wire.RowVerdict;
 import java.io.IOException;
@@ -19,12 +20,6 @@ import java.util.stream.IntStream;
  */
 final class RowTranscoder {
     private static final int MAX_ROW_BYTES = 256;
-    /** Covers the key and the names of the members. */
-    private static final int MAX_FIXED_JSON_BYTES = 160;
-    /** A score of one byte can have three characters. No other part of a row grows as much. */
-    private static final int MAX_EXPANSION_FACTOR = 3;
-
-    private static final byte[] HEX_DIGITS = encode("0123456789abcdef");
     private static final byte[] ROW_KEY = encode("{\"row_key\":\"");
     private static final byte[] STATION = encode("\",\"station\":");
     private static final byte[] ID = encode(",\"id\":");
@@ -37,22 +32,17 @@ final class RowTranscoder {
     private static final byte[] END = encode("}}");
 
     private final List<byte[]> scorePrefixes;
-    private final byte[] row = new byte[MAX_ROW_BYTES];
-    private final byte[] json;
+    private final byte[] row = new byte[MAX_ROW_BYTES + Long.BYTES];
+    private final JsonBuffer json = new JsonBuffer();
     private CodedInputStream input = CodedInputStream.newInstance(row, 0, 0);
     /** The tag of the field whose value {@link #input} reads next, or 0 at the end of the row. */
     private int tag;
-
-    private int jsonLength;
 
     RowTranscoder(List<String> scorerNames) {
         scorePrefixes = IntStream.range(0, scorerNames.size())
                 .mapToObj(index -> encode((index == 0 ? "" : ",")
                         + JsonOutput.format(generator -> generator.writeString(scorerNames.get(index))) + ":"))
                 .toList();
-        int prefixBytes =
-                scorePrefixes.stream().mapToInt(prefix -> prefix.length).sum();
-        json = new byte[MAX_FIXED_JSON_BYTES + prefixBytes + MAX_EXPANSION_FACTOR * MAX_ROW_BYTES];
     }
 
     /** Writes the row to {@code target} and returns true, or writes nothing if it declines the row. */
@@ -63,8 +53,8 @@ final class RowTranscoder {
         encodedRow.copyTo(row, 0);
         input = CodedInputStream.newInstance(row, 0, encodedRow.size());
         tag = input.readTag();
-        jsonLength = 0;
-        appendBytes(ROW_KEY);
+        json.clear();
+        json.appendBytes(ROW_KEY);
         boolean isTranscoded = copyHex(RowVerdict.KEY_HIGH_FIELD_NUMBER)
                 && copyHex(RowVerdict.KEY_LOW_FIELD_NUMBER)
                 && copyText(RowVerdict.STATION_FIELD_NUMBER, STATION)
@@ -74,8 +64,8 @@ final class RowTranscoder {
                 && copyScores()
                 && tag == 0;
         if (isTranscoded) {
-            appendBytes(END);
-            target.write(json, 0, jsonLength);
+            json.appendBytes(END);
+            json.writeTo(target);
         }
         return isTranscoded;
     }
@@ -84,10 +74,7 @@ final class RowTranscoder {
         if (!isNextField(fieldNumber, WireFormat.WIRETYPE_FIXED64)) {
             return false;
         }
-        long value = input.readFixed64();
-        for (int shift = Long.SIZE - 4; shift >= 0; shift -= 4) {
-            json[jsonLength++] = HEX_DIGITS[(int) (value >>> shift) & 0xF];
-        }
+        json.appendHex(input.readFixed64());
         tag = input.readTag();
         return true;
     }
@@ -99,17 +86,10 @@ final class RowTranscoder {
         int length = input.readRawVarint32();
         int start = input.getTotalBytesRead();
         input.skipRawBytes(length);
-        appendBytes(prefix);
-        json[jsonLength++] = '"';
-        for (int offset = start; offset < start + length; offset++) {
-            byte character = row[offset];
-            // A byte outside ASCII is negative.
-            if (character < ' ' || character == '"' || character == '\\') {
-                return false;
-            }
-            json[jsonLength++] = character;
+        json.appendBytes(prefix);
+        if (!json.tryAppendString(row, start, length)) {
+            return false;
         }
-        json[jsonLength++] = '"';
         tag = input.readTag();
         return true;
     }
@@ -121,7 +101,7 @@ final class RowTranscoder {
             tag = input.readTag();
         }
         if (!isRuleIdNext()) {
-            appendBytes(isBlocked ? BLOCK : CLEAR);
+            json.appendBytes(isBlocked ? BLOCK : CLEAR);
         }
         for (byte[] prefix = isBlocked ? BLOCK : INSPECT; isRuleIdNext(); prefix = COMMA) {
             if (!copyText(RowVerdict.RULE_IDS_FIELD_NUMBER, prefix)) {
@@ -132,17 +112,13 @@ final class RowTranscoder {
     }
 
     private boolean copyScores() throws IOException {
-        appendBytes(SCORES);
+        json.appendBytes(SCORES);
         for (byte[] prefix : scorePrefixes) {
             if (!isNextField(RowVerdict.SCORES_FIELD_NUMBER, WireFormat.WIRETYPE_VARINT)) {
                 return false;
             }
-            appendBytes(prefix);
-            long score = input.readSInt32();
-            if (score < 0) {
-                json[jsonLength++] = '-';
-            }
-            appendDigits(Math.abs(score));
+            json.appendBytes(prefix);
+            json.appendNumber(input.readSInt32());
             tag = input.readTag();
         }
         return true;
@@ -154,18 +130,6 @@ final class RowTranscoder {
 
     private boolean isNextField(int fieldNumber, int wireType) {
         return tag == (fieldNumber << 3 | wireType);
-    }
-
-    private void appendDigits(long value) {
-        if (value >= 10) {
-            appendDigits(value / 10);
-        }
-        json[jsonLength++] = (byte) ('0' + value % 10);
-    }
-
-    private void appendBytes(byte[] bytes) {
-        System.arraycopy(bytes, 0, json, jsonLength, bytes.length);
-        jsonLength += bytes.length;
     }
 
     private static byte[] encode(String text) {

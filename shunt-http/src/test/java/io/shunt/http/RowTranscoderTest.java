@@ -62,9 +62,14 @@ class RowTranscoderTest {
     }
 
     @Test
+    void copiesTextOutsideAscii() throws IOException {
+        assertTranscodes(createRow("Müller 包裹 é"));
+    }
+
+    @Test
     void declinesLongRowsEscapesAndScans() throws IOException {
         var transcoder = new RowTranscoder(List.of("risk"));
-        for (String parcel : List.of("a\"", "a\\", "a\n", "é", "a".repeat(300))) {
+        for (String parcel : List.of("a\"", "a\\", "a\n", "a".repeat(300))) {
             assertThat(transcoder.tryWriteRow(encodeRow(createRow(parcel), false), output))
                     .as(parcel)
                     .isFalse();

@@ -1,5 +1,7 @@
-package io.shunt.decisionlog;
+package io.shunt.json;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -7,19 +9,27 @@ import java.util.Arrays;
 import java.util.HexFormat;
 
 /** A growable buffer of JSON text in UTF-8. The caller supplies the structure. Not thread-safe. */
-final class JsonBuffer {
+public final class JsonBuffer {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long ONES = 0x0101_0101_0101_0101L;
 
     private byte[] buffer = {};
     private int size;
 
-    int getSize() {
+    public int getSize() {
         return size;
     }
 
+    public void clear() {
+        size = 0;
+    }
+
+    public void writeTo(OutputStream target) throws IOException {
+        target.write(buffer, 0, size);
+    }
+
     /** Returns a copy of the content and empties the buffer. */
-    byte[] takeBytes() {
+    public byte[] takeBytes() {
         byte[] bytes = Arrays.copyOf(buffer, size);
         size = 0;
         return bytes;
@@ -29,7 +39,7 @@ final class JsonBuffer {
      * Appends UTF-8 text in quotes, or returns false and appends nothing if it needs an escape. It reads whole words, so
      * {@code bytes} must extend 7 bytes past the text.
      */
-    boolean tryAppendString(byte[] bytes, int start, int length) {
+    public boolean tryAppendString(byte[] bytes, int start, int length) {
         reserve(length + 1 + Long.BYTES);
         for (int offset = 0; offset < length; offset += Long.BYTES) {
             long word = (long) WORD.get(bytes, start + offset);
@@ -45,7 +55,7 @@ final class JsonBuffer {
     }
 
     /** Appends a decimal point and the first 3, 6 or 9 digits of {@code nano}, whichever is the shortest exact form. */
-    void appendFractionOfSecond(int nano) {
+    public void appendFractionOfSecond(int nano) {
         // The leading 1 keeps the zeros, and becomes the point.
         int pointOffset = size;
         int divisor = nano % 1_000_000 == 0 ? 1_000_000 : nano % 1_000 == 0 ? 1_000 : 1;
@@ -53,7 +63,7 @@ final class JsonBuffer {
         buffer[pointOffset] = '.';
     }
 
-    void appendNumber(long value) {
+    public void appendNumber(long value) {
         if (value < 0 || value > Integer.MAX_VALUE) {
             appendAscii(Long.toString(value));
             return;
@@ -69,25 +79,25 @@ final class JsonBuffer {
         size += digitCount;
     }
 
-    void appendHex(long value) {
+    public void appendHex(long value) {
         reserve(Long.SIZE / 4);
         for (int shift = Long.SIZE - 4; shift >= 0; shift -= 4) {
             buffer[size++] = (byte) HexFormat.of().toLowHexDigit((int) (value >>> shift));
         }
     }
 
-    void appendAscii(String text) {
+    public void appendAscii(String text) {
         reserve(text.length());
         for (int index = 0; index < text.length(); index++) {
             buffer[size++] = (byte) text.charAt(index);
         }
     }
 
-    void appendBytes(byte[] bytes) {
+    public void appendBytes(byte[] bytes) {
         appendBytes(bytes, 0, bytes.length);
     }
 
-    void appendBytes(byte[] bytes, int offset, int length) {
+    public void appendBytes(byte[] bytes, int offset, int length) {
         reserve(length);
         System.arraycopy(bytes, offset, buffer, size, length);
         size += length;
