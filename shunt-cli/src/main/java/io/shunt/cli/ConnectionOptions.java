@@ -48,6 +48,10 @@ public final class ConnectionOptions {
         return directory;
     }
 
+    public boolean namesCluster() {
+        return directory != null || coordinators != null;
+    }
+
     /** Returns a client that connects in the background. The caller closes it. */
     public ShuntClient createClient() throws IOException {
         Target target = resolveTarget();

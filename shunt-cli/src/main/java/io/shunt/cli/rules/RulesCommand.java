@@ -1,5 +1,7 @@
 package io.shunt.cli.rules;
 
+import io.shunt.api.Conditions;
+import io.shunt.api.Rule;
 import io.shunt.api.RuleSet;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
@@ -30,7 +32,6 @@ import tools.jackson.core.JsonGenerator;
         description = "Imports, exports, compares, tests and rolls back rules.",
         subcommands = {ImportCommand.class, TestCommand.class})
 public final class RulesCommand {
-    private static final String VERSION_PATTERN = "[0-9]{1,18}";
 
     @Spec
     private CommandSpec spec;
@@ -108,14 +109,10 @@ public final class RulesCommand {
                     @Nullable
                     String to)
             throws IOException {
-        try (Catalog catalog = new Catalog(connection)) {
-            RuleSet first = loadRules(catalog, from);
-            RuleSet second = to == null ? catalog.getActiveOrEmptyRules() : loadRules(catalog, to);
-            RuleDiff diff = to == null && !from.matches(VERSION_PATTERN)
-                    ? RuleDiff.compute(second.rules(), first.rules())
-                    : RuleDiff.compute(first.rules(), second.rules());
-            DiffPrinter.print(diff, Integer.MAX_VALUE, spec.commandLine().getOut());
-        }
+        DiffPrinter.print(
+                computeDiff(connection, from, to),
+                Integer.MAX_VALUE,
+                spec.commandLine().getOut());
     }
 
     @Command(name = "rollback", description = "Publishes the rules of a past version as a new version.")
@@ -137,12 +134,30 @@ public final class RulesCommand {
         }
     }
 
-    private static RuleSet loadRules(Catalog catalog, String versionOrFile) throws IOException {
-        return versionOrFile.matches(VERSION_PATTERN)
-                ? catalog.getRules(Long.parseLong(versionOrFile))
-                : new RuleSet(
-                        0,
-                        RuleFile.read(Path.of(versionOrFile), catalog.getScorerNames())
-                                .rules());
+    private static RuleDiff computeDiff(ConnectionOptions connection, String from, @Nullable String to)
+            throws IOException {
+        if (to != null && !isVersion(from) && !isVersion(to) && !connection.namesCluster()) {
+            List<String> scorerNames = List.of(Conditions.DEFAULT_SCORER);
+            return RuleDiff.compute(readRules(from, scorerNames), readRules(to, scorerNames));
+        }
+        try (Catalog catalog = new Catalog(connection)) {
+            List<Rule> first = loadRules(catalog, from);
+            List<Rule> second = to == null ? catalog.getActiveOrEmptyRules().rules() : loadRules(catalog, to);
+            return to == null && !isVersion(from) ? RuleDiff.compute(second, first) : RuleDiff.compute(first, second);
+        }
+    }
+
+    private static boolean isVersion(String versionOrFile) {
+        return versionOrFile.matches("[0-9]{1,18}");
+    }
+
+    private static List<Rule> loadRules(Catalog catalog, String versionOrFile) throws IOException {
+        return isVersion(versionOrFile)
+                ? catalog.getRules(Long.parseLong(versionOrFile)).rules()
+                : readRules(versionOrFile, catalog.getScorerNames());
+    }
+
+    private static List<Rule> readRules(String file, List<String> scorerNames) throws IOException {
+        return RuleFile.read(Path.of(file), scorerNames).rules();
     }
 }

@@ -69,6 +69,15 @@ class RulesCommandIT {
     }
 
     @Test
+    void comparesTwoFilesWithoutACluster() throws IOException {
+        Path first = Files.writeString(directory.resolve("first.csv"), CATALOG);
+        Path second = Files.writeString(directory.resolve("second.csv"), CATALOG.replace("r100,block", "r100,inspect"));
+
+        assertThat(assertSucceeds(TestCluster.runCommand("rules", "diff", first.toString(), second.toString())))
+                .contains("~ r100: action=block -> inspect", "0 added, 1 modified, 0 deleted");
+    }
+
+    @Test
     void changesNothingIfFileIsInvalidOrShortOrTruncated() throws IOException {
         assertFails(importText(CATALOG + "x,block,...,,\n"), "line 203: rule \"x\": party=\"...\"");
         assertFails(importText(CATALOG.substring(0, CATALOG.indexOf("r270"))), "deletes 30 of 201 rules");
