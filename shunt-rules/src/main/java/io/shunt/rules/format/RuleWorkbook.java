@@ -23,6 +23,9 @@ final class RuleWorkbook {
     /** Spreadsheets show 15 significant digits; further ones are binary rounding noise. */
     private static final MathContext DISPLAY_PRECISION = new MathContext(15);
 
+    /** The library's message for a part that the file does not declare. */
+    private static final String MISSING_PART_MESSAGE = "null not found";
+
     private RuleWorkbook() {}
 
     static List<Rule> read(byte[] content, List<String> scorerNames) {
@@ -33,7 +36,10 @@ final class RuleWorkbook {
             throw e;
         } catch (IOException | RuntimeException e) {
             // The library reports damaged parts with unchecked exceptions of many types.
-            throw ShuntException.invalidArgument("malformed or truncated xlsx file: " + e.getMessage());
+            String cause = MISSING_PART_MESSAGE.equals(e.getMessage())
+                    ? "it lacks its workbook or styles part; save it again from a spreadsheet program"
+                    : e.getMessage();
+            throw ShuntException.invalidArgument("malformed or truncated xlsx file: " + cause);
         }
     }
 

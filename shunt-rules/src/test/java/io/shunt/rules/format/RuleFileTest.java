@@ -24,6 +24,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.dhatim.fastexcel.Workbook;
@@ -121,6 +123,17 @@ class RuleFileTest {
         assertThat(CsvReader.builder().ofCsvRecord(new String(csv, UTF_8)).stream()
                         .flatMap(row -> row.getFields().stream()))
                 .noneMatch(cell -> cell.matches("(?s)[=+@\\s-].*") && !cell.matches("-\\d+"));
+    }
+
+    @Test
+    void namesTheMissingStylesPartOfAWorkbook() throws IOException {
+        var output = new ByteArrayOutputStream();
+        try (var zip = new ZipOutputStream(output)) {
+            zip.putNextEntry(new ZipEntry("[Content_Types].xml"));
+            zip.write("<Types/>".getBytes(UTF_8));
+        }
+
+        assertThatThrownBy(() -> parse(output.toByteArray())).hasMessageContaining("lacks its workbook or styles part");
     }
 
     @Test
