@@ -21,6 +21,7 @@ import io.shunt.protocol.wire.TaskOutput;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,9 +47,6 @@ abstract sealed class Query permits Screen, Sweep {
 
     private Cancellable pinRequest = () -> {};
     private @Nullable Pin pin;
-
-    /** A refusal waits for the pin, because the error must be another one if the catalog has no majority. */
-    private @Nullable ShuntException deferredRefusal;
 
     private long pinnedAtNanos = -1;
     private long progressReportedAtNanos;
@@ -94,13 +92,16 @@ abstract sealed class Query permits Screen, Sweep {
     final void start(PinRounds pins, long nowNanos) {
         runStep(nowNanos, () -> {
             engine.model.refresh(nowNanos, engine.newestRuleVersion);
-            pinRequest = pins.add(this::receivePin);
             try {
                 engine.admission.checkQueue(this, nowNanos);
-            } catch (ShuntException e) {
-                deferredRefusal = e;
+            } catch (ShuntException refusal) {
+                // Without a catalog majority, the error must be another one.
+                requestPin(pins, _ -> {
+                    throw refusal;
+                });
                 return;
             }
+            requestPin(pins, newPin -> onPinned(newPin, engine.loop.nanoTime()));
             onStart(nowNanos);
         });
     }
@@ -195,18 +196,14 @@ abstract sealed class Query permits Screen, Sweep {
         return pin != null && isInputKnown() && pipeline.getJoinedCount() == rows.size();
     }
 
-    private void receivePin(Pin newPin) {
-        long nowNanos = engine.loop.nanoTime();
-        runStep(nowNanos, () -> {
+    private void requestPin(PinRounds pins, Consumer<Pin> onVersion) {
+        pinRequest = pins.add(newPin -> runStep(engine.loop.nanoTime(), () -> {
             if (newPin.ruleVersion() == 0) {
                 throw new ShuntException(
                         ErrorCode.NO_RULE_VERSION, "the catalog has no rule version yet; import rules first");
             }
-            if (deferredRefusal != null) {
-                throw deferredRefusal;
-            }
-            onPinned(newPin, nowNanos);
-        });
+            onVersion.accept(newPin);
+        }));
     }
 
     final void setPin(Pin newPin, long nowNanos) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -44,7 +45,7 @@ final class RequestSet<R extends QueryRequest> {
         List<R> waitingRequests =
                 requests.stream().filter(QueryRequest::isWaiting).toList();
         waitingRequests.forEach(move);
-        requests.removeAll(waitingRequests);
+        requests.removeAll(Set.copyOf(waitingRequests));
     }
 
     /** Passes the waiting requests whose deadline is at most {@code maxDeadlineNanos} to {@code fail}. */

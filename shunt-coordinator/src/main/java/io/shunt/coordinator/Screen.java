@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * A query whose rows arrive with its requests. It stores them while it scores and joins them.
  *
  * <p>Where a row costs less than a plan and its messages, or the join workers need the CPU time that messages take,
- * the requests of one batch share a query. It runs against their
- * earliest deadline. Each request is validated, written, answered and timed out on its own, and if the query fails or
- * keeps moving, each runs again alone, because the cause may be another request's row. An overloaded
- * coordinator, which is then the likelier cause, keeps them together. See journal/roofline.md.
+ * the requests of one batch share a query. It runs against their earliest deadline. Each request is validated,
+ * written, answered and timed out on its own. If the query fails or keeps moving, each runs again alone, because the
+ * cause may be another request's row. An overloaded coordinator, which is then the likelier cause, keeps them
+ * together. See journal/roofline.md.
  */
 final class Screen extends Query {
     private static final long MAX_SHARED_ROW_CPU_NANOS = MICROSECONDS.toNanos(50);

@@ -91,8 +91,7 @@ final class NodeRanking {
             penaltyNanos +=
                     (long) (node.getFreshness(context.nowNanos()) * LAST_RESORT_NANOS / 4) + context.slackNanos();
         }
-        // A congested pool needs the capacity that degraded nodes have left. Sweeps take it, as they have time to move
-        // again.
+        // A congested pool needs the capacity of degraded nodes. Sweeps take it, as they have time to move again.
         if (isDegraded(node, context) && !(joins && context.sweep() && model.isJoinCongested())) {
             penaltyNanos += context.slackNanos() / 2;
         }

@@ -213,8 +213,7 @@ public final class Planner {
         double speed = model.getJoinPool().getMeanSpeed(context.sweep());
         double shareNanos =
                 (double) context.rowCount() * model.getJoinCosts().getMeanCpuNanos() / TARGET_PIECE_COUNT / speed;
-        // Behind a long queue a longer piece adds little latency, and the workers need the CPU that its packets would
-        // take.
+        // Behind a long queue a longer piece adds little latency, and saves the CPU time of packets.
         double queueNanos = joins ? model.getJoinPool().getMeanWaitNanos(context.sweep()) / 2.0 : 0;
         double enlargedNanos = Math.min(Math.max(shareNanos, queueNanos), (double)
                 Math.min(MAX_ENLARGED_PIECE_NANOS, context.slackNanos() / 6));
