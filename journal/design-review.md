@@ -137,3 +137,16 @@ None changes behavior.
 | `VirtualScheduler`, `LaunchOptions` | An unused counter, and a constant that only tests used | Removed |
 | The command line's tests | The same rule, launch options and check of an invalid JVM flag, up to five times | In `TestCluster` |
 | `docs/client.md` | It promised parts of at most 16 groups, also with too few coordinators | Corrected |
+
+## Review of 7e60c12 to f50cd1a
+
+An independent reading found no wrong verdict, version regression or lost data, and no lost or loosened assertion. It did not cover `BatchPacer`, the peer, the launcher or the transport. Most findings follow from handovers of up to 2 s.
+
+| Finding | Action |
+| --- | --- |
+| After a large import and a further change, or 64 changes, workers could evict the version that pins still return | Eviction by size waits 3 s, and at most 16 versions are ahead of the pinned one |
+| A refusal was held for the handover, the client's hedge fired, and the caller got `OUTCOME_UNKNOWN` | Refusals other than a conflict leave at once, without the new version |
+| Without other queries, a finished sweep did not notice the early end of a handover | It requests a pin every 50 ms |
+| A follower outside the acknowledgement's majority kept its old timer | That round asks every replica |
+| A sweep whose deadline precedes the handover's latest end uses the previous version, and can be rerun | Documented. Avoiding it needs a handover that promises its end |
+| 100,000 running queries, or a full memory budget, give 429 even without a catalog majority | Left, and documented: neither guesses a version |

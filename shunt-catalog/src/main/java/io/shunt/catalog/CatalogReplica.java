@@ -71,7 +71,7 @@ public final class CatalogReplica implements Component {
                 new RuleTable(),
                 new BlobTransfers(context.loop()),
                 new VersionHandover(context.loop(), this::update));
-        requestServer = new RequestServer(replica);
+        requestServer = new RequestServer(replica, () -> known.ruleVersion());
         versionServer = new VersionServer(replica);
         activator = new Activator(replica);
         slowLeaderDetector = new SlowLeaderDetector(replica, requestServer::hasLargeRequest);

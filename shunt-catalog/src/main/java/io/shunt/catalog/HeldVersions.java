@@ -1,5 +1,7 @@
 package io.shunt.catalog;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.shunt.api.Limits;
 import io.shunt.protocol.wire.VersionId;
 import io.shunt.rules.RuleIndex;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class HeldVersions {
     private static final long RETENTION_NANOS =
             Limits.MAX_DEADLINE.plusSeconds(5).toNanos();
+
+    /** Pins return a superseded version until its handover ends. */
+    private static final long MIN_RETENTION_NANOS = VersionHandover.MAX_DURATION_NANOS + SECONDS.toNanos(1);
 
     /** An index shares its unchanged rules with its predecessor, so old versions cost about the size of the changes. */
     private static final long MAX_SUPERSEDED_BYTES = 16 << 20;
@@ -58,9 +63,9 @@ final class HeldVersions {
             long version = entry.id().getVersion();
             boolean isEvicted = newestVersion - version >= Long.SIZE;
             if (version < Math.min(activeVersion, newestVersion)) {
-                long supersededNanos = supersededNanosByVersion.computeIfAbsent(version, _ -> nowNanos);
-                isEvicted |= nowNanos - supersededNanos > RETENTION_NANOS
-                        || (successorBytes > MAX_SUPERSEDED_BYTES && version < activeVersion - 1);
+                long ageNanos = nowNanos - supersededNanosByVersion.computeIfAbsent(version, _ -> nowNanos);
+                boolean isOverBudget = successorBytes > MAX_SUPERSEDED_BYTES && version < activeVersion - 1;
+                isEvicted |= ageNanos > (isOverBudget ? MIN_RETENTION_NANOS : RETENTION_NANOS);
             }
             successorBytes += version <= activeVersion ? entry.transferBytes() : 0;
             if (isEvicted) {

@@ -130,6 +130,10 @@ final class QuorumPinner {
     }
 
     Round startRound(Consumer<Pin> onPinned) {
+        return startRound(majority, onPinned);
+    }
+
+    private Round startRound(int minReplicaCount, Consumer<Pin> onPinned) {
         if (successor != null && loop.nanoTime() >= successor.dueNanos()) {
             // The replica that named the successor may have frozen before any other applied it.
             raise(CatalogPosition.newBuilder()
@@ -147,13 +151,19 @@ final class QuorumPinner {
                     + HANDOVER_BROADCAST_INTERVAL_NANOS
                             * Math.ceilDiv(coordinatorCount, MAX_BROADCASTING_COORDINATOR_COUNT);
         }
-        replicas.stream().limit(asksAll ? replicas.size() : majority).forEach(this::ask);
+        replicas.stream().limit(asksAll ? replicas.size() : minReplicaCount).forEach(this::ask);
         scheduleRetry(round, getHedgeDelayNanos());
         return round;
     }
 
+    /** Establishes {@code position} on a majority. It asks every replica, so that each learns that a handover has ended. */
+    Round startWriteBack(CatalogPosition position, Consumer<Pin> onPinned) {
+        raise(position);
+        return startRound(replicas.size(), onPinned);
+    }
+
     /** Makes later rounds establish {@code position}, which a replica has applied, on a majority. */
-    void raise(CatalogPosition position) {
+    private void raise(CatalogPosition position) {
         long previousEpoch = highest.topology().getEpoch();
         highest = Positions.merge(highest, position);
         if (highest.topology().getEpoch() > previousEpoch) {

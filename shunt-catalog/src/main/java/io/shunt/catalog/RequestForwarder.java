@@ -166,8 +166,7 @@ final class RequestForwarder {
             CatalogResponse response = reply.getResponse();
             if (CatalogCodec.isWrite(request)) {
                 preferredReplicaId = sender.getId();
-                pinner.raise(reply.getPosition());
-                step = pinner.startRound(_ -> finish(response));
+                step = pinner.startWriteBack(reply.getPosition(), _ -> finish(response));
                 return;
             }
             responseBytes = reply.getPayload().getSize();

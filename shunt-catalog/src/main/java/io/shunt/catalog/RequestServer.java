@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,10 +36,11 @@ final class RequestServer {
     private static final int MAX_UNFINISHED_CALL_COUNT = 256;
     private static final long RESPONSE_LIFETIME_NANOS = SECONDS.toNanos(3);
 
-    /** Workers hold every version that awaits activation, so later writes wait when there are this many. */
+    /** Workers hold every version that pins have not reached, so later writes wait when there are this many. */
     private static final int MAX_PENDING_VERSION_COUNT = 16;
 
     private final ReplicaContext replica;
+    private final LongSupplier pinnedVersion;
     private final RequestEvaluator evaluator;
     private final Map<Long, Call> unfinishedCallById = new LinkedHashMap<>();
     private final Map<Long, ForwardedReply> replyById = new HashMap<>();
@@ -49,9 +51,11 @@ final class RequestServer {
         final ForwardedRequest forwarded;
         Peer coordinator;
 
-        /** The acknowledgement of a committed write, held until its version is active and no handover is running. */
+        /** Held until {@link #awaitedVersion} is active and no handover is running, unless that version is 0. */
         @Nullable
         CatalogResponse heldResponse;
+
+        long awaitedVersion;
 
         Call(ForwardedRequest forwarded, Peer coordinator) {
             this.forwarded = forwarded;
@@ -61,7 +65,8 @@ final class RequestServer {
 
     private record Write(Call call, Request request) {}
 
-    RequestServer(ReplicaContext replica) {
+    RequestServer(ReplicaContext replica, LongSupplier pinnedVersion) {
+        this.pinnedVersion = pinnedVersion;
         this.replica = replica;
         evaluator = new RequestEvaluator(replica.table(), replica.getLoop());
     }
@@ -92,21 +97,20 @@ final class RequestServer {
 
     /** Called after each change of the state or of the leader. */
     void update() {
-        long activeVersion = replica.getState().activeVersion();
-        // The coordinator writes the response's position back, which would cut a handover short.
-        boolean isHandingOver = replica.handover().isRunning();
+        // The coordinator writes a response's version back, which would cut a handover short.
+        long maxVersion =
+                replica.handover().isRunning() ? 0 : replica.getState().activeVersion();
         for (Call call : List.copyOf(unfinishedCallById.values())) {
-            if (!isHandingOver && call.heldResponse != null && call.heldResponse.getVersion() <= activeVersion) {
+            if (call.heldResponse != null && call.awaitedVersion <= maxVersion) {
                 finish(call, call.heldResponse);
             } else if (CatalogCodec.isWrite(call.forwarded.getRequest()) && !replica.isLeader()) {
                 forget(call);
             }
         }
         writeQueue.removeIf(write -> !isUnfinished(write.call()));
-        CatalogState state = replica.getState();
         if (!isWriting
                 && !writeQueue.isEmpty()
-                && state.getPublishedVersion() - state.activeVersion() < MAX_PENDING_VERSION_COUNT) {
+                && replica.getState().getPublishedVersion() - pinnedVersion.getAsLong() < MAX_PENDING_VERSION_COUNT) {
             isWriting = true;
             evaluateWrite(writeQueue.remove(), false);
         }
@@ -159,10 +163,18 @@ final class RequestServer {
                 when response.hasFailure() && !hasAppended -> append(write, ByteString.EMPTY);
                 case Decision.Respond(CatalogResponse response) -> {
                     write.call().heldResponse = response;
+                    write.call().awaitedVersion = getAwaitedVersion(response);
                     endWrite();
                 }
             }
         });
+    }
+
+    /** After a conflict, the caller's next read must return the active version. */
+    private long getAwaitedVersion(CatalogResponse response) {
+        return response.getFailure().getCode().equals(ErrorCode.VERSION_CONFLICT.name())
+                ? replica.getState().activeVersion()
+                : response.getVersion();
     }
 
     private void append(Write write, ByteString command) {
@@ -199,6 +211,9 @@ final class RequestServer {
                 .setPayload(replica.blobs().offer(replica.getLoop().random().nextLong(), response.getPayload()));
         if (CatalogCodec.isWrite(call.forwarded.getRequest())) {
             builder.setPosition(replica.getState().getPosition(call.forwarded.getPinnedEpoch()));
+            if (replica.handover().isRunning()) {
+                builder.getPositionBuilder().clearActiveVersion().clearContentHash();
+            }
             replyById.put(id, builder.build());
             replica.getLoop().schedule(RESPONSE_LIFETIME_NANOS, () -> replyById.remove(id));
         }

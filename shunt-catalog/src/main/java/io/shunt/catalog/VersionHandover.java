@@ -19,7 +19,7 @@ import java.util.Set;
  * early when no coordinator runs an older sweep. See journal/version-pin.md.
  */
 final class VersionHandover {
-    private static final long MAX_DURATION_NANOS = SECONDS.toNanos(2);
+    static final long MAX_DURATION_NANOS = SECONDS.toNanos(2);
     private static final long REQUEST_LIFETIME_NANOS = SECONDS.toNanos(1);
 
     private final EventLoop loop;

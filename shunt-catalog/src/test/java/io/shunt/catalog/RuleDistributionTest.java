@@ -343,7 +343,7 @@ class RuleDistributionTest {
     }
 
     @Test
-    void largeChangesEvictAllButPredecessorOfActiveVersion() {
+    void largeChangesEvictAllButPredecessorOfActiveVersionAfterTheLongestHandover() {
         HeldVersions held = new HeldVersions();
         RuleIndex index = RuleIndex.build(List.of(), List.of());
         for (long version = 1; version <= 4; version++) {
@@ -354,6 +354,12 @@ class RuleDistributionTest {
                     0);
         }
 
+        assertThat(held.getMask()).isEqualTo(0b1111);
+
+        held.evict(3, VersionHandover.MAX_DURATION_NANOS);
+        assertThat(held.getMask()).isEqualTo(0b1111);
+
+        held.evict(3, 2 * VersionHandover.MAX_DURATION_NANOS);
         assertThat(held.getMask()).isEqualTo(0b111);
     }
 

@@ -3,6 +3,7 @@ package io.shunt.catalog;
 import static io.shunt.catalog.TestCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.wire.CatalogRequest;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,18 +151,60 @@ class VersionHandoverTest {
         assertThat(receiverIds).containsExactly(leaderId);
     }
 
-    @Test
-    void handoverLastsItsFullDurationAfterThePreviousOneEndedEarly() {
+    @ParameterizedTest
+    @ValueSource(strings = {"catalog-0", "catalog-1", "catalog-2"})
+    void handoverLastsItsFullDurationAfterThePreviousOneEndedEarly(String silentReplicaId) {
         monitorSweeps(new AtomicLong(2));
         requestHandover(250);
         cluster.upsert("second");
         runFor(150);
-        requestHandover(250);
-
         var _ = activate(createUpsert("third"), 3);
         runFor(200);
+        cluster.network.partition(List.of("coordinator-1"), List.of(silentReplicaId));
 
         assertThat(pin().ruleVersion()).isEqualTo(2);
+    }
+
+    @Test
+    void refusesInvalidChangeAtOnceWithoutEndingHandover() {
+        requestHandover(2_000);
+        var _ = activate(createUpsert("second"), 2);
+        CatalogRequest invalid = createUpsert("third").toBuilder()
+                .setPayload(ByteString.copyFromUtf8("invalid"))
+                .build();
+
+        CompletableFuture<CatalogResponse> response = cluster.startCall(invalid);
+        runFor(50);
+
+        assertThat(response)
+                .isCompletedWithValueMatching(
+                        refusal -> refusal.getFailure().getCode().equals("INVALID_ARGUMENT"));
+        assertThat(cluster.pin("coordinator-0").ruleVersion()).isEqualTo(1);
+    }
+
+    @Test
+    void reportsConflictOnlyWhenTheNewerVersionIsReadable() {
+        requestHandover(200);
+        var _ = activate(createUpsert("second"), 2);
+
+        CatalogResponse response = cluster.await(cluster.startCall(
+                TestCluster.editOptions(createUpsert("third"), options -> options.setBaseVersion(1))));
+
+        assertThat(response.getFailure().getCode()).isEqualTo("VERSION_CONFLICT");
+        assertThat(cluster.getRules(GetRules.newBuilder()).version()).isEqualTo(2);
+    }
+
+    @Test
+    void limitsVersionsAheadOfThePinnedOne() {
+        requestHandover(2_000);
+        List<CompletableFuture<CatalogResponse>> responses = IntStream.range(0, 30)
+                .mapToObj(index -> cluster.startCall(createUpsert("rule-" + index)))
+                .toList();
+        runFor(1_500);
+
+        assertThat(cluster.readMetric(cluster.log.leaderId, "catalog_head_version"))
+                .isEqualTo(17);
+        assertThat(responses).extracting(cluster::await).noneMatch(CatalogResponse::hasFailure);
     }
 
     @Test

@@ -48,7 +48,7 @@ public final class ConnectionOptions {
         return directory;
     }
 
-    public boolean namesCluster() {
+    public boolean hasClusterTarget() {
         return directory != null || coordinators != null;
     }
 

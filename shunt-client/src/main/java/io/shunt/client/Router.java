@@ -150,7 +150,7 @@ final class Router {
             // The fraction prefers the link that is furthest into its slow start.
             penalty += SLOW_START_PENALTY + (1 - weight);
         }
-        boolean isFlapping = link.getRecentExclusionCount(nowNanos) - thresholds.usualExclusionCount()
+        boolean isFlapping = link.getRecentExclusionCount(nowNanos) - thresholds.toleratedExclusionCount()
                 > (call.getScanStation() == null ? MAX_EXCLUSION_COUNT_WITHOUT_STATION : MAX_EXCLUSION_COUNT);
         if (isFlapping || divertsCall(call, link, nowNanos) || !link.getPeer().isWritable()) {
 

@@ -8,12 +8,12 @@ import java.util.List;
  *
  * @param busyLoad the load up to which a link keeps all its calls
  * @param minWeight the least share of its calls that a link gets in slow start
- * @param usualExclusionCount the recent exclusions that do not set a link apart from the others
+ * @param toleratedExclusionCount the recent exclusions that do not count against a link: twice the median
  */
-record RoutingThresholds(double busyLoad, double minWeight, double usualExclusionCount) {
+record RoutingThresholds(double busyLoad, double minWeight, double toleratedExclusionCount) {
     private static final double MIN_BUSY_LOAD = 0.4;
 
-    /** Between these projected loads of the links that take the diverted calls, slow start fades out. */
+    /** Between these projected loads of the links that take the diverted calls, minWeight rises from 0 to 1. */
     private static final double FULL_SLOW_START_LOAD = 0.45;
 
     private static final double NO_SLOW_START_LOAD = 0.75;

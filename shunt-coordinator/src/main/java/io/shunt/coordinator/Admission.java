@@ -53,7 +53,7 @@ final class Admission {
     void checkQueue(Query query, long nowNanos) {
         if (query instanceof Sweep sweep) {
             sweepLimit.recordArrival();
-            checkSweep(sweep, estimateUnqueuedCpuNanos(sweep), sweepLimit.getSlackShare(), nowNanos);
+            checkSweep(sweep, sweepLimit.getSlackShare(), nowNanos);
             pace(sweep, nowNanos);
             admittedSweeps.add(sweep);
         } else {
@@ -71,7 +71,7 @@ final class Admission {
             rowDensity += (sweep.rows.size() / sweep.getExtent() - rowDensity) * DENSITY_GAIN;
         }
         model.refresh(nowNanos, sweep.getRuleVersion());
-        checkSweep(sweep, estimateUnqueuedCpuNanos(sweep), BURST_SLACK_SHARE, nowNanos);
+        checkSweep(sweep, BURST_SLACK_SHARE, nowNanos);
     }
 
     /**
@@ -111,8 +111,11 @@ final class Admission {
 
     /** Predicts the time until an admitted sweep is joined, if it overtakes no other. */
     long predictJoinNanos(Sweep sweep) {
-        return (long) (predictWaitNanos(sweep)
-                + estimateUnqueuedCpuNanos(sweep) / model.getJoinPool().getCapacity(true));
+        return (long) (predictWaitNanos(sweep) + predictRunNanos(sweep));
+    }
+
+    private double predictRunNanos(Sweep sweep) {
+        return estimateUnqueuedCpuNanos(sweep) / model.getJoinPool().getCapacity(true);
     }
 
     private double predictWaitNanos(Sweep sweep) {
@@ -126,10 +129,10 @@ final class Admission {
         return pool.getMeanWaitNanos(true) + unqueuedCpuNanos / pool.getCapacity(true);
     }
 
-    private void checkSweep(Sweep sweep, long cpuNanos, double slackShare, long nowNanos) {
+    private void checkSweep(Sweep sweep, double slackShare, long nowNanos) {
         NodePool pool = model.getJoinPool();
         double waitNanos = predictWaitNanos(sweep);
-        double runNanos = cpuNanos / pool.getCapacity(true);
+        double runNanos = predictRunNanos(sweep);
         // A sweep that is large beside the queue is admitted: it is not the load that would make it miss.
         if (waitNanos > runNanos) {
             long slackNanos = sweep.getSlackNanos(nowNanos);

@@ -10,8 +10,11 @@ final class HandoverEstimator {
 
     private static final long MEMORY_NANOS = SECONDS.toNanos(2);
 
-    /** A sweep may delay a rule change by this much, or until this long before its deadline. */
+    /** A sweep may delay a rule change by this much whatever its deadline. */
     private static final long MAX_SHORT_HANDOVER_NANOS = MILLISECONDS.toNanos(250);
+
+    /** A longer handover is this much shorter than the timeout of the sweep. */
+    private static final long DEADLINE_MARGIN_NANOS = MILLISECONDS.toNanos(250);
 
     private long peakNanos;
     private long peakAtNanos;
@@ -21,7 +24,7 @@ final class HandoverEstimator {
         long handoverNanos = Math.max(0, latencyNanos - CLIENT_HOLD_NANOS);
         if (handoverNanos > MAX_SHORT_HANDOVER_NANOS) {
             // A few long sweeps multiply each other's latency, and the handover ends early once they have ended.
-            handoverNanos = Math.max(MAX_SHORT_HANDOVER_NANOS, timeoutNanos - MAX_SHORT_HANDOVER_NANOS);
+            handoverNanos = Math.max(MAX_SHORT_HANDOVER_NANOS, timeoutNanos - DEADLINE_MARGIN_NANOS);
         }
         if (handoverNanos >= peakNanos || nowNanos - peakAtNanos > MEMORY_NANOS) {
             peakNanos = handoverNanos;

@@ -95,7 +95,7 @@ abstract sealed class Query permits Screen, Sweep {
             try {
                 engine.admission.checkQueue(this, nowNanos);
             } catch (ShuntException refusal) {
-                // Without a catalog majority, the error must be another one.
+                // Without a catalog majority, the error must be CATALOG_UNAVAILABLE instead.
                 requestPin(pins, _ -> {
                     throw refusal;
                 });
@@ -196,13 +196,13 @@ abstract sealed class Query permits Screen, Sweep {
         return pin != null && isInputKnown() && pipeline.getJoinedCount() == rows.size();
     }
 
-    private void requestPin(PinRounds pins, Consumer<Pin> onVersion) {
+    private void requestPin(PinRounds pins, Consumer<Pin> step) {
         pinRequest = pins.add(newPin -> runStep(engine.loop.nanoTime(), () -> {
             if (newPin.ruleVersion() == 0) {
                 throw new ShuntException(
                         ErrorCode.NO_RULE_VERSION, "the catalog has no rule version yet; import rules first");
             }
-            onVersion.accept(newPin);
+            step.accept(newPin);
         }));
     }
 

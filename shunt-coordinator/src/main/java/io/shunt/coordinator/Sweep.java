@@ -48,6 +48,9 @@ final class Sweep extends Query {
     /** The time for the pin that ends a handover, and for the response. */
     private static final long HANDOVER_MARGIN_NANOS = MILLISECONDS.toNanos(50);
 
+    /** Without other queries, only these pins reveal the early end of a handover. */
+    private static final long HANDOVER_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
     final QueryRequest request;
     private final RequestSet<QueryRequest> requests = new RequestSet<>();
     private final SweepQuery query;
@@ -56,6 +59,7 @@ final class Sweep extends Query {
     private final Queue<GroupRead> unstartedReads = new ArrayDeque<>();
     private int groupCount = -1;
     private boolean joined;
+    private long nextPinNanos;
     private int pageAllowance = PAGES_PER_TICK;
 
     /** Throws {@link ShuntException} if the window or the filter is invalid. */
@@ -213,6 +217,9 @@ final class Sweep extends Query {
         // A result with a successor's version obliges all later queries to use it, which only a pin can ensure.
         if (getRuleVersion() <= engine.newestRuleVersion) {
             request.respond(ResultSummary.newBuilder(), nowNanos);
+        } else if (nowNanos >= nextPinNanos) {
+            nextPinNanos = nowNanos + HANDOVER_POLL_INTERVAL_NANOS;
+            scheduler.requestPin(_ -> {});
         }
     }
 

@@ -45,6 +45,20 @@ class HandoverTest {
     }
 
     @Test
+    void sweepRespondsSoonAfterAnEarlyEndWithoutOtherQueries() {
+        startHandover(1_750);
+        long requestId = cluster.sweep(2_000);
+        cluster.scheduler.runFor(Duration.ofMillis(200));
+
+        cluster.activeVersion = 2;
+        cluster.successor = null;
+        cluster.scheduler.runFor(Duration.ofMillis(70));
+
+        assertThat(cluster.findResponse(requestId)).isPresent();
+        assertExactResult(cluster.await(requestId), scans, 2);
+    }
+
+    @Test
     void reportsOnlyRunningSweepsOnEarlierVersions() {
         cluster.screen(createScans(4), 1_000);
         cluster.scheduler.runFor(Duration.ofMillis(2));
@@ -97,7 +111,7 @@ class HandoverTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"400,450,250", "300,2000,240", "400,2000,1750"})
+    @CsvSource({"400,450,250", "310,2000,250", "311,2000,1750", "1900,2000,1750"})
     void requestsALongHandoverOnlyForASweepWithALongTimeout(
             long latencyMillis, long timeoutMillis, long expectedMillis) {
         var estimator = new HandoverEstimator();

@@ -63,7 +63,7 @@ class RowTranscoderTest {
 
     @Test
     void copiesTextOutsideAscii() throws IOException {
-        assertTranscodes(createRow("Müller 包裹 é"));
+        assertTranscodes(createRow("Müller 包裹 📦"));
     }
 
     @Test

@@ -97,7 +97,8 @@ public final class NodeCommand {
     void addNode(
             @Parameters(paramLabel = "NODE") String nodeId,
             @Mixin MemberOptions options,
-            @Option(names = "--rack", description = "With --dir: the node's rack. Default: 0.") int rack)
+            @Option(names = "--rack", paramLabel = "N", description = "With --dir: the node's rack. Default: 0.")
+                    int rack)
             throws IOException, InterruptedException {
         Path directory = options.connection.getDirectory();
         MemberChange addition = member -> changeMembers(

@@ -136,7 +136,7 @@ public final class RulesCommand {
 
     private static RuleDiff computeDiff(ConnectionOptions connection, String from, @Nullable String to)
             throws IOException {
-        if (to != null && !isVersion(from) && !isVersion(to) && !connection.namesCluster()) {
+        if (to != null && !isVersion(from) && !isVersion(to) && !connection.hasClusterTarget()) {
             List<String> scorerNames = List.of(Conditions.DEFAULT_SCORER);
             return RuleDiff.compute(readRules(from, scorerNames), readRules(to, scorerNames));
         }
