@@ -11,6 +11,7 @@ import io.opentelemetry.api.trace.Tracer;
 import io.opentelemetry.context.Context;
 import io.opentelemetry.sdk.OpenTelemetrySdk;
 import io.opentelemetry.sdk.autoconfigure.AutoConfiguredOpenTelemetrySdk;
+import io.opentelemetry.sdk.resources.Resource;
 import io.shunt.api.Explanation;
 import io.shunt.coordinator.EndedQuery;
 import io.shunt.coordinator.QueryObserver;
@@ -46,9 +47,11 @@ final class TraceExporter implements QueryObserver, AutoCloseable {
                         "otel.logs.exporter", "none",
                         "otel.traces.sampler", "parentbased_traceidratio",
                         "otel.traces.sampler.arg", "0.001"))
-                .addResourceCustomizer((resource, _) -> resource.toBuilder()
-                        .put("service.instance.id", context.nodeId())
-                        .build())
+                .addResourceCustomizer((resource, _) -> Resource.create(
+                        resource.getAttributes().toBuilder()
+                                .put("service.instance.id", context.nodeId())
+                                .build(),
+                        resource.getSchemaUrl()))
                 .disableShutdownHook()
                 .build()
                 .getOpenTelemetrySdk();
