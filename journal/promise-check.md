@@ -211,3 +211,39 @@ live heap forces a full collection, so it was sampled on one node of each role, 
 The guess that the serial collector would let RSS climb to `-Xmx` did not hold at this load and duration, though the
 coordinator's RSS still rose by 0.2 MiB a minute. Only the catalog's live heap grows, by about 3.5 KiB for each version; it keeps
 every version by design.
+
+## Repeat with handovers of up to 2 s
+
+A fifth model, which had written none of the code, ran the recorder and checker of the fourth on commit f50cd1a, over TLS on loopback. Up to two
+clusters shared 22 cores of a busy host, at load averages of 31 to 98. Each had 4 coordinators and 4 join workers, and 96 s of load.
+
+- **Load:** as on separate machines, with 1 to 4 writers that each wait 0.2 to 2 s between rule changes. All runs but 6 added 0.5 to 0.7 long sweeps a second, with deadlines of 2 to 5 s.
+- **Faults:** 379 pauses and 366 kills. Each run paused the leader, followers, and 2 and then 3 coordinators at once; restarted the leader on an old disk and the other
+  roles on empty ones; and partitioned the leader. It lost the catalog majority four times: by two pauses, a partition and a kill.
+- **End of every run:** all nodes were killed during a burst of stores, and two returned on empty disks. Then every scan was swept, and every acknowledged key was replayed.
+
+| Run | Intake nodes; replicas | Join, µs | Java screens/s | Requests | Rows checked | Versions | Long sweeps answered after 400 ms or more |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 8; 3 | 1,000 | 250 to 350 | 40,893 | 286,137 | 82 | 36 |
+| 2 | 8; 5 | 1,000 | 250 to 350 | 40,854 | 288,317 | 43 | 40 |
+| 3 | 68; 3 | 330 | 400 to 900 | 72,379 | 501,949 | 89 | 20 |
+| 4 | 8; 3 | 1,000 | 250 to 350 | 40,812 | 201,060 | 29 | 20 |
+| 5, saturated | 8; 5 | 1,000 | 1,200 to 1,600 | 141,740 | 547,677 | 158 | 5 |
+| 6 | 8; 3 | 0 | 1,500 to 3,000 | 217,751 | 1,054,390 | 193 | 0 |
+| 7 | 8; 5 | 1,000 | 250 to 350 | 41,072 | 292,863 | 142 | 38 |
+| 8 | 8; 3 | 1,000 | 250 to 350 | 40,933 | 285,269 | 76 | 39 |
+| 9 | 68; 3 | 330 | 400 to 900 | 72,475 | 731,962 | 121 | 41 |
+
+**No run violated P1 to P5, P7 or P8.** All 71,939 queries without a majority got `CATALOG_UNAVAILABLE` or `DEADLINE_EXCEEDED`, 14,323 of them in run 5. No error
+carried a verdict. The checker detected all 19 errors planted in each record. Runs 3 and 9 answered 1,552 Java sweeps of all 68 stations, and 72 of 79 traced screens in run 6 shared a plan.
+
+| Finding | Evidence |
+| --- | --- |
+| **Rule changes did not always succeed within 2 s of a paused majority's return** | 2,134 ms in run 2, where the change waited for a handover behind a sweep with a deadline of 5 s. 4,409 and 2,419 ms in run 4, on a starved host. The first screen took at most 213 ms in all 27 returns from a pause or partition |
+| After a majority's restart, the first acknowledgement could take over 2 s too | 2.0 to 2.9 s after the last replica began to open its log, in runs 2, 4, 5 and 7; the writers' own waits were not subtracted. Screens took at most 1.5 s |
+| The checker reported one late Java answer under P6 | 0.24 µs past a deadline of 25 ms in run 3, which is one unit of the record's resolution. The recorder reads the clock after the client does |
+| HTTP responses reached the caller over 50 ms past the deadline | 1,727: 1,075 at a pause of their coordinator, 646 others in runs 3 and 4, which overlapped at a load average of up to 98, and 6 without an established cause |
+| A refusal's `remaining_ms` can still exceed the request's deadline | `remaining_ms=2633` for a sweep with a deadline of 500 ms in run 7 |
+
+Not covered: power loss, packet loss, clock steps, membership changes, tokens and roles, limits, retention, the gateway, cancellation and `party` matching.
+Handovers were seen only through the clients' timings, so their limit of 2 s was not checked directly.
