@@ -168,8 +168,8 @@ final class Admission {
 
         void refuseIfLate(long predictedNanos, long slackNanos, double maxShare) {
             if (policy.shedsQueries() && predictedNanos > maxShare * slackNanos) {
-                throw recordRefusal("the join workers need predicted_ms=%d of remaining_ms=%d"
-                        .formatted(predictedNanos / 1_000_000, slackNanos / 1_000_000));
+                throw recordRefusal("the join workers need predicted_ms=%d, and the deadlines allow limit_ms=%.0f"
+                        .formatted(predictedNanos / 1_000_000, maxShare * slackNanos / 1e6));
             }
         }
 
