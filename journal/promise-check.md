@@ -247,3 +247,11 @@ carried a verdict. The checker detected all 19 errors planted in each record. Ru
 
 Not covered: power loss, packet loss, clock steps, membership changes, tokens and roles, limits, retention, the gateway, cancellation and `party` matching.
 Handovers were seen only through the clients' timings, so their limit of 2 s was not checked directly.
+
+### Repeated on commit 25073ca
+
+The design review's fixes changed the handover again. Their author ran the same harness and checker, unchanged, with the configurations of runs 1, 6 and 9, and with 5 replicas and 4 writers.
+**There was no violation** in 372,330 requests, 2.4 million rows and 579 versions, and all planted errors were detected. Every query without a majority got 503 or 504. After returns from a pause or
+partition, screens in the three small clusters succeeded within 44 ms and rule changes within 1.5 s. Four of 67,567 Java errors came over 50 ms late, while three clusters shared the host. The saturated configuration was not repeated.
+
+The documented 2 s now bound only queries, since an acknowledgement never had such a bound. A refusal now names the limit that it applied, instead of `remaining_ms`.
