@@ -106,7 +106,9 @@ several coordinators stalled for 30 to 100 ms. Clients excluded them, and then k
 turn, and the failover budget ran out. Slow start outranked the load in the routing, and so the avoidance itself spread the fault.
 
 - **Wrong guess: class loading or a collection.** Coordinators loaded at most six classes in that second, and paused for at most 5 ms.
-- Only a run's first burst missed, so cold code probably starts the stalls. That was not established.
+- The stalls are waits for a processor. In the worst 100 ms of a later run, the eight coordinators' event loops ran for 416 ms and waited in a run queue for 526 ms, and the five catalog replicas
+  ran for 29 ms and waited for 325 ms. Before the burst they waited about 100 and 30 ms. About seven processors were idle meanwhile. The coordinators' compilers took 0.8 cores then, and the load
+  generator's collector 3.6 just before. Of three bursts in one run, only the first missed.
 
 The simulator reproduces the cascade with coordinator pauses added to 8 s of the burst: "short" are 30 to 80 ms for 8% of the time, and "long" 100 to 600 ms for 5%. Workers' packets were charged to their
 CPU limits. A cell is missed screens, of about 72,000 for each seed.
