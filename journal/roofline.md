@@ -172,3 +172,7 @@ code took 6.4 s with a cycle of 98 ms ([interface-timings.md](interface-timings.
 
 On commit 3231438, three alternating runs each on a quiet machine gave 31.5, 33.0 and 33.7 µs at 160,000 scans/s, and for the peer 45.7, 45.7 and 43.6 µs at 130,000. None missed a query.
 **Wrong guess: that 30 µs would be twice the peer.** The peer shares the store, the parser and the JVM flags, so it fell from 54 to 60 µs too. Twice needs about 22 µs, which is the computed floor.
+
+## Readings of a thread's CPU time
+
+Each reading is a system call, and a costly row needed several. Within 100 µs of one, `ThreadProcessor` now extrapolates with the monotonic clock. Its gain was not measured by itself.

@@ -259,3 +259,13 @@ In one pair of runs of `overload`'s burst alone, goodput rose from 25,400 to 27,
 
 The full `overload` was worse than on the earlier machine: 73% of join capacity instead of 80%, and 0.26% of screens instead of 0.013%. Each seed lost 213 to 526 screens in the burst's first second.
 One run without the changes of this section lost 174 there, so they are at least not the only cause. A run without report windows, whose start reads every node's metrics, still missed 115 screens by the burst's third second, on a contended host.
+
+That was a [cascade of failovers](client-failover.md#avoiding-many-coordinators-at-once). With its fix, the three seeds lose 4, 51 and 218 screens there, and the goodput is 81%. The host was also
+quieter, and these runs did not alternate with the earlier ones, so the gain is not the fix's alone. Three short runs with, without and with it missed 0, 1 and 16 screens.
+
+### The sweeps of seed 3
+
+In five seeds of `rack-stampede`, only seed 3 misses sweeps: 25 in seconds 94 to 96. `greedy` misses 32 in second 94. Replaying each seed's own arrivals through the ideal queue, with the timed faults only and a lead of 60 ms,
+gives 2 misses if the engine takes 1.4 join cores, both in that second, and none if it takes 0.7. A join worker was also paused in that second, and another slowed, which the model omits.
+Of the first eight real misses, three were rejected repeatedly near their deadline, and five refused at admission. The distance to the floor is probably partly the scheduler's: a refusal lowers the
+next bound, and all coordinators refuse together.
