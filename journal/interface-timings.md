@@ -74,3 +74,5 @@ Three runs, which did not alternate; other builds ran beside them. Cells are the
 
 Still open: the command line on large inputs. Of the samples of an import of 200,000 rules, 34% read and validate the file, 31% compare it
 with two versions, and 10% decode those. Half of an export's are in `CellText.format`.
+
+`RowTranscoder` has since moved onto the decision log's `JsonBuffer`, whose routines it had repeated. It therefore copies text outside ASCII too. The timings above were not repeated.
