@@ -17,31 +17,31 @@
   </licenses>
 
   <modules>
-    <module>shunt-api</module>
-    <module>shunt-json</module>
-    <module>shunt-protocol</module>
-    <module>shunt-testkit</module>
-    <module>shunt-transport</module>
-    <module>shunt-rules</module>
-    <module>shunt-planner</module>
-    <module>shunt-storage</module>
-    <module>shunt-catalog</module>
-    <module>shunt-raft</module>
-    <module>shunt-worker</module>
-    <module>shunt-coordinator</module>
-    <module>shunt-decisionlog</module>
-    <module>shunt-client</module>
-    <module>shunt-examples</module>
-    <module>shunt-http</module>
-    <module>shunt-node</module>
-    <module>shunt-launcher</module>
-    <module>shunt-checker</module>
-    <module>shunt-workload</module>
-    <module>shunt-bench</module>
-    <module>shunt-simulator</module>
-    <module>shunt-cli</module>
-    <module>shunt-peer</module>
-    <module>shunt-microbench</module>
+    <module>client/shunt-api</module>
+    <module>client/shunt-cli</module>
+    <module>client/shunt-client</module>
+    <module>core/shunt-catalog</module>
+    <module>core/shunt-coordinator</module>
+    <module>core/shunt-json</module>
+    <module>core/shunt-planner</module>
+    <module>core/shunt-protocol</module>
+    <module>core/shunt-rules</module>
+    <module>core/shunt-storage</module>
+    <module>core/shunt-transport</module>
+    <module>core/shunt-worker</module>
+    <module>server/shunt-decisionlog</module>
+    <module>server/shunt-http</module>
+    <module>server/shunt-launcher</module>
+    <module>server/shunt-node</module>
+    <module>server/shunt-raft</module>
+    <module>testing/shunt-checker</module>
+    <module>testing/shunt-simulator</module>
+    <module>testing/shunt-testkit</module>
+    <module>testing/shunt-workload</module>
+    <module>benchmarks/grpc-baseline</module>
+    <module>benchmarks/shunt-bench</module>
+    <module>benchmarks/shunt-microbench</module>
+    <module>examples/shunt-examples</module>
   </modules>
 
   <properties>

@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.shunt</groupId>
+    <artifactId>shunt</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>shunt-bench</artifactId>
+  <description>Runs a workload on real processes</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-workload</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-launcher</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-client</artifactId>
+    </dependency>
+  </dependencies>
+</project>

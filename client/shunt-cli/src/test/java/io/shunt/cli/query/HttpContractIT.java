@@ -1,0 +1,405 @@
+package io.shunt.cli.query;
+
+import static io.shunt.cli.query.ApiCaller.JSON;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.Limits;
+import io.shunt.cli.TestCluster;
+import io.shunt.cli.query.ApiCaller.Outcome;
+import io.shunt.node.config.ClusterSpec;
+import io.shunt.node.fault.FaultSettings;
+import io.shunt.protocol.wire.NodeRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.JsonNode;
+
+/** Walks the HTTP contract on real processes. Each case uses its own second of scan times. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class HttpContractIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER =
+            new TestCluster(new ClusterSpec().setNodeCounts(2, 2, 0, 2, 1).setStandInCosts(1, 1));
+
+    private static Instant start;
+    private static ApiCaller api;
+    private static ApiCaller otherApi;
+
+    @BeforeAll
+    static void createCallers() throws IOException {
+        start = Instant.now().truncatedTo(ChronoUnit.SECONDS).minusSeconds(600);
+        api = ApiCaller.create(CLUSTER, "coordinator-0");
+        otherApi = ApiCaller.create(CLUSTER, "coordinator-1");
+    }
+
+    @Test
+    @Order(1)
+    void refusesQueriesUntilTheFirstVersionExists() {
+        TestCluster.waitUntilAsserted(
+                () -> api.withToken("unknown").get("/health/ready").assertSuccess());
+        screen(formatScan(0, "a", "")).assertError(409, "NO_RULE_VERSION");
+        sweep(0, "").assertError(409, "NO_RULE_VERSION");
+        api.get("/v1/rules").assertError(409, "NO_RULE_VERSION");
+
+        assertThat(changeRules("""
+                "upsert": [{"id": "ivory", "action": "block", "hs_prefix": "0507", "note": "CITES"},
+                           {"id": "heavy", "action": "inspect", "min_weight_g": 1000, "origin": ["gb", "NA"]}]""").assertSuccess()).isEqualTo(JSON.readTree("{\"version\": 1}"));
+    }
+
+    @Test
+    void listsOneVerdictForEachDistinctRowInRequestOrder() {
+        String blocked = formatScan(1, "b", ", \"hs_code\": \"0507.10\", \"origin\": \"GB\", \"weight_g\": 1000");
+        String sameInstant = blocked.replace(
+                formatTime(1),
+                DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(
+                        start.plusSeconds(1).atOffset(ZoneOffset.ofHours(2))));
+        String clear = formatScan(1, "a", "");
+
+        JsonNode result = screen(
+                        blocked,
+                        clear,
+                        sameInstant,
+                        formatScan(1, "a", ", \"shipper\": \"\""),
+                        formatScan(1, "a", ", \"weight_g\": 0"))
+                .assertSuccess();
+
+        assertThat(listValues(result, "rows", "id")).containsExactly("b", "a", "a");
+        assertThat(listValues(result, "rows", "row_key")).doesNotHaveDuplicates();
+        assertThat(result.get("row_count").asInt()).isEqualTo(3);
+        assertThat(result.get("stored").asBoolean()).isTrue();
+        assertThat(result.get("verdict_counts"))
+                .isEqualTo(JSON.readTree("{\"clear\": 2, \"inspect\": 0, \"block\": 1}"));
+        assertThat(result.get("rule_counts")).isEqualTo(JSON.readTree("{\"heavy\": 1, \"ivory\": 1}"));
+        assertThat(result.at("/rows/0/rule_ids")).isEqualTo(JSON.readTree("[\"heavy\", \"ivory\"]"));
+        CRC32 checksum = new CRC32();
+        checksum.update("risk:parcel-b".getBytes(UTF_8));
+        assertThat(result.at("/rows/0/scores/risk").asLong()).isEqualTo(checksum.getValue() % 1000);
+        assertThat(listValues(sweep(1, ", \"include\": \"all\"").assertSuccess(), "rows", "row_key"))
+                .containsExactlyInAnyOrderElementsOf(listValues(result, "rows", "row_key"));
+        assertThat(screen().assertSuccess().get("row_count").asInt()).isZero();
+    }
+
+    @Test
+    void sweepsAHalfOpenRangeWithFilters() {
+        String scans = String.join(
+                ",",
+                formatScan(2, "ivory", ", \"hs_code\": \"050710\""),
+                formatScan(2, "light", ", \"weight_g\": 5").replace("intake-0", "intake-1"),
+                formatScan(3, "excluded", ""));
+        api.post("/v1/scans", "{\"scans\": [" + scans + "]}").assertSuccess();
+        otherApi.post("/v1/scans", "{\"scans\": [" + scans + "]}").assertSuccess();
+
+        JsonNode flagged =
+                sweep(2, ", \"explain\": true, \"include_scans\": true").assertSuccess();
+        assertThat(flagged.get("row_count").asInt()).isEqualTo(2);
+        assertThat(listValues(flagged, "rows", "id")).containsExactly("ivory");
+        assertThat(listValues(flagged.get("explain"), "revisions", "trigger")).startsWith("initial");
+        assertThat(flagged.at("/rows/0/scan/hs_code").asString()).isEqualTo("050710");
+        assertThat(flagged.at("/explain/attempts")).isNotEmpty();
+        for (String filter : List.of("\"stations\": [\"intake-1\"]", "\"where\": {\"max_weight_g\": 5}")) {
+            JsonNode filtered = sweep(2, ", \"include\": \"all\", " + filter).assertSuccess();
+            assertThat(listValues(filtered, "rows", "id")).containsExactly("light");
+            assertThat(filtered.get("row_count").asInt()).isEqualTo(1);
+        }
+        assertThat(sweep(2, ", \"where\": {}").assertSuccess().get("row_count").asInt())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void changesNothingOnARejectedRequest() {
+        JsonNode rulesBefore = api.get("/v1/rules").assertSuccess();
+        String valid = formatScan(4, "valid", "");
+        List<Outcome> outcomes = new ArrayList<>();
+        for (String invalid : List.of(
+                valid.replace("intake-0", "intake-9"),
+                valid.replace("intake-0", "rule-0"),
+                formatScan(4, "x", ", \"shiper\": \"a\""),
+                formatScan(4, "x", ", \"origin\": \"ZZ\""))) {
+            outcomes.add(screen(valid, invalid));
+            outcomes.add(api.post("/v1/scans", "{\"scans\": [" + valid + ", " + invalid + "]}"));
+        }
+        Stream.of(
+                        "\"stations\": [\"intake-9\"]",
+                        "\"where\": {\"min_score\": 1}",
+                        "\"where\": {\"origin\": \"ZZ\"}",
+                        "\"limit\": 1")
+                .forEach(field -> outcomes.add(sweep(4, ", " + field)));
+        outcomes.add(
+                api.post("/v1/sweep", "{\"from\": \"%s\", \"to\": \"%s\"}".formatted(formatTime(5), formatTime(4))));
+        Stream.of(
+                        "",
+                        ", \"hs_prefix\": \"507\"",
+                        ", \"origin\": \"ZZ\"",
+                        ", \"scorer\": \"other\", \"min_score\": 1",
+                        ", \"colour\": \"red\"")
+                .forEach(fields -> outcomes.add(
+                        changeRules("\"delete\": [\"ivory\"], \"upsert\": [{\"id\": \"new\", \"action\": \"block\""
+                                + fields + "}]")));
+        outcomes.add(api.get("/v1/rules?version=999999"));
+
+        assertThat(outcomes).allSatisfy(outcome -> outcome.assertError(400, "INVALID_ARGUMENT"));
+        assertThat(sweep(4, "").assertSuccess().get("row_count").asInt()).isZero();
+        assertThat(api.get("/v1/rules").assertSuccess()).isEqualTo(rulesBefore);
+    }
+
+    @Test
+    void refusesTimesOutsideRetention() {
+        sweep(-7_200, "").assertError(400, "OUTSIDE_RETENTION");
+        api.post("/v1/scans", "{\"scans\": [" + formatScan(-7_200, "old", "") + "]}")
+                .assertError(400, "OUTSIDE_RETENTION");
+    }
+
+    @Test
+    void versionsChangesAndRepeatsThemByIdempotencyKey() {
+        JsonNode before = api.get("/v1/rules").assertSuccess();
+        long base = before.get("version").asLong();
+        String change = """
+                {"upsert": [{"id": "fur", "action": "inspect", "keyword": "Fur"}], "comment": "why", "base_version": %d,
+                 "idempotency_key": "key-1"}""".formatted(base);
+
+        long version = api.post("/v1/rules/changes", change)
+                .assertSuccess()
+                .get("version")
+                .asLong();
+
+        assertThat(version).isEqualTo(base + 1);
+        assertThat(otherApi.post("/v1/rules/changes", change)
+                        .assertSuccess()
+                        .get("version")
+                        .asLong())
+                .isEqualTo(version);
+        api.post("/v1/rules/changes", change.replace("Fur", "Pelt")).assertError(400, "INVALID_ARGUMENT");
+        api.post("/v1/rules/changes", change.replace("key-1", "key-2")).assertError(409, "VERSION_CONFLICT");
+        assertThat(otherApi.get("/v1/rules").assertSuccess().get("version").asLong())
+                .isEqualTo(version);
+        assertThat(otherApi.get("/v1/rules?version=" + base).assertSuccess()).isEqualTo(before);
+        assertThat(screen(formatScan(5, "a", ""))
+                        .assertSuccess()
+                        .get("rule_version")
+                        .asLong())
+                .isEqualTo(version);
+        assertThat(listValues(api.get("/v1/rules/history?limit=1").assertSuccess(), "versions", "comment"))
+                .containsExactly("why");
+        assertThat(listValues(api.get("/v1/rules/diff?from=" + base).assertSuccess(), "added", "id"))
+                .containsExactly("fur");
+        assertThat(listValues(api.get("/v1/rules/search?text=cites").assertSuccess(), "rules", "id"))
+                .containsExactly("ivory");
+    }
+
+    @Test
+    void takes10000ScansAndConfirmsAMassDeletion() {
+        changeRules("\"upsert\": ["
+                        + joinItems(
+                                5_000,
+                                index -> "{\"id\": \"bulk-%d\", \"action\": \"block\", \"keyword\": \"w%d\"}"
+                                        .formatted(index, index))
+                        + "]")
+                .assertSuccess();
+        JsonNode result = screen(
+                        joinItems(10_000, index -> formatScan(6, "s" + index, ", \"description\": \"w" + index + '"')))
+                .assertSuccess();
+        assertThat(listValues(result, "rows", "id"))
+                .isEqualTo(IntStream.range(0, 10_000)
+                        .mapToObj(index -> "s" + index)
+                        .toList());
+        assertThat(result.at("/verdict_counts/block").asInt()).isEqualTo(5_000);
+
+        String deletion = "\"delete\": [" + joinItems(5_000, index -> "\"bulk-" + index + '"') + "]";
+        assertThat(changeRules(deletion).assertError(409, "CONFIRMATION_REQUIRED"))
+                .contains("5000");
+        changeRules(deletion + ", \"allow_mass_delete\": true").assertSuccess();
+        api.post("/v1/scans", " ".repeat(Limits.MAX_REQUEST_BYTES + 1)).assertError(413, "LIMIT_EXCEEDED");
+    }
+
+    @Test
+    void enforcesTheRolesOfATokenUntilItIsRevoked() throws Exception {
+        String token = api.post("/v1/tokens/create", "{\"name\": \"belt\", \"roles\": [\"controller\"]}")
+                .assertSuccess()
+                .get("token")
+                .asString();
+        ApiCaller controller = api.withToken(token);
+
+        controller
+                .post("/v1/scans", "{\"scans\": [" + formatScan(7, "a", "") + "]}")
+                .assertSuccess();
+        TestCluster.waitUntilAsserted(
+                () -> assertThat(controller.getText("/metrics")).contains("shunt_ready 1"));
+        controller.post("/v1/rules/changes", "{\"delete\": [\"ivory\"]}").assertError(403, "PERMISSION_DENIED");
+        controller.get("/v1/status").assertError(403, "PERMISSION_DENIED");
+        controller.post("/v1/nodes/drain", "{\"id\": \"rule-0\"}").assertError(403, "PERMISSION_DENIED");
+        assertThat(listValues(api.get("/v1/topology").assertSuccess(), "tokens", "name"))
+                .contains("belt");
+        api.post("/v1/tokens/revoke", "{\"name\": \"belt\"}").assertSuccess();
+        controller.get("/v1/rules").assertError(401, "UNAUTHENTICATED");
+    }
+
+    @Test
+    void changesMembersAndReportsThemInStatus() throws Exception {
+        String member = "{\"id\": \"rule-9\", \"role\": \"rule\", \"rack\": 0, \"address\": \"%s\"}"
+                .formatted(CLUSTER.getDirectory()
+                        .allocateMember("rule-9", NodeRole.RULE, 0, null)
+                        .address());
+        long additionEpoch =
+                api.post("/v1/nodes/add", member).assertSuccess().get("epoch").asLong();
+        api.post("/v1/nodes/remove?base_epoch=" + (additionEpoch - 1), "{\"id\": \"rule-9\"}")
+                .assertError(409, "VERSION_CONFLICT");
+        api.post("/v1/nodes/replace", member.replace("\"rack\": 0", "\"rack\": 1"))
+                .assertSuccess();
+        api.post("/v1/nodes/drain", "{\"id\": \"rule-1\"}").assertSuccess();
+
+        TestCluster.waitUntilAsserted(() -> {
+            JsonNode status = api.get("/v1/status").assertSuccess();
+            assertThat(status.get("catalog_leader").asString()).isEqualTo("catalog-0");
+            assertThat(status.get("rule_version"))
+                    .isEqualTo(api.get("/v1/rules").assertSuccess().get("version"));
+            assertThat(status.get("nodes")
+                            .valueStream()
+                            .map(node -> node.get("id").asString() + " "
+                                    + node.get("health").asString()))
+                    .contains("rule-1 draining", "rule-9 unreachable");
+        });
+
+        api.post("/v1/nodes/resume", "{\"id\": \"rule-1\"}").assertSuccess();
+        api.post("/v1/nodes/remove", "{\"id\": \"rule-9\"}").assertSuccess();
+        api.post("/v1/nodes/drain", "{\"id\": \"rule-9\"}").assertError(400, "INVALID_ARGUMENT");
+    }
+
+    @Test
+    void exportsEveryMetricThatTheDashboardAlertsAndManualName() {
+        TestCluster.waitUntilAsserted(() -> {
+            List<String> exportedNames = findMetricNames(api.getText("/metrics/cluster"));
+
+            for (String file :
+                    List.of("deploy/grafana-dashboard.json", "deploy/prometheus-alerts.yaml", "docs/monitoring.md")) {
+                assertThat(findMetricNames(Files.readString(Path.of("../..", file))))
+                        .as(file)
+                        .isNotEmpty()
+                        .isSubsetOf(exportedNames);
+            }
+        });
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE - 2)
+    void returnsVerdictsWithStoredFalseWhileDisksAreSlow() throws Exception {
+        applyIntakeFaults(
+                FaultSettings.builder().fsyncDelayNanos(SECONDS.toNanos(4)).build());
+        String body = "{\"deadline_ms\": 2000, \"scans\": [" + formatScan(8, "a", "") + "]}";
+
+        JsonNode result = api.post("/v1/screen", body).assertSuccess();
+
+        assertThat(result.get("stored").asBoolean()).isFalse();
+        assertThat(listValues(result, "rows", "verdict")).containsExactly("clear");
+        applyIntakeFaults(FaultSettings.NONE);
+        assertThat(screen(formatScan(8, "a", "")).assertSuccess().get("stored").asBoolean())
+                .isTrue();
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE - 1)
+    void refusesASweepWithoutAReadQuorumAndKeepsItsTrace() throws Exception {
+        CLUSTER.getProcesses().kill(List.of("intake-0", "intake-1"));
+
+        Outcome outcome = sweep(1, ", \"deadline_ms\": 1000");
+
+        assertThat(outcome.status()).isIn(503, 504);
+        TestCluster.waitUntilAsserted(() -> {
+            assertThat(api.getText("/metrics")).doesNotContain("shunt_queries_missed_total{type=\"sweep\"} 0");
+            JsonNode newest = otherApi.get("/v1/traces").assertSuccess().at("/queries/0");
+            JsonNode trace = otherApi.get(
+                            "/v1/traces?query_id=" + newest.get("query_id").asString())
+                    .assertSuccess()
+                    .at("/queries/0");
+            assertThat(trace.at("/explain/coordinator").asString()).isEqualTo("coordinator-0");
+            assertThat(trace.has("failure")).isTrue();
+        });
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void refusesEverythingWithoutACatalogMajority() throws Exception {
+        CLUSTER.getProcesses().kill(List.of("catalog-0"));
+
+        assertThat(api.post("/v1/screen", "{\"deadline_ms\": 500, \"scans\": [" + formatScan(9, "a", "") + "]}")
+                        .status())
+                .isIn(503, 504);
+        assertThat(changeRules("\"delete\": [\"ivory\"]")
+                        .body()
+                        .at("/error/code")
+                        .asString())
+                .isIn("CATALOG_UNAVAILABLE", "OUTCOME_UNKNOWN");
+        TestCluster.waitUntilAsserted(() -> api.get("/health/ready").assertError(503, "NOT_READY"));
+    }
+
+    private static void applyIntakeFaults(FaultSettings settings) throws IOException {
+        for (String nodeId : List.of("intake-0", "intake-1")) {
+            CLUSTER.getFaults().set(nodeId, settings);
+            // The node replies only after it has applied the settings.
+            CLUSTER.getFaults().readMetrics(nodeId, TestCluster.TIMEOUT).join();
+        }
+    }
+
+    private static List<String> findMetricNames(String text) {
+        return Pattern.compile("shunt_[a-z_]+")
+                .matcher(text)
+                .results()
+                .map(match -> match.group())
+                .distinct()
+                .toList();
+    }
+
+    private static Outcome screen(String... scans) {
+        return api.post("/v1/screen", "{\"scans\": [" + String.join(",", scans) + "]}");
+    }
+
+    private static Outcome sweep(int second, String extraFields) {
+        return api.post(
+                "/v1/sweep",
+                "{\"from\": \"%s\", \"to\": \"%s\"%s}"
+                        .formatted(formatTime(second), formatTime(second + 1), extraFields));
+    }
+
+    private static Outcome changeRules(String fields) {
+        return api.post("/v1/rules/changes", "{" + fields + "}");
+    }
+
+    private static String formatScan(int second, String id, String extraFields) {
+        return "{\"station\": \"intake-0\", \"id\": \"%s\", \"scanned_at\": \"%s\", \"parcel\": \"parcel-%s\"%s}"
+                .formatted(id, formatTime(second), id, extraFields);
+    }
+
+    private static String formatTime(int second) {
+        return start.plusSeconds(second).toString();
+    }
+
+    private static String joinItems(int count, IntFunction<String> formatter) {
+        return IntStream.range(0, count).mapToObj(formatter).collect(Collectors.joining(","));
+    }
+
+    private static List<String> listValues(JsonNode parent, String array, String field) {
+        return parent.get(array)
+                .valueStream()
+                .map(item -> item.get(field).asString())
+                .toList();
+    }
+}

@@ -1,0 +1,43 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.shunt</groupId>
+    <artifactId>shunt</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>shunt-coordinator</artifactId>
+  <description>Query execution, health tracking and admission</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-planner</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-rules</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-json</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-worker</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,49 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.shunt</groupId>
+    <artifactId>shunt</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>shunt-rules</artifactId>
+  <description>Rule normalization, index and file formats</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-json</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.dhatim</groupId>
+      <artifactId>fastexcel-reader</artifactId>
+      <version>0.20.2</version>
+    </dependency>
+    <dependency>
+      <groupId>org.dhatim</groupId>
+      <artifactId>fastexcel</artifactId>
+      <version>0.20.2</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-checker</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

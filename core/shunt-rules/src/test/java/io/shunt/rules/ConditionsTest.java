@@ -1,0 +1,209 @@
+package io.shunt.rules;
+
+import static io.shunt.rules.RandomRules.SCORERS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shunt.api.Action;
+import io.shunt.api.Conditions;
+import io.shunt.api.Rule;
+import io.shunt.api.Scan;
+import io.shunt.api.ShuntException;
+import io.shunt.api.Verdict;
+import io.shunt.json.JsonInput;
+import io.shunt.json.ScanJson;
+import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.ScanFields;
+import io.shunt.rules.format.RuleJson;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConditionsTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SIS d.o.o.                 | SIS DOO                    | true
+            SIS DOO                    | S.I.S. d. o. o.            | true
+            SIS d.o.o.                 | Sis GmbH                   | true
+            SIS d.o.o.                 | Sisal DOO                  | false
+            S. I. S.                   | SIS                        | true
+            Aerotechnic France SAS     | AEROTECHNIC FRANCE         | true
+            AEROTECHNIC FRANCE         | Aerotechnic France S.A.S.  | true
+            Aerotechnic France SAS     | Aerotechnic of France      | false
+            DOV                        | Dover Ltd                  | false
+            DOV                        | c/o Dov Trading            | true
+            ANGLO-CARIBBEAN CO., LTD.  | Anglo Caribbean            | true
+            AERO-CARIBBEAN             | AEROCARIBBEAN              | true
+            AEROCARIBBEAN              | Aero-Caribbean             | true
+            AERO-CARIBBEAN             | Caribbean Aero             | false
+            Muster GmbH & Co. KG       | MUSTER                     | true
+            Norte, S.A. de C.V.        | Norte                      | true
+            Polar sp. z o.o.           | POLAR                      | true
+            Acme-Co                    | AcmeCo                     | true
+            Acme U.S.A.                | Acme USA                   | true
+            Acme U.S.A.                | Acme U                     | false
+            SAS                        | SAS Cargo                  | true
+            SAS                        | Cargo                      | false
+            Großmann Søn               | GROSSMANN SON              | true
+            Großmann Søn               | GrossmannSon               | false
+            GROẞ Łódź Æther Đakovo     | gross lodz aether dakovo   | true
+            İZMİR IŞIK                 | izmir ışık                 | true
+            Müller                     | Mu\u0308ller               | true
+            ΟΔΥΣΣΕΥΣ                   | Οδυσσεύς                   | true
+            Ромашка ООО                | РОМАШКА                    | true
+            O'Brien                    | Oʼ Brien                   | true
+            O'Brien                    | OBRIEN                     | true
+            Acme                       | Ａｃｍｅ™                  | true
+            Acme                       | Ac\u200bme                 | true
+            Acme Tools                 | Acme\u00a0Tools            | true
+            """)
+    void matchesPartyInShipperOrConsignee(String party, String name, boolean expected) {
+        Conditions conditions = Conditions.builder().party("other", party).build();
+        assertThat(matches(conditions, createScan().shipper(name).build())).isEqualTo(expected);
+        assertThat(matches(conditions, createScan().consignee(name).build())).isEqualTo(expected);
+        assertThat(matches(conditions, createScan().description(name).build())).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "party": "a b"                           | "shipper": "x a", "consignee": "b y"  | false
+            "keyword": "carpet"                      | "description": "Carpet, wool"         | true
+            "keyword": "carpet"                      | "description": "car-pet"              | true
+            "keyword": "carpet"                      | "description": "carpets, car pet"     | false
+            "keyword": "carved figures"              | "description": "two CARVED  figures." | true
+            "keyword": "day spa"                     | "description": "day cream"            | false
+            "keyword": "象牙"                        | "description": "古董象牙雕刻"         | true
+            "hs_prefix": "05.07"                     | "hs_code": "0507 10"                  | true
+            "hs_prefix": "050710"                    | "hs_code": "05\\u00a007\\u300010"      | true
+            "hs_prefix": "0507"                      | "hs_code": "05é07"                    | false
+            "hs_prefix": "0701"                      | "hs_code": "701090"                   | false
+            "hs_prefix": "050710"                    | "hs_code": "0507"                     | false
+            "hs_prefix": "0507100000"                | "hs_code": "0507.10.00.00.99"         | true
+            "origin": "na"                           | "origin": "NA"                        | true
+            "origin": "NA"                           | "destination": "NA"                   | false
+            "destination": ["GB", "NO"]              | "destination": "no"                   | true
+            "origin": "GB", "destination": "NO"      | "origin": "GB"                        | false
+            "un_number": "3480"                      | "un_number": "un 3480"                | true
+            "un_number": "UN0004"                    | "un_number": "4"                      | true
+            "un_number": "UN3481"                    | "un_number": "UN3480, UN3481"         | true
+            "un_number": "UN3480"                    | "un_number": "UN34800"                | false
+            "min_weight_g": 5, "max_weight_g": 5     | "weight_g": 5                         | true
+            "min_weight_g": 5                        | "weight_g": 4                         | false
+            "min_weight_g": 0                        | "value_cents": 4                      | false
+            "max_weight_g": 9223372036854775807      | "value_cents": 4                      | false
+            "max_value_cents": 0                     | "value_cents": 0                      | true
+            "max_value_cents": 3000000000            | "value_cents": 3000000001             | false
+            "min_score": 700                         | "origin": "GB"                        | true
+            "min_score": 701                         | "origin": "GB"                        | false
+            "min_score": 700, "scorer": "fraud"      | "origin": "GB"                        | false
+            "missing": ["hs_code", "origin"]         | "origin": "GB", "hs_code": ""         | true
+            "missing": "weight_g"                    | "weight_g": 0                         | false
+            """)
+    void evaluatesCondition(String conditionFields, String scanFields, boolean expected) {
+        Scan scan = parse("""
+                "station": "s", "id": "1", "scanned_at": "2027-01-07T10:15:30Z", "parcel": "P",
+                """ + scanFields, ScanJson::read);
+        assertThat(matches(parse(conditionFields, RuleJson::readConditions), scan))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "party": []                          | at least one condition is required
+            "party": "..."                       | party="..." has no letter or digit
+            "keyword": ["a", ""]                 | keyword="" has no letter or digit
+            "keyword": "a\\ud800"                | unpaired surrogate
+            "hs_prefix": "507"                   | suggests a lost leading zero ("0507")
+            "hs_prefix": "05x7"                  | expected 2, 4, 6, 8 or 10 digits
+            "hs_prefix": "050710000000"          | expected 2, 4, 6, 8 or 10 digits
+            "origin": "UK"                       | origin="UK" is not an ISO 3166-1 alpha-2 code
+            "un_number": "UN34800"               | expected 1 to 4 digits
+            "missing": "weight"                  | missing="weight" is not an optional scan field
+            "min_weight_g": -1                   | min_weight_g=-1 is negative
+            "min_weight_g": 2, "max_weight_g": 1 | min_weight_g=2 is above max_weight_g=1
+            "scorer": "risk"                     | requires min_score
+            "scorer": "x", "min_score": 1        | scorer="x" is not configured
+            """)
+    void rejectsInvalidCondition(String conditionFields, String expectedMessage) {
+        Rule rule = new Rule("a", Action.BLOCK, "", parse(conditionFields, RuleJson::readConditions));
+        assertThatThrownBy(() -> RuleValidator.validate(rule, SCORERS))
+                .isInstanceOf(ShuntException.class)
+                .hasMessageStartingWith("rule \"a\": ")
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void rejectsRulePastLimits() {
+        Conditions valid = Conditions.builder().origin("GB").build();
+        String[] items =
+                Collections.nCopies(RuleValidator.MAX_ITEM_COUNT + 1, "a").toArray(String[]::new);
+        for (Rule rule : List.of(
+                new Rule("", Action.BLOCK, "", valid),
+                new Rule("a ", Action.BLOCK, "", valid),
+                new Rule("a\nb", Action.BLOCK, "", valid),
+                new Rule("a".repeat(257), Action.BLOCK, "", valid),
+                new Rule("a", Action.BLOCK, "n".repeat(4_097), valid),
+                new Rule(
+                        "a",
+                        Action.BLOCK,
+                        "",
+                        Conditions.builder().party("p".repeat(513)).build()),
+                new Rule(
+                        "a", Action.BLOCK, "", Conditions.builder().party(items).build()))) {
+            assertThatThrownBy(() -> RuleValidator.validate(rule, SCORERS)).isInstanceOf(ShuntException.class);
+        }
+    }
+
+    @Test
+    void filtersScansWithoutScores() {
+        ScanFields scan =
+                ScanCodec.locateFields(ScanCodec.encode(createScan().weightG(5L).build()));
+        assertThat(ScanFilter.compile(Conditions.builder().build())).accepts(scan);
+        assertThat(ScanFilter.compile(Conditions.builder().minWeightG(5L).build()))
+                .accepts(scan);
+        assertThat(ScanFilter.compile(Conditions.builder().minWeightG(6L).build()))
+                .rejects(scan);
+        assertThatThrownBy(() ->
+                        ScanFilter.compile(Conditions.builder().minScore(1).build()))
+                .hasMessageContaining("min_score");
+    }
+
+    @Test
+    void matchesEveryCodePointWithItself() {
+        for (int codePoint = 0; codePoint <= Character.MAX_CODE_POINT; codePoint++) {
+            String text = "x" + Character.toString(codePoint);
+            String phrase = new NormalizedText(text).toString();
+            assertThat(new NormalizedText(text + " y").contains(phrase, 0, phrase.length()))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void documentsEveryLegalForm() throws IOException {
+        String page = Files.readString(Path.of("../../docs/rules.md"));
+        String list = page.substring(page.indexOf("### Legal forms")).split("```", -1)[1];
+        assertThat(list.strip().split("\\s+")).containsExactlyInAnyOrderElementsOf(LegalForms.FORMS);
+    }
+
+    private static Scan.Builder createScan() {
+        return Scan.builder("intake-0", "1", Instant.EPOCH, "P1");
+    }
+
+    private static boolean matches(Conditions conditions, Scan scan) {
+        RuleIndex index = RuleIndex.build(List.of(new Rule("a", Action.BLOCK, "", conditions)), SCORERS);
+        return index.match(scan, new int[] {100, 700}).verdict() == Verdict.BLOCK;
+    }
+
+    private static <T> T parse(String fields, Function<JsonInput, T> reader) {
+        return JsonInput.readDocument(new ByteArrayInputStream(("{" + fields + "}").getBytes(UTF_8)), reader);
+    }
+}

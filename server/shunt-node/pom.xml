@@ -1,0 +1,89 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.shunt</groupId>
+    <artifactId>shunt</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>shunt-node</artifactId>
+  <description>Node configuration and wiring</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-raft</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-worker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-coordinator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-decisionlog</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-yaml</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.opentelemetry</groupId>
+      <artifactId>opentelemetry-sdk-extension-autoconfigure</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.opentelemetry</groupId>
+      <artifactId>opentelemetry-exporter-otlp</artifactId>
+      <exclusions>
+        <exclusion>
+          <groupId>io.opentelemetry</groupId>
+          <artifactId>opentelemetry-exporter-sender-okhttp</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.opentelemetry</groupId>
+      <artifactId>opentelemetry-exporter-sender-jdk</artifactId>
+    </dependency>
+    <!-- A TLS handshake costs a third of the CPU that it does in the JDK: see journal/transport.md. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <classifier>linux-x86_64</classifier>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <classifier>linux-aarch_64</classifier>
+      <scope>runtime</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,98 @@
+package io.shunt.workload;
+
+import static io.shunt.workload.TestWorkloads.MILLISECOND;
+import static io.shunt.workload.TestWorkloads.SECOND;
+import static io.shunt.workload.TestWorkloads.createWorkload;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WorkloadParserTest {
+    private static final Path WORKLOADS = Path.of("../..", "workloads");
+
+    @Test
+    void parsesEveryPublicWorkloadAndItsOwnJson() throws IOException {
+        try (Stream<Path> files = Files.list(WORKLOADS)) {
+            for (Path file : files.toList()) {
+                Workload workload = WorkloadParser.parse(file);
+                assertThat(file).hasFileName(workload.name() + ".json");
+                assertThat(WorkloadParser.parse(workload.json(), Map.of())).isEqualTo(workload);
+            }
+        }
+        assertThat(WorkloadParser.parse(WORKLOADS.resolve("larkspur.json"))
+                        .cluster()
+                        .getNodes())
+                .hasSize(805);
+    }
+
+    @Test
+    void convertsEachUnitToNanoseconds() {
+        Workload workload = createWorkload("duration_s=1.5", "cluster.rtt_ms={'same_rack': 0.2}");
+        assertThat(workload.durationNanos()).isEqualTo(1_500 * MILLISECOND);
+        assertThat(workload.cluster().sameRackRttNanos()).isEqualTo(200_000);
+        assertThat(workload.cost().joinNanos()).isEqualTo(400_000);
+        assertThat(workload.queries().getFirst().deadlineNanos()).isEqualTo(new Range(150e6, 300e6));
+    }
+
+    @Test
+    void drawsARangeOnceWhereOneValueIsNeeded() {
+        long durationNanos = createWorkload("duration_s=[10, 20]").durationNanos();
+        assertThat(durationNanos).isBetween(10 * SECOND, 20 * SECOND);
+        assertThat(createWorkload("duration_s=[10, 20]").durationNanos()).isEqualTo(durationNanos);
+        assertThat(createWorkload("duration_s=[10, 20]", "seed=6").durationNanos())
+                .isNotEqualTo(durationNanos);
+    }
+
+    @Test
+    void removesAListItemThatIsSetToNull() {
+        assertThat(createWorkload("queries[0]=null").queries())
+                .extracting(Workload.QueryClass::name)
+                .containsExactly("sweep");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+                    scans.rate=5 | unknown field scans.rate, expected one of: rate_per_s
+                    queries[0].window_ms=5 | unknown field queries[0].window_ms
+                    duration_s=null | duration_s is missing
+                    seed=1.5 | seed=1.5, expected a 64-bit integer
+                    rules.hit_rate=2 | rules.hit_rate=2, expected 0 to 1
+                    scans.rate_per_s=fast | scans.rate_per_s="fast", expected a number
+                    scans.rate_per_s=1e999 | scans.rate_per_s=
+                    cluster.intake=2.5 | cluster.intake=2.5, expected an integer
+                    cluster=[] | cluster=[], expected an object
+                    queries[1].deadline_ms=[5, 1] | queries[1].deadline_ms=[5,1], expected low <= high
+                    queries[1].class=belt | a distinct class
+                    scans.reshuffle_at_s=[1, -2] | scans.reshuffle_at_s[1]=-2, expected at least 0
+                    queries[7].type=sweep | cannot set path=queries[7].type
+                    faults=[{'kind': 'melt'}] | faults[0].kind="melt", expected one of: pause
+                    faults=[{'kind': 'pause', 'target': {}}] | faults[0].at_s is missing, expected either at_s or time_share
+                    faults=[{'kind': 'pause', 'target': {}, 'at_s': 1, 'factor': 2}] | unknown field faults[0].factor
+                    faults=[{'kind': 'pause', 'target': {'rack': 4}, 'at_s': 1}] | faults[0].target.rack=4, expected 0 to 3
+                    faults=[{'kind': 'pause', 'target': {'role': ['rule', 'x']}, 'at_s': 1}] | faults[0].target.role[1]="x"
+                    faults=[{'kind': 'pause', 'target': {'role': 'mixed', 'rack': 3}, 'at_s': 1}] | select at least 1 process
+                    faults=[{'kind': 'kill', 'target': {}, 'at_s': 1, 'disk': 'old'}] | faults[0].disk_age_s is missing
+                    """)
+    void namesTheInvalidField(String override, String expectedMessage) {
+        assertThatThrownBy(() -> createWorkload(override))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "[]", "{\"name\": ", "{\"seed\": 1, \"seed\": 2}", "{} {}"})
+    void refusesTextThatIsNotOneJsonObject(String json) {
+        assertThatThrownBy(() -> WorkloadParser.parse(json, Map.of()))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageMatching("(?s)invalid JSON.*|workload=.*expected an object");
+    }
+}
