@@ -12,6 +12,9 @@ public record Fault(Effect effect, Selector target, Schedule schedule) {
             return switch (this) {
                 case Pause _ -> "pause";
                 case SlowCpu _ -> "slow_cpu";
+                case SlowInstructions _ -> "slow_instructions";
+                case ScorerError _ -> "scorer_error";
+                case ConnectionStall _ -> "connection_stall";
                 case Delay _ -> "delay";
                 case SlowDisk _ -> "slow_disk";
                 case RuleDelay _ -> "rule_delay";
@@ -24,7 +27,24 @@ public record Fault(Effect effect, Selector target, Schedule schedule) {
 
     public record Pause() implements Effect {}
 
-    public record SlowCpu(Range factor, Range rampNanos) implements Effect {}
+    /** An effect that reaches {@code factor} linearly over {@code rampNanos}. */
+    public sealed interface Slowdown extends Effect {
+        Range factor();
+
+        Range rampNanos();
+    }
+
+    /** Divides the CPU limit. */
+    public record SlowCpu(Range factor, Range rampNanos) implements Slowdown {}
+
+    /** Multiplies the CPU time of each row, under an unchanged CPU limit. */
+    public record SlowInstructions(Range factor, Range rampNanos) implements Slowdown {}
+
+    /** The scorer throws at once for every row. */
+    public record ScorerError() implements Effect {}
+
+    /** That {@code share} of the packets that the target sends holds up its connection for {@code delayNanos}. */
+    public record ConnectionStall(Range share, Range delayNanos) implements Effect {}
 
     public record Delay(Range delayNanos) implements Effect {}
 

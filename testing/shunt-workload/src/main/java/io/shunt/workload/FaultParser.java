@@ -7,6 +7,7 @@ import io.shunt.workload.Fault.Schedule;
 import io.shunt.workload.Fault.Selector;
 import io.shunt.workload.Workload.Cluster;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /** Reads the entries of a workload's {@code faults}. */
 final class FaultParser {
@@ -24,11 +25,28 @@ final class FaultParser {
 
     private Effect readEffect(Fields fields) {
         String kind = fields.getChoice(
-                "kind", "pause", "slow_cpu", "delay", "slow_disk", "rule_delay", "kill", "partition", "clock_skew");
+                "kind",
+                "pause",
+                "slow_cpu",
+                "delay",
+                "slow_disk",
+                "rule_delay",
+                "kill",
+                "partition",
+                "clock_skew",
+                "slow_instructions",
+                "scorer_error",
+                "connection_stall");
         return switch (kind) {
-            case "slow_cpu" -> {
-                fields.allow(COMMON_FIELDS + "factor ramp_s");
-                yield new Fault.SlowCpu(fields.getRange("factor", 1, 10_000), fields.getNanosRange("ramp_s", 0));
+            case "slow_cpu" -> readSlowdown(fields, Fault.SlowCpu::new);
+            case "slow_instructions" -> readSlowdown(fields, Fault.SlowInstructions::new);
+            case "scorer_error" -> {
+                fields.allow(COMMON_FIELDS);
+                yield new Fault.ScorerError();
+            }
+            case "connection_stall" -> {
+                fields.allow(COMMON_FIELDS + "share delay_ms");
+                yield new Fault.ConnectionStall(fields.getRange("share", 0, 1), fields.getNanosRange("delay_ms"));
             }
             case "delay" -> new Fault.Delay(readDelay(fields));
             case "slow_disk" -> new Fault.SlowDisk(readDelay(fields));
@@ -50,6 +68,11 @@ final class FaultParser {
                 yield new Fault.Pause();
             }
         };
+    }
+
+    private static Effect readSlowdown(Fields fields, BiFunction<Range, Range, Effect> constructor) {
+        fields.allow(COMMON_FIELDS + "factor ramp_s");
+        return constructor.apply(fields.getRange("factor", 1, 10_000), fields.getNanosRange("ramp_s", 0));
     }
 
     private static Range readDelay(Fields fields) {

@@ -22,6 +22,7 @@ public record Workload(
         Scans scans,
         Rules rules,
         Cost cost,
+        Clients clients,
         List<QueryClass> queries,
         List<Fault> faults,
         List<Window> reportWindows,
@@ -112,8 +113,32 @@ public record Workload(
 
     public record ExtraChange(long atNanos, int ruleCount, long revertAfterNanos) {}
 
+    /**
+     * The stand-ins' cost for each row.
+     *
+     * @param scoreWaitNanos the time in which the scorer blocks without using CPU
+     */
     public record Cost(
-            long scoreNanos, long joinNanos, double heavyRowShare, Range heavyRowFactor, boolean heavyByStream) {}
+            long scoreNanos,
+            long scoreWaitNanos,
+            long joinNanos,
+            double heavyRowShare,
+            Range heavyRowFactor,
+            boolean heavyByStream,
+            @Nullable PoisonRows poisonRows) {}
+
+    /** One scan in each interval of {@code everyNanos}, on which every worker's scorer takes {@code blockNanos}. */
+    public record PoisonRows(Range everyNanos, Range blockNanos) {}
+
+    /** The callers of the whole run. */
+    public record Clients(int count, ClientInterface clientInterface) {}
+
+    /** The public interface through which the callers send their queries. */
+    public enum ClientInterface {
+        JAVA,
+        GATEWAY,
+        HTTP
+    }
 
     /** Queries that are reported together. */
     public sealed interface QueryClass {

@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shunt.api.Limits;
 import io.shunt.workload.Workload.Burst;
+import io.shunt.workload.Workload.ClientInterface;
+import io.shunt.workload.Workload.Clients;
 import io.shunt.workload.Workload.Cluster;
 import io.shunt.workload.Workload.Cost;
 import io.shunt.workload.Workload.ExtraChange;
+import io.shunt.workload.Workload.PoisonRows;
 import io.shunt.workload.Workload.QueryClass;
 import io.shunt.workload.Workload.Rules;
 import io.shunt.workload.Workload.Scans;
@@ -76,7 +79,7 @@ public final class WorkloadParser {
         boolean hasValidSeed = seedNode.isIntegralNumber() && seedNode.canConvertToLong();
         long seed = hasValidSeed ? seedNode.longValue() : 0;
         Fields fields = new Fields(root, "", seed)
-                .allow("name seed warmup_s duration_s cluster scans rules cost queries faults report_windows");
+                .allow("name seed warmup_s duration_s cluster scans rules cost clients queries faults report_windows");
         fields.require(hasValidSeed || !fields.has("seed"), "seed", "a 64-bit integer");
 
         Cluster cluster = readCluster(fields.getObject("cluster"));
@@ -95,6 +98,7 @@ public final class WorkloadParser {
                 readScans(fields.getObject("scans"), cluster),
                 readRules(fields.getObject("rules")),
                 readCost(fields.getObject("cost")),
+                readClients(fields.getObject("clients"), cluster),
                 queries,
                 fields.getObjects("faults", new FaultParser(cluster)::readFault),
                 windows,
@@ -111,6 +115,9 @@ public final class WorkloadParser {
         JsonPointer pointer = JsonPointer.compile("/" + path.replace("]", "").replaceAll("[.\\[]", "/"));
         JsonPointer last = pointer.last();
         JsonNode parent = root.at(pointer.head());
+        if (parent.isMissingNode() && root.at(pointer.head().head()) instanceof ObjectNode grandparent) {
+            parent = grandparent.putObject(pointer.head().last().getMatchingProperty());
+        }
         if (parent instanceof ObjectNode object) {
             if (value.isNull()) {
                 object.remove(last.getMatchingProperty());
@@ -210,14 +217,26 @@ public final class WorkloadParser {
     }
 
     private static Cost readCost(Fields fields) {
-        fields.allow("score_us join_us heavy_row_share heavy_row_factor heavy_rows_by");
+        fields.allow("score_us join_us heavy_row_share heavy_row_factor heavy_rows_by score_wait_us poison_rows");
+        Fields poison = fields.getObject("poison_rows").allow("every_s block_s");
         return new Cost(
                 fields.getNanos("score_us", 0),
+                fields.getNanos("score_wait_us", 0),
                 fields.getNanos("join_us", 0),
                 fields.getNumber("heavy_row_share", 0, 1, 0),
                 fields.getRange("heavy_row_factor", 1, 100, 1),
                 fields.has("heavy_rows_by")
-                        && fields.getChoice("heavy_rows_by", "row", "stream").equals("stream"));
+                        && fields.getChoice("heavy_rows_by", "row", "stream").equals("stream"),
+                fields.has("poison_rows")
+                        ? new PoisonRows(poison.getPeriodNanosRange("every_s"), poison.getNanosRange("block_s"))
+                        : null);
+    }
+
+    private static Clients readClients(Fields fields, Cluster cluster) {
+        fields.allow("count interface");
+        return new Clients(
+                fields.getCount("count", 1, MAX_PROCESS_COUNT, cluster.getCount(Role.INTAKE)),
+                fields.has("interface") ? fields.getEnum("interface", ClientInterface.class) : ClientInterface.JAVA);
     }
 
     private static QueryClass readQueryClass(Fields fields, Cluster cluster) {

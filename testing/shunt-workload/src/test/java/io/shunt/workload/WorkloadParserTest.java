@@ -53,6 +53,26 @@ class WorkloadParserTest {
     }
 
     @Test
+    void defaultsToOneJavaClientForEachIntakeNode() {
+        assertThat(createWorkload().clients()).isEqualTo(new Workload.Clients(8, Workload.ClientInterface.JAVA));
+        assertThat(createWorkload("clients.count=3", "clients.interface=http").clients())
+                .isEqualTo(new Workload.Clients(3, Workload.ClientInterface.HTTP));
+    }
+
+    @Test
+    void readsTheCostsAndFaultsOfRealScorers() throws IOException {
+        Workload workload = WorkloadParser.parse(WORKLOADS.resolve("real-scorers.json"));
+        assertThat(workload.cost().scoreWaitNanos()).isEqualTo(800_000);
+        assertThat(workload.cost().poisonRows()).isEqualTo(new Workload.PoisonRows(Range.of(15e9), Range.of(10e9)));
+        assertThat(workload.faults())
+                .extracting(Fault::effect)
+                .endsWith(
+                        new Fault.SlowInstructions(Range.of(10), Range.ZERO),
+                        new Fault.ScorerError(),
+                        new Fault.ConnectionStall(Range.of(0.02), Range.of(200e6)));
+    }
+
+    @Test
     void removesAListItemThatIsSetToNull() {
         assertThat(createWorkload("queries[0]=null").queries())
                 .extracting(Workload.QueryClass::name)
@@ -63,6 +83,9 @@ class WorkloadParserTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
                     scans.rate=5 | unknown field scans.rate, expected one of: rate_per_s
                     queries[0].window_ms=5 | unknown field queries[0].window_ms
+                    clients.count=0 | clients.count=0, expected 1 to
+                    clients.interface=grpc | clients.interface="grpc", expected one of: java, gateway, http
+                    cost.poison_rows={'every_s': 1} | cost.poison_rows.block_s is missing
                     duration_s=null | duration_s is missing
                     seed=1.5 | seed=1.5, expected a 64-bit integer
                     rules.hit_rate=2 | rules.hit_rate=2, expected 0 to 1

@@ -140,11 +140,11 @@ public final class FaultDriver {
     /** Updates the node now, and again after each step while the injection's ramp rises. */
     private void advanceRamp(NodeState state, Injection injection) {
         updateNode(state);
-        if (injection.episode().fault().effect() instanceof Fault.SlowCpu slowCpu
+        if (injection.episode().fault().effect() instanceof Fault.Slowdown slowdown
                 && state.injections.contains(injection)
                 && (double) (getTimeNanos() - injection.episode().startNanos())
-                        < slowCpu.rampNanos().high()) {
-            long stepNanos = Math.clamp((long) slowCpu.rampNanos().low() / 20, 10_000_000, RAMP_STEP_NANOS);
+                        < slowdown.rampNanos().high()) {
+            long stepNanos = Math.clamp((long) slowdown.rampNanos().low() / 20, 10_000_000, RAMP_STEP_NANOS);
             scheduleAt(getTimeNanos() + stepNanos, () -> advanceRamp(state, injection));
         }
     }
@@ -196,6 +196,8 @@ public final class FaultDriver {
                     slowdown = Math.max(slowdown, 1 + (factor.draw(random) - 1) * progress);
                 }
                 case Fault.Delay(Range delay) -> sendDelayNanos = Math.max(sendDelayNanos, delay.drawLong(random));
+                case Fault.ConnectionStall _ ->
+                    throw new UnsupportedOperationException("kind=connection_stall cannot be injected yet");
                 case Fault.SlowDisk(Range delay) -> fsyncDelayNanos = Math.max(fsyncDelayNanos, delay.drawLong(random));
                 case Fault.RuleDelay(Range delay) ->
                     ruleDelayNanos = delay.getMean() > ruleDelayNanos.getMean() ? delay : ruleDelayNanos;
@@ -204,6 +206,8 @@ public final class FaultDriver {
                     dropTo.addAll(injection.peerIds());
                     dropFrom.addAll(partition.oneWay() ? Set.of() : injection.peerIds());
                 }
+                case Fault.SlowInstructions _, Fault.ScorerError _ ->
+                    throw new UnsupportedOperationException("scorer faults cannot be injected yet");
                 case Fault.Pause _, Fault.Kill _ -> {}
             }
         }
