@@ -10,8 +10,10 @@ public enum ErrorCode {
     NO_RULE_VERSION(409),
     CONFIRMATION_REQUIRED(409),
     LIMIT_EXCEEDED(413),
+    /** A scorer failed on one of the rows on every worker that tried it. The message names the scan and the scorer. */
+    SCORER_FAILED(422),
     OVERLOADED(429),
-    /** A scorer failed, or the coordinator detected a violated invariant. */
+    /** A node detected a violated invariant. */
     INTERNAL(500),
     CATALOG_UNAVAILABLE(503),
     INPUT_UNAVAILABLE(503),

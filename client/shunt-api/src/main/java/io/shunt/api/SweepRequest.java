@@ -21,7 +21,20 @@ public record SweepRequest(
         boolean includeAll,
         Duration deadline,
         boolean explain,
-        boolean includeScans) {
+        boolean includeScans,
+        OnScoreError onScoreError) {
+    public SweepRequest(
+            Instant from,
+            Instant to,
+            @Nullable List<String> stations,
+            @Nullable Conditions where,
+            boolean includeAll,
+            Duration deadline,
+            boolean explain,
+            boolean includeScans) {
+        this(from, to, stations, where, includeAll, deadline, explain, includeScans, OnScoreError.FAIL);
+    }
+
     public SweepRequest(
             Instant from,
             Instant to,

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
+import io.shunt.api.OnScoreError;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.ShuntException;
@@ -29,6 +30,7 @@ final class Requests {
         return build(Request.newBuilder()
                 .setScreen(ScreenQuery.newBuilder()
                         .addAllScans(encodeScans(request.scans()))
+                        .setListFailedRows(request.onScoreError() == OnScoreError.LIST)
                         .setExplain(request.explain())));
     }
 
@@ -40,6 +42,7 @@ final class Requests {
                 .setAllStations(request.stations() == null)
                 .setIncludeAll(request.includeAll())
                 .setIncludeScans(request.includeScans())
+                .setListFailedRows(request.onScoreError() == OnScoreError.LIST)
                 .setExplain(request.explain());
         if (request.stations() != null) {
             sweep.addAllStations(request.stations());

@@ -3,6 +3,7 @@ package io.shunt.client;
 import com.google.protobuf.ByteString;
 import io.shunt.api.QueryResult;
 import io.shunt.api.Verdict;
+import io.shunt.protocol.FailedRows;
 import io.shunt.protocol.TraceCodec;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.ResultPage;
@@ -61,7 +62,11 @@ final class ResultAssembler {
         }
         Map<Verdict, Long> verdictCounts = new EnumMap<>(Verdict.class);
         verdictCounts.put(
-                Verdict.CLEAR, complete.getRowCount() - complete.getInspectCount() - complete.getBlockCount());
+                Verdict.CLEAR,
+                complete.getRowCount()
+                        - complete.getInspectCount()
+                        - complete.getBlockCount()
+                        - complete.getFailedRowsCount());
         verdictCounts.put(Verdict.INSPECT, complete.getInspectCount());
         verdictCounts.put(Verdict.BLOCK, complete.getBlockCount());
         return new QueryResult(
@@ -72,7 +77,13 @@ final class ResultAssembler {
                 Collections.unmodifiableMap(verdictCounts),
                 complete.getRuleCountsMap(),
                 new ResultRows(rows, complete.getScorerNamesList()),
-                complete.hasTrace() ? TraceCodec.decode(complete.getTrace()) : null);
+                complete.hasTrace() ? TraceCodec.decode(complete.getTrace()) : null,
+                HexFormat.of().toHexDigits(complete.getScorerDigest()),
+                complete.getFailedRowsCount() == 0
+                        ? List.of()
+                        : complete.getFailedRowsList().stream()
+                                .map(FailedRows::decode)
+                                .toList());
     }
 
     private Collection<List<ByteString>> getPages(ResultSummary summary) {

@@ -61,6 +61,15 @@ final class SplitSweepCall extends Call<QueryResult> {
         }
     }
 
+    /** Digests have no order, but a part that runs again pins the newest one, so the parts converge. */
+    private void restartPartsWithOtherScorers(String scorerDigest) {
+        for (Part part : parts) {
+            if (part.result != null && !part.result.scorerDigest().equals(scorerDigest)) {
+                part.restart();
+            }
+        }
+    }
+
     private void onPartResult() {
         long rowCount = parts.stream()
                 .mapToLong(part -> part.result == null ? 0 : part.result.rowCount())
@@ -92,7 +101,9 @@ final class SplitSweepCall extends Call<QueryResult> {
                 Collections.unmodifiableMap(verdictCounts),
                 Collections.unmodifiableMap(ruleCounts),
                 new ConcatenatedList<>(results.stream().map(QueryResult::rows).toList()),
-                null);
+                null,
+                results.getFirst().scorerDigest(),
+                results.stream().flatMap(result -> result.failedRows().stream()).toList());
     }
 
     private final class Part {
@@ -171,6 +182,7 @@ final class SplitSweepCall extends Call<QueryResult> {
             call = null;
             result = newResult;
             onPinned(newResult.ruleVersion());
+            restartPartsWithOtherScorers(newResult.scorerDigest());
             onPartResult();
         }
     }

@@ -272,7 +272,7 @@ abstract sealed class Query permits Screen, Sweep {
         task.setTimeoutNanos(getSlackNanos(nowNanos))
                 .setFinishWithinNanos(mayBeRejected ? fragment.validForNanos() : 0)
                 .setSweep(isSweep())
-                .setScorerFingerprint(engine.topology.getState().getScorerFingerprint());
+                .setScorerFingerprint(engine.topology.getState().getScorerDigest());
         engine.dispatcher.send(attempt, task);
         return attempt;
     }

@@ -23,4 +23,9 @@ public record Pin(
     public Pin(long ruleVersion, ByteString contentHash, Topology topology) {
         this(ruleVersion, contentHash, topology, null);
     }
+
+    /** Returns the digest of the scorers that must compute every score of the query. */
+    public long getScorerDigest() {
+        return topology.getState().getScorerDigest();
+    }
 }

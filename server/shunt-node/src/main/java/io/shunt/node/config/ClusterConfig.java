@@ -127,7 +127,7 @@ public record ClusterConfig(
                 .addAllGroups(replicaGroups.stream().map(GroupConfig::toGroup).toList())
                 .addAllTokens(tokens.stream().map(TokenConfig::toGrant).toList())
                 .addAllScorerNames(scorers.stream().map(ScorerConfig::name).toList())
-                .setScorerFingerprint(computeScorerFingerprint())
+                .setScorerDigest(computeScorerFingerprint())
                 .setRetentionMillis(Math.round(retentionS * 1_000))
                 .build();
     }
