@@ -86,7 +86,7 @@ final class NodeProcess {
     void applySettings(FaultSettings newSettings) throws IOException {
         settings = newSettings;
         updateCgroup();
-        environment.control().set(nodeId, environment.cgroups() == null ? settings : removeCpuLimits(settings));
+        environment.control().set(nodeId, environment.cgroups() == null ? settings : settings.removeCpuLimits());
     }
 
     void setPaused(boolean newIsPaused) throws IOException {
@@ -153,10 +153,7 @@ final class NodeProcess {
     private void updateCgroup() throws IOException {
         Cgroups cgroups = environment.cgroups();
         if (cgroups != null) {
-            // An unlimited process runs on one event loop, so its full speed counts as one core.
-            boolean isSlowedWithoutLimit = settings.throttleCores() == 0 && settings.cpuSlowdown() > 1;
-            double cores = (isSlowedWithoutLimit ? 1 : settings.throttleCores()) / settings.cpuSlowdown();
-            cgroups.setLimit(nodeId, isRestarting ? 0 : cores);
+            cgroups.setLimit(nodeId, isRestarting ? 0 : settings.computeProcessCoreLimit());
             // A starting JVM has no limit, so it gets only what the other nodes leave, as if it had its own machine.
             double nominalCores = settings.throttleCores() == 0 ? 1 : settings.throttleCores();
             cgroups.setWeight(nodeId, isRestarting ? RESTART_WEIGHT_CORES : nominalCores);
@@ -165,17 +162,5 @@ final class NodeProcess {
 
     private Path getSnapshotDirectory(int snapshotId) {
         return cluster.getDirectory().getRoot().resolve("snapshots").resolve(nodeId + "-" + snapshotId);
-    }
-
-    private static FaultSettings removeCpuLimits(FaultSettings settings) {
-        return FaultSettings.builder()
-                .rttNanos(settings.sameRackRttNanos(), settings.crossRackRttNanos())
-                .sendDelayNanos(settings.sendDelayNanos())
-                .fsyncDelayNanos(settings.fsyncDelayNanos())
-                .ruleDelayNanos(settings.minRuleDelayNanos(), settings.maxRuleDelayNanos(), settings.seed())
-                .dropTo(settings.dropTo())
-                .dropFrom(settings.dropFrom())
-                .clockOffsetMillis(settings.clockOffsetMillis())
-                .build();
     }
 }

@@ -1,5 +1,6 @@
 package io.shunt.transport;
 
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -10,7 +11,7 @@ import java.util.function.ToLongFunction;
  */
 public final class TransportFaults {
     private volatile ToLongFunction<String> roundTripNanos = _ -> 0;
-    private volatile long sendDelayNanos;
+    private volatile LongSupplier sendDelayNanos = () -> 0;
     private volatile Partition partition = new Partition(_ -> false, _ -> false);
 
     /**
@@ -21,9 +22,9 @@ public final class TransportFaults {
         roundTripNanos = nanosByPeerId;
     }
 
-    /** Delays everything that this node sends. The receiver sees it in {@code delayNanos}. */
-    public void setSendDelay(long nanos) {
-        sendDelayNanos = nanos;
+    /** Delays each packet that this node sends, and the later ones of its connection with it. The receiver sees it in {@code delayNanos}. */
+    public void setSendDelay(LongSupplier nanosPerPacket) {
+        sendDelayNanos = nanosPerPacket;
     }
 
     /** Replaces the sets of peers whose messages are dropped silently. Handshakes with them do not complete. */
@@ -38,7 +39,7 @@ public final class TransportFaults {
 
     long getDelayNanos(String peerId, boolean isAccepted) {
         boolean addsRoundTrip = !isAccepted || peerId.startsWith(NettyNetwork.CLIENT_ID_PREFIX);
-        return sendDelayNanos + (addsRoundTrip ? roundTripNanos.applyAsLong(peerId) : 0);
+        return sendDelayNanos.getAsLong() + (addsRoundTrip ? roundTripNanos.applyAsLong(peerId) : 0);
     }
 
     boolean dropsSentTo(String peerId) {

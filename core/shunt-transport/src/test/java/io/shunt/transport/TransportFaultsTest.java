@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.protocol.Peer;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -26,10 +27,30 @@ class TransportFaultsTest {
             other.takeMessage();
         }
 
-        target.faults.setSendDelay(MILLISECONDS.toNanos(200));
+        target.faults.setSendDelay(() -> MILLISECONDS.toNanos(200));
         target.send("other", createPing(2));
 
         assertThat(other.takeMessage().delayNanos()).isGreaterThan(MILLISECONDS.toNanos(100));
+    }
+
+    @Test
+    void stalledPacketHoldsUpLaterPacketsOfItsConnection() throws InterruptedException {
+        link(target, other, "other");
+        target.send("other", createPing(1));
+        other.takeMessage();
+        var stalled = new CountDownLatch(1);
+        target.faults.setSendDelay(() -> {
+            long delayNanos = stalled.getCount() * MILLISECONDS.toNanos(200);
+            stalled.countDown();
+            return delayNanos;
+        });
+
+        target.send("other", createPing(2));
+        stalled.await();
+        target.send("other", createPing(3));
+
+        assertThat(other.takeMessage().envelope()).isEqualTo(createPing(2));
+        assertThat(other.takeMessage().envelope()).isEqualTo(createPing(3));
     }
 
     @Test

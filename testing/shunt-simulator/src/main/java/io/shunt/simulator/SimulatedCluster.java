@@ -229,14 +229,13 @@ final class SimulatedCluster implements FaultTarget {
             return transitNanos;
         }
         FaultSettings settings = sender.getSettings();
+        transitNanos += settings.drawSendDelayNanos(random);
         Machine receiver = machineById.get(to.getId());
         if (receiver == null) {
-            return transitNanos + settings.sendDelayNanos() + settings.crossRackRttNanos();
+            return transitNanos + settings.crossRackRttNanos();
         }
         boolean isSameRack = sender.getNode().rack() == receiver.getNode().rack();
-        return transitNanos
-                + settings.sendDelayNanos()
-                + (isSameRack ? settings.sameRackRttNanos() : settings.crossRackRttNanos()) / 2;
+        return transitNanos + (isSameRack ? settings.sameRackRttNanos() : settings.crossRackRttNanos()) / 2;
     }
 
     record Client(EventLoop loop, ShuntClient api) {}

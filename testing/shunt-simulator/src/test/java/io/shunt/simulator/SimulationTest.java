@@ -76,6 +76,19 @@ class SimulationTest {
     }
 
     @Test
+    void connectionStallDelaysOnlyAShareOfTheQueries() {
+        String fault = """
+                [{"kind": "connection_stall", "target": {"role": "coordinator"}, "share": 0.002, "delay_ms": 100, "at_s": 0}]
+                """;
+        var latency = simulate("static", Map.of("faults", fault))
+                .classes()
+                .get("belt")
+                .latencyMs();
+        assertThat(latency.p50()).isLessThan(30);
+        assertThat(latency.max()).isGreaterThan(100);
+    }
+
+    @Test
     void refusesQueriesWithoutCatalogMajority() {
         Report report = simulate("adaptive", Map.of("faults[0].target", "{\"role\": \"catalog\", \"count\": 2}"));
         assertThat(report.classes().get("belt").missed()).isPositive();

@@ -11,11 +11,12 @@ import org.jspecify.annotations.Nullable;
  * flushes. It takes as long as {@link #consumeCpu} says, and input that arrives meanwhile waits for the next one.
  */
 public final class SimulatedEventLoop implements EventLoop {
-    /** A slowed iteration lets virtual time catch up after this long, so that it sees a change of the slowdown. */
-    private static final long MAX_SLOWED_RUN_NANOS = 10_000_000;
+    /** An iteration lets virtual time catch up after this long, so that it sees a change of its speed. */
+    private static final long MAX_RUN_AHEAD_NANOS = 10_000_000;
 
     private final VirtualScheduler scheduler;
     private final RandomGenerator random;
+    private final CpuQuota quota;
     private final ArrayDeque<Runnable> inputs = new ArrayDeque<>();
     private final ArrayDeque<Runnable> deferredInputs = new ArrayDeque<>();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -40,6 +41,7 @@ public final class SimulatedEventLoop implements EventLoop {
     public SimulatedEventLoop(VirtualScheduler scheduler) {
         this.scheduler = scheduler;
         random = scheduler.splitRandom();
+        quota = new CpuQuota(scheduler.nanoTime());
     }
 
     @Override
@@ -113,20 +115,27 @@ public final class SimulatedEventLoop implements EventLoop {
         wallClockOffsetMillis += offsetMillis;
     }
 
-    /** Keeps the loop busy for {@code cpuNanos} times the slowdown, and advances its clock by as much. */
+    /** Keeps the loop busy for {@code cpuNanos} times the slowdown, and while the CPU limit stalls it. */
     public void consumeCpu(long cpuNanos) {
         consumedCpuNanos += cpuNanos;
-        busyNanos += (long) (cpuNanos * slowdown);
-        busyUntilNanos = nanoTime() + (long) (cpuNanos * slowdown);
+        long startNanos = nanoTime();
+        busyUntilNanos = quota.consume(startNanos, (long) (cpuNanos * slowdown));
+        busyNanos += busyUntilNanos - startNanos;
     }
 
-    /** Counts CPU time of the same process that does not occupy the loop. */
-    public void recordOtherThreadCpu(long cpuNanos) {
+    /** Charges the process for CPU time that does not occupy the loop, and returns the elapsed time of that thread. */
+    public long recordOtherThreadCpu(long cpuNanos) {
         consumedCpuNanos += cpuNanos;
+        return quota.consume(nanoTime(), cpuNanos) - nanoTime();
     }
 
     public long getConsumedCpuNanos() {
         return consumedCpuNanos;
+    }
+
+    /** Limits all threads of the process to {@code cores}, as a cgroup does. 0 lifts the limit. */
+    public void setCpuLimit(double cores) {
+        quota.setCores(cores);
     }
 
     /** Sets the elapsed time for each unit of CPU time. */
@@ -202,7 +211,7 @@ public final class SimulatedEventLoop implements EventLoop {
                 remainingInputCount = inputs.size();
             }
             for (; remainingInputCount > 0 && !stopped && !isPaused(); remainingInputCount--) {
-                if (slowdown > 1 && busyUntilNanos - scheduler.nanoTime() > MAX_SLOWED_RUN_NANOS) {
+                if (busyUntilNanos - scheduler.nanoTime() > MAX_RUN_AHEAD_NANOS) {
                     scheduler.scheduleAt(busyUntilNanos, scheduledIteration);
                     return;
                 }

@@ -1,6 +1,7 @@
 package io.shunt.node.fault;
 
 import java.util.Set;
+import java.util.random.RandomGenerator;
 
 /**
  * Everything that is injected into one node at one moment.
@@ -9,6 +10,7 @@ import java.util.Set;
  * @param cpuSlowdown the factor of {@code slow_cpu}, at least 1; the caller steps it to make a ramp
  * @param sameRackRttNanos a node adds half of the round trip to what it sends to another node
  * @param sendDelayNanos {@code delay}: added to everything that the node sends
+ * @param stallShare {@code connection_stall}: the share of sent packets that hold up their connection for {@code stallNanos}
  * @param fsyncDelayNanos {@code slow_disk}
  * @param minRuleDelayNanos {@code rule_delay}: each version is withheld for a duration from this range, which is drawn
  *     from {@code seed}, the node id and the version
@@ -22,6 +24,8 @@ public record FaultSettings(
         long sameRackRttNanos,
         long crossRackRttNanos,
         long sendDelayNanos,
+        double stallShare,
+        long stallNanos,
         long fsyncDelayNanos,
         long minRuleDelayNanos,
         long maxRuleDelayNanos,
@@ -47,6 +51,36 @@ public record FaultSettings(
         return cpuSlowdown > 1 ? cores / cpuSlowdown : Double.POSITIVE_INFINITY;
     }
 
+    /** Returns the limit of a cgroup that holds the whole process, or 0 for none. */
+    public double computeProcessCoreLimit() {
+        // An unlimited process runs on one event loop, so its full speed counts as one core.
+        return (throttleCores == 0 && cpuSlowdown > 1 ? 1 : throttleCores) / cpuSlowdown;
+    }
+
+    /** Returns what is left to inject into a process that runs under {@link #computeProcessCoreLimit}. */
+    public FaultSettings removeCpuLimits() {
+        return new FaultSettings(
+                0,
+                1,
+                sameRackRttNanos,
+                crossRackRttNanos,
+                sendDelayNanos,
+                stallShare,
+                stallNanos,
+                fsyncDelayNanos,
+                minRuleDelayNanos,
+                maxRuleDelayNanos,
+                seed,
+                dropTo,
+                dropFrom,
+                clockOffsetMillis);
+    }
+
+    /** Draws the delay that {@code delay} and {@code connection_stall} add to one packet. */
+    public long drawSendDelayNanos(RandomGenerator random) {
+        return sendDelayNanos + (stallShare > 0 && random.nextDouble() < stallShare ? stallNanos : 0);
+    }
+
     /** Starts from no faults. */
     public static Builder builder() {
         return new Builder();
@@ -59,6 +93,8 @@ public record FaultSettings(
         private long sameRackRttNanos;
         private long crossRackRttNanos;
         private long sendDelayNanos;
+        private double stallShare;
+        private long stallNanos;
         private long fsyncDelayNanos;
         private long minRuleDelayNanos;
         private long maxRuleDelayNanos;
@@ -87,6 +123,12 @@ public record FaultSettings(
 
         public Builder sendDelayNanos(long delayNanos) {
             sendDelayNanos = delayNanos;
+            return this;
+        }
+
+        public Builder connectionStall(double share, long delayNanos) {
+            stallShare = share;
+            stallNanos = delayNanos;
             return this;
         }
 
@@ -124,6 +166,8 @@ public record FaultSettings(
                     sameRackRttNanos,
                     crossRackRttNanos,
                     sendDelayNanos,
+                    stallShare,
+                    stallNanos,
                     fsyncDelayNanos,
                     minRuleDelayNanos,
                     maxRuleDelayNanos,

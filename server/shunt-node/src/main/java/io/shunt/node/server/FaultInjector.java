@@ -33,6 +33,7 @@ public final class FaultInjector {
                 .collect(Collectors.toSet());
         transportFaults.setRoundTrip(
                 peerId -> rackNodeIds.contains(peerId) ? settings.sameRackRttNanos() : settings.crossRackRttNanos());
+        transportFaults.setSendDelay(() -> settings.drawSendDelayNanos(loop.random()));
         transportFaults.setPartition(
                 peerId -> containsPeer(settings.dropTo(), peerId), peerId -> containsPeer(settings.dropFrom(), peerId));
     }
@@ -51,7 +52,6 @@ public final class FaultInjector {
 
     public void applySettings(FaultSettings newSettings) {
         settings = newSettings;
-        transportFaults.setSendDelay(newSettings.sendDelayNanos());
         // These roles have no stages to throttle: all their work is on the event loop.
         if (newSettings.cpuSlowdown() > 1
                 && (member.role() == NodeRole.COORDINATOR || member.role() == NodeRole.CATALOG)) {

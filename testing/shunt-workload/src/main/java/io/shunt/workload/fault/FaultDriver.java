@@ -181,6 +181,8 @@ public final class FaultDriver {
     private FaultSettings computeSettings(NodeState state) {
         double slowdown = 1;
         long sendDelayNanos = 0;
+        double stallShare = 0;
+        long stallNanos = 0;
         long fsyncDelayNanos = 0;
         long clockOffsetNanos = 0;
         Range ruleDelayNanos = Range.ZERO;
@@ -196,8 +198,10 @@ public final class FaultDriver {
                     slowdown = Math.max(slowdown, 1 + (factor.draw(random) - 1) * progress);
                 }
                 case Fault.Delay(Range delay) -> sendDelayNanos = Math.max(sendDelayNanos, delay.drawLong(random));
-                case Fault.ConnectionStall _ ->
-                    throw new UnsupportedOperationException("kind=connection_stall cannot be injected yet");
+                case Fault.ConnectionStall(Range share, Range delay) -> {
+                    stallShare = Math.max(stallShare, share.draw(random));
+                    stallNanos = Math.max(stallNanos, delay.drawLong(random));
+                }
                 case Fault.SlowDisk(Range delay) -> fsyncDelayNanos = Math.max(fsyncDelayNanos, delay.drawLong(random));
                 case Fault.RuleDelay(Range delay) ->
                     ruleDelayNanos = delay.getMean() > ruleDelayNanos.getMean() ? delay : ruleDelayNanos;
@@ -216,6 +220,7 @@ public final class FaultDriver {
         return createBaseSettings(state.node)
                 .cpuSlowdown(slowdown)
                 .sendDelayNanos(sendDelayNanos)
+                .connectionStall(stallShare, stallNanos)
                 .fsyncDelayNanos(fsyncDelayNanos)
                 .ruleDelayNanos((long) ruleDelayNanos.low(), (long) ruleDelayNanos.high(), workload.seed())
                 .dropTo(dropTo)
