@@ -99,6 +99,10 @@ final class RulerMatcher {
             throw ShuntException.invalidArgument("rule id=%s has missing=%s, which the peer stack cannot express"
                     .formatted(rule.id(), conditions.missing()));
         }
+        if (!conditions.exceptParty().isEmpty()) {
+            throw ShuntException.invalidArgument(
+                    "rule id=%s has except_party, which the peer stack cannot express".formatted(rule.id()));
+        }
         return new Conditions(
                 mapItems(conditions.party(), name -> removeLegalForms(foldText(name))),
                 mapItems(conditions.keyword(), RulerMatcher::foldText),
@@ -112,7 +116,8 @@ final class RulerMatcher {
                 conditions.maxValueCents(),
                 null,
                 null,
-                conditions.missing());
+                conditions.missing(),
+                List.of());
     }
 
     private static List<String> mapItems(List<String> items, UnaryOperator<String> mapper) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param scorer the scorer that {@code minScore} tests; null means {@link #DEFAULT_SCORER}
  * @param missing names of scan fields as in JSON, such as {@code hs_code}
+ * @param exceptParty whole names of shippers and consignees that do not count for {@code party}
  */
 public record Conditions(
         List<String> party,
@@ -23,7 +24,8 @@ public record Conditions(
         @Nullable Long maxValueCents,
         @Nullable String scorer,
         @Nullable Integer minScore,
-        List<String> missing) {
+        List<String> missing,
+        List<String> exceptParty) {
     public static final String DEFAULT_SCORER = "risk";
 
     public Conditions {
@@ -34,6 +36,7 @@ public record Conditions(
         destination = List.copyOf(destination);
         unNumber = List.copyOf(unNumber);
         missing = List.copyOf(missing);
+        exceptParty = List.copyOf(exceptParty);
     }
 
     public static Builder builder() {
@@ -43,6 +46,7 @@ public record Conditions(
     /** Sets the present conditions. */
     public static final class Builder {
         private List<String> party = List.of();
+        private List<String> exceptParty = List.of();
         private List<String> keyword = List.of();
         private List<String> hsPrefix = List.of();
         private List<String> origin = List.of();
@@ -60,6 +64,11 @@ public record Conditions(
 
         public Builder party(String... items) {
             party = List.of(items);
+            return this;
+        }
+
+        public Builder exceptParty(String... items) {
+            exceptParty = List.of(items);
             return this;
         }
 
@@ -137,7 +146,8 @@ public record Conditions(
                     maxValueCents,
                     scorer,
                     minScore,
-                    missing);
+                    missing,
+                    exceptParty);
         }
     }
 }

@@ -85,11 +85,13 @@ public record Scan(
     }
 
     private static @Nullable String validateCountry(String field, @Nullable String value) {
-        String code = validateText(field, value);
-        if (code != null && !CountryCodes.isAssigned(code)) {
-            throw ShuntException.invalidArgument(field + "=\"" + code + "\" is not an ISO 3166-1 alpha-2 code");
+        String text = validateText(field, value);
+        String code = text == null ? "" : CountryCodes.extractCode(text);
+        if (!code.isEmpty() && !CountryCodes.isAssigned(code)) {
+            throw ShuntException.invalidArgument(
+                    field + "=\"" + text + "\" is not an ISO 3166-1 alpha-2 code or a customs territory code");
         }
-        return code;
+        return text;
     }
 
     private static void validateNotNegative(String field, @Nullable Long value) {

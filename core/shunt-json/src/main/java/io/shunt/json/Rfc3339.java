@@ -9,13 +9,14 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses the {@code date-time} production of RFC 3339. The ISO formatters of {@code java.time} differ from it: they
- * accept a missing seconds field, and refuse offsets over 18 hours and fractions of over nine digits.
+ * Parses the {@code date-time} production of RFC 3339, and also the offsets {@code +0100} and {@code +01} and the decimal
+ * comma of ISO 8601. The ISO formatters of {@code java.time} differ from it: they accept a missing seconds field, and
+ * refuse offsets over 18 hours and fractions of over nine digits.
  */
 public final class Rfc3339 {
     private static final Pattern TIME =
-            Pattern.compile("(\\d{4})-(\\d\\d)-(\\d\\d)[Tt ](\\d\\d):(\\d\\d):(\\d\\d)(?:\\.(\\d{1,9})\\d*+)?"
-                    + "(?:[Zz]|([+-])([01]\\d|2[0-3]):([0-5]\\d))");
+            Pattern.compile("(\\d{4})-(\\d\\d)-(\\d\\d)[Tt ](\\d\\d):(\\d\\d):(\\d\\d)(?:[.,](\\d{1,9})\\d*+)?"
+                    + "(?:[Zz]|([+-])([01]\\d|2[0-3])(?::?([0-5]\\d))?)");
 
     private Rfc3339() {}
 

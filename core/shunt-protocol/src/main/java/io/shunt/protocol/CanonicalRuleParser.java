@@ -73,7 +73,8 @@ public final class CanonicalRuleParser {
                 readNumber(ConditionsRecord.MAX_VALUE_CENTS_FIELD_NUMBER, 0, Long.MAX_VALUE),
                 readText(ConditionsRecord.SCORER_FIELD_NUMBER),
                 readInteger(ConditionsRecord.MIN_SCORE_FIELD_NUMBER),
-                readList(ConditionsRecord.MISSING_FIELD_NUMBER));
+                readList(ConditionsRecord.MISSING_FIELD_NUMBER),
+                readList(ConditionsRecord.EXCEPT_PARTY_FIELD_NUMBER));
     }
 
     private List<String> readList(int fieldNumber) throws IOException {

@@ -31,6 +31,7 @@ public final class RuleCodec {
         addItems(conditions.destination(), record, ConditionsRecord.Builder::addDestination);
         addItems(conditions.unNumber(), record, ConditionsRecord.Builder::addUnNumber);
         addItems(conditions.missing(), record, ConditionsRecord.Builder::addMissing);
+        addItems(conditions.exceptParty(), record, ConditionsRecord.Builder::addExceptParty);
         if (conditions.minWeightG() != null) {
             record.setMinWeightG(conditions.minWeightG());
         }
@@ -81,6 +82,7 @@ public final class RuleCodec {
                 record.hasMaxValueCents() ? record.getMaxValueCents() : null,
                 record.hasScorer() ? record.getScorer() : null,
                 record.hasMinScore() ? record.getMinScore() : null,
-                record.getMissingList());
+                record.getMissingList(),
+                record.getExceptPartyList());
     }
 }

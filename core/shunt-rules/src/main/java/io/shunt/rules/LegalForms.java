@@ -8,12 +8,19 @@ import java.util.Set;
 public final class LegalForms {
     /** Folded and without gaps. A test compares this list with docs/rules.md. */
     public static final Set<String> FORMS = Set.of("""
-            ab ag ao aps as asa bhd bv bvba ca cia cjsc closedjointstockcompany co company corp corporation cv dd
-            dmcc doo dooel eirl eood fzc fzco fze fzllc gmbh inc incorporated jointstockcompany jsc kft kg kgaa kk
-            lda limitada limited limitedliabilitycompany limitedpartnership llc llp lp ltd ltda mbh nv oao ohg ojsc
-            ood ooo openjointstockcompany oy oyj pao pjsc plc privatelimited pte pty publicjointstockcompany
-            publiclimitedcompany pvt sa sac sadecv sae sal saog sarl sas sasu sau sca sderl sderldecv sdnbhd se sencs
-            sia sl slu snc spa sprl spzoo srl sro tov uab ug wll zao zrt ао зао оао ооо пао тов
+            ab ad ag aktiebolag aktiengesellschaft aktsionernoeobshchestvo andco andcompany anonimsirketi ao aps as
+            asa asbl bhd bv bvba ca cia cie cjsc closedjointstockcompany co company corp corporation cv dd dmcc doo
+            dooel ead eirl eood etcie eurl ev fzc fzco fze fzllc gesellschaftmitbeschrankterhaftung gmbh inc
+            incorporated jointstockcompany jsc kft kg kgaa kk lda limitada limited limitedliabilitycompany
+            limitedliabilitypartnership limitedpartnership limitedsirketi llc llp lp ltd ltda ltdsti mbh nv oao
+            obshchestvosogranichennoiotvetstvennostyu obshchestvosogranichennoyotvetstvennostyu ohg ojsc ood ooo
+            openjointstockcompany otkrytoeaktsionernoeobshchestvo oy oyj pao pjs pjsc plc pllc privatelimited pt pte
+            pty publichnoeaktsionernoeobshchestvo publicjointstockcompany publiclimitedcompany pvt sa sabdecv sac
+            sadecv sae sal saog sapidecv sarl sas sasu sau sca scs sderl sderldecv sdnbhd se senc sencs sia sl slu
+            snc sociedadanonima sociedadlimitada societeanonyme spa sprl spzoo srl sro too tov uab ug wll ycia
+            zakrytoeaktsionernoeobshchestvo zao zrt акционерноеобщество ао еоод закрытоеакционерноеобщество зао оао
+            обществосограниченнойответственностью оод ооо открытоеакционерноеобщество пао
+            публичноеакционерноеобщество тов 有限会社 有限公司 有限責任公司 有限责任公司 株式会社 株式會社 股份有限公司 주식회사
             """.split("\\s"));
 
     private static final int MAX_FORM_LENGTH =

@@ -16,6 +16,7 @@ public enum RuleField {
     ID(Type.TEXT),
     ACTION(Type.TEXT),
     PARTY(Type.LIST),
+    EXCEPT_PARTY(Type.LIST),
     KEYWORD(Type.LIST),
     HS_PREFIX(Type.LIST),
     ORIGIN(Type.LIST),
@@ -70,6 +71,7 @@ public enum RuleField {
             case ID -> List.of(rule.id());
             case ACTION -> List.of(rule.action().name().toLowerCase(Locale.ROOT));
             case PARTY -> conditions.party();
+            case EXCEPT_PARTY -> conditions.exceptParty();
             case KEYWORD -> conditions.keyword();
             case HS_PREFIX -> conditions.hsPrefix();
             case ORIGIN -> conditions.origin();

@@ -177,9 +177,9 @@ final class Terms {
     }
 
     private static void extractCountry(int kind, ScanFields scan, int fieldNumber, LongList terms) {
-        if (scan.has(fieldNumber)) {
-            int start = scan.getStart(fieldNumber);
-            terms.add(createCountry(kind, scan.getBytes()[start], scan.getBytes()[start + 1]));
+        String code = CountryCodes.extractCode(scan.getText(fieldNumber));
+        if (!code.isEmpty()) {
+            terms.add(createCountry(kind, code.charAt(0), code.charAt(1)));
         }
     }
 

@@ -23,7 +23,7 @@ class CompiledRulesTest {
 
         assertThat(List.of(CompiledRules.FORMAT_VERSION, (int) checksum.getValue()))
                 .as("raise FORMAT_VERSION if the checksum changes")
-                .containsExactly(1, -1076377476);
+                .containsExactly(2, 1965526290);
     }
 
     @Test

@@ -29,6 +29,7 @@ final class RuleBuilder {
         String[] items = itemList.toArray(String[]::new);
         switch (field) {
             case PARTY -> conditions.party(items);
+            case EXCEPT_PARTY -> conditions.exceptParty(items);
             case KEYWORD -> conditions.keyword(items);
             case HS_PREFIX -> conditions.hsPrefix(items);
             case ORIGIN -> conditions.origin(items);
