@@ -77,7 +77,7 @@ final class LoadGenerator implements AutoCloseable {
         if (control != null) {
             var driver = new ControlDriver(
                     generator, control.openSession(files.getControlHistoryFile(), predictor, originNanos));
-            CompletableFuture<@Nullable Void> changes = control.callOnLoop(() -> driver.start(
+            CompletableFuture<Void> changes = control.callOnLoop(() -> driver.start(
                     firstVersion,
                     (changeIndex, timeNanos) -> clients.getFirst()
                             .getLoop()

@@ -3,6 +3,7 @@ package io.shunt.bench;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.bench.RunFiles.HostResult;
+import io.shunt.checker.ClientClocks;
 import io.shunt.node.config.DirectoryTrees;
 import io.shunt.workload.Workload;
 import io.shunt.workload.fault.FaultMark;
@@ -116,10 +117,12 @@ final class RunResults {
                 .mapToLong(HostResult::maxStallNanos)
                 .max()
                 .orElse(0);
+        // Client 0 is the control client, on the first load host.
+        var clocks = new ClientClocks(
+                clientId -> Math.max(0, clientId - 1) / plan.clientsPerLoadHost(),
+                loadHosts.size() > 1 ? hostSkew : Duration.ZERO);
         var tolerances = new ReportBuilder.Tolerances(
-                loadHosts.size() > 1 ? hostSkew : Duration.ZERO,
-                SIGNAL_DELAY.plus(hostSkew),
-                DEADLINE_GRACE.plusNanos(maxStallNanos));
+                clocks, SIGNAL_DELAY.plus(hostSkew), DEADLINE_GRACE.plusNanos(maxStallNanos));
         List<HistoryReader> readers = new ArrayList<>();
         try {
             for (Path file : files) {

@@ -12,6 +12,9 @@ import io.shunt.api.RuleChange;
 public record ChangeRecord(RuleChange change, long startNanos, long endNanos, long version) {
     public static final long UNKNOWN_VERSION = -1;
 
+    /** The client that sends every change and every rule read. */
+    public static final int CLIENT_ID = 0;
+
     boolean isAcknowledged() {
         return version != UNKNOWN_VERSION;
     }

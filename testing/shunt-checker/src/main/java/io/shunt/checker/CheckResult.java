@@ -11,4 +11,8 @@ import java.util.List;
  * @param checkedRowCount listed rows of those results
  */
 public record CheckResult(
-        List<Violation> violations, long violationCount, long checkedQueryCount, long checkedRowCount) {}
+        List<Violation> violations,
+        long violationCount,
+        long checkedQueryCount,
+        long checkedRowCount,
+        SweepCoverage sweepCoverage) {}

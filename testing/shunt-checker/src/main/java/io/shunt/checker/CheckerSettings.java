@@ -8,11 +8,9 @@ import java.util.Map;
  * What the checker must know about the cluster and the recording.
  *
  * @param scorers the expected score of each configured scorer, by name
- * @param clockUncertainty the largest difference between the clocks of two clients; events of different clients are
- *     ordered only if they are further apart
  * @param lookback how long after it was first sent a row can still be in the window of a running sweep; the checker
  *     forgets older rows
  * @param deadlineGrace how long after its deadline a query may end, because the recording process can be paused too
  */
 public record CheckerSettings(
-        Map<String, Scorer> scorers, Duration clockUncertainty, Duration lookback, Duration deadlineGrace) {}
+        Map<String, Scorer> scorers, ClientClocks clocks, Duration lookback, Duration deadlineGrace) {}

@@ -21,7 +21,7 @@ public final class HistoryChecker {
     private static final int BATCH_ROW_COUNT = 50_000;
 
     private final CheckerSettings settings;
-    private final long uncertaintyNanos;
+    private final ClientClocks clocks;
     private final ViolationLog violations = new ViolationLog();
     private final VersionContents versions;
     private final VersionOrder versionOrder;
@@ -34,36 +34,41 @@ public final class HistoryChecker {
     private long rowCountSinceBatch;
     private long checkedQueryCount;
     private long checkedRowCount;
+    private SweepCoverage sweepCoverage = SweepCoverage.NONE;
 
     /** Creates a checker of a history that has exactly these {@code changes}, from an empty catalog. */
     public HistoryChecker(CheckerSettings settings, List<ChangeRecord> changes, List<CatalogOutage> outages) {
         this.settings = settings;
-        uncertaintyNanos = settings.clockUncertainty().toNanos();
+        clocks = settings.clocks();
         versions = new VersionContents(changes);
-        versionOrder = new VersionOrder(uncertaintyNanos, changes, outages, violations);
+        versionOrder = new VersionOrder(clocks, changes, outages, violations);
         oracle = new Oracle(settings.scorers(), versions);
     }
 
     public PendingQuery startScreen(int clientId, long timeNanos, ScreenRequest request) {
-        List<Row> rows = addRows(timeNanos, request.scans());
-        return addPending(new PendingQuery(this, clientId, timeNanos, request.deadline(), rows, null));
+        Timestamp start = clocks.createTimestamp(clientId, timeNanos);
+        List<Row> rows = addRows(start, request.scans());
+        return addPending(new PendingQuery(this, clientId, start, request.deadline(), rows, null));
     }
 
     public PendingQuery startSweep(int clientId, long timeNanos, SweepRequest request) {
         advanceTo(timeNanos);
-        return addPending(new PendingQuery(this, clientId, timeNanos, request.deadline(), List.of(), request));
+        Timestamp start = clocks.createTimestamp(clientId, timeNanos);
+        return addPending(new PendingQuery(this, clientId, start, request.deadline(), List.of(), request));
     }
 
-    public PendingStore startStore(long timeNanos, List<Scan> scans) {
-        return new PendingStore(addRows(timeNanos, scans));
+    public PendingStore startStore(int clientId, long timeNanos, List<Scan> scans) {
+        Timestamp start = clocks.createTimestamp(clientId, timeNanos);
+        return new PendingStore(start.hostIndex(), addRows(start, scans));
     }
 
     /** Checks the answer to a read of the active rules. It can be recorded at any point of the history. */
     public void recordRuleRead(long startNanos, long endNanos, RuleSet rules) {
         String label = "the rule read sent at " + Times.format(startNanos);
-        versionOrder.checkRead(label, startNanos, endNanos, rules.version());
+        versionOrder.checkRead(
+                label, clocks.createTimestamp(ChangeRecord.CLIENT_ID, startNanos), endNanos, rules.version());
         List<VersionContents.Content> observed =
-                versions.findContents(rules.version(), endNanos + uncertaintyNanos).stream()
+                findContents(rules.version(), clocks.createTimestamp(ChangeRecord.CLIENT_ID, endNanos)).stream()
                         .filter(content -> versions.hasExactly(content, rules.rules()))
                         .toList();
         if (!versions.narrow(rules.version(), observed)) {
@@ -79,7 +84,7 @@ public final class HistoryChecker {
         checkAnswersBefore(Long.MAX_VALUE);
         pendingQueries.forEach(query -> violations.add(Promise.P6, query + " has no outcome"));
         pendingQueries.clear();
-        return violations.createResult(checkedQueryCount, checkedRowCount);
+        return violations.createResult(checkedQueryCount, checkedRowCount, sweepCoverage);
     }
 
     void recordResult(PendingQuery query, QueryResult result) {
@@ -103,13 +108,13 @@ public final class HistoryChecker {
     void recordError(PendingQuery query, ErrorCode code) {
         recordOutcome(query, code.name());
         if (code == ErrorCode.NO_RULE_VERSION) {
-            versionOrder.checkRead(query, query.getStartNanos(), query.getEndNanos(), 0);
+            versionOrder.checkRead(query, query.getStart(), query.getEnd().nanos(), 0);
         }
     }
 
     private void recordOutcome(PendingQuery query, String outcome) {
-        advanceTo(query.getEndNanos());
-        long overrunNanos = query.getEndNanos() - query.getDeadlineNanos();
+        advanceTo(query.getEnd().nanos());
+        long overrunNanos = query.getEnd().nanos() - query.getDeadlineNanos();
         if (!pendingQueries.remove(query)) {
             violations.add(Promise.P6, query + " has a second outcome");
         } else if (overrunNanos > settings.deadlineGrace().toNanos()) {
@@ -124,10 +129,10 @@ public final class HistoryChecker {
         return query;
     }
 
-    private List<Row> addRows(long timeNanos, List<Scan> scans) {
-        advanceTo(timeNanos);
+    private List<Row> addRows(Timestamp sent, List<Scan> scans) {
+        advanceTo(sent.nanos());
         rowCountSinceBatch += scans.size();
-        return table.addAll(scans, timeNanos);
+        return table.addAll(scans, sent);
     }
 
     private void advanceTo(long timeNanos) {
@@ -139,7 +144,7 @@ public final class HistoryChecker {
         if (rowCountSinceBatch >= BATCH_ROW_COUNT) {
             rowCountSinceBatch = 0;
             // A sweep can list a row whose send, on another clock, comes up to the uncertainty after its result.
-            long horizonNanos = nowNanos - uncertaintyNanos;
+            long horizonNanos = nowNanos - clocks.uncertainty().toNanos();
             checkAnswersBefore(horizonNanos);
             table.evictSentBefore(horizonNanos - settings.lookback().toNanos());
         }
@@ -147,13 +152,15 @@ public final class HistoryChecker {
 
     private void checkAnswersBefore(long timeNanos) {
         List<Answer> batch = new ArrayList<>();
-        while (!uncheckedAnswers.isEmpty() && uncheckedAnswers.element().query().getEndNanos() < timeNanos) {
+        while (!uncheckedAnswers.isEmpty()
+                && uncheckedAnswers.element().query().getEnd().nanos() < timeNanos) {
             batch.add(uncheckedAnswers.remove());
         }
         for (Finding finding : batch.parallelStream().map(this::compare).toList()) {
             QueryResult result = finding.answer().result();
             checkedQueryCount++;
             checkedRowCount += result.rows().size();
+            sweepCoverage = sweepCoverage.add(finding.sweepCoverage());
             if (finding.consistentContents().isEmpty()) {
                 finding.violations().forEach(violations::add);
             } else if (!versions.narrow(result.ruleVersion(), finding.consistentContents())) {
@@ -168,27 +175,40 @@ public final class HistoryChecker {
     private Finding compare(Answer answer) {
         long version = answer.result().ruleVersion();
         List<VersionContents.Content> contents =
-                versions.findContents(version, answer.query().getEndNanos() + uncertaintyNanos);
+                findContents(version, answer.query().getEnd());
         List<VersionContents.Content> consistentContents = new ArrayList<>(1);
         List<Violation> found = List.of();
+        SweepCoverage coverage = SweepCoverage.NONE;
         if (contents.isEmpty()) {
             found = List.of(new Violation(
                     Promise.P1,
                     "%s has rule_version=%d, which no change had created".formatted(answer.query(), version)));
         }
         for (VersionContents.Content content : contents) {
-            found = new ResultCheck(oracle, content, answer.query(), answer.result())
-                    .findViolations(table, uncertaintyNanos);
+            var check = new ResultCheck(oracle, content, answer.query(), answer.result());
+            found = check.findViolations(table, clocks);
+            coverage = check.getSweepCoverage();
             if (found.isEmpty()) {
                 consistentContents.add(content);
             }
         }
-        return new Finding(answer, consistentContents, found);
+        return new Finding(answer, consistentContents, found, coverage);
+    }
+
+    /** Returns the possible contents of {@code version} whose changes can all have been sent by {@code time}. */
+    private List<VersionContents.Content> findContents(long version, Timestamp time) {
+        return versions.getContents(version).stream()
+                .filter(content -> !clocks.isCertainlyBefore(
+                        time, clocks.createTimestamp(ChangeRecord.CLIENT_ID, content.earliestNanos())))
+                .toList();
     }
 
     private record Answer(PendingQuery query, QueryResult result) {}
 
     /** The contents of its version that explain an answer; if there are none, the violations say why. */
     private record Finding(
-            Answer answer, List<VersionContents.Content> consistentContents, List<Violation> violations) {}
+            Answer answer,
+            List<VersionContents.Content> consistentContents,
+            List<Violation> violations,
+            SweepCoverage sweepCoverage) {}
 }

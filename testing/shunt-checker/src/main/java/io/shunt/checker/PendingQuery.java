@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class PendingQuery {
     private final HistoryChecker checker;
     private final int clientId;
-    private final long startNanos;
+    private final Timestamp start;
     private final Duration deadline;
     private final List<Row> screenedRows;
     private final @Nullable SweepRequest sweep;
@@ -20,13 +20,13 @@ public final class PendingQuery {
     PendingQuery(
             HistoryChecker checker,
             int clientId,
-            long startNanos,
+            Timestamp start,
             Duration deadline,
             List<Row> screenedRows,
             @Nullable SweepRequest sweep) {
         this.checker = checker;
         this.clientId = clientId;
-        this.startNanos = startNanos;
+        this.start = start;
         this.deadline = deadline;
         this.screenedRows = screenedRows;
         this.sweep = sweep;
@@ -45,23 +45,23 @@ public final class PendingQuery {
 
     /** Records that the client was told that the scans of this screen are stored, before or after its outcome. */
     public void confirmStore(long timeNanos) {
-        new PendingStore(screenedRows).confirm(timeNanos);
+        new PendingStore(start.hostIndex(), screenedRows).confirm(timeNanos);
     }
 
     int getClientId() {
         return clientId;
     }
 
-    long getStartNanos() {
-        return startNanos;
+    Timestamp getStart() {
+        return start;
     }
 
-    long getEndNanos() {
-        return endNanos;
+    Timestamp getEnd() {
+        return new Timestamp(start.hostIndex(), endNanos);
     }
 
     long getDeadlineNanos() {
-        return startNanos + deadline.toNanos();
+        return start.nanos() + deadline.toNanos();
     }
 
     List<Row> getScreenedRows() {
@@ -76,6 +76,6 @@ public final class PendingQuery {
     @Override
     public String toString() {
         return "the %s of client=%d sent at %s"
-                .formatted(sweep == null ? "screen" : "sweep", clientId, Times.format(startNanos));
+                .formatted(sweep == null ? "screen" : "sweep", clientId, Times.format(start.nanos()));
     }
 }

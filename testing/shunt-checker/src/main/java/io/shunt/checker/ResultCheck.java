@@ -26,6 +26,7 @@ final class ResultCheck {
     private final PendingQuery query;
     private final QueryResult result;
     private final List<Violation> violations = new ArrayList<>();
+    private SweepCoverage sweepCoverage = SweepCoverage.NONE;
 
     ResultCheck(Oracle oracle, VersionContents.Content content, PendingQuery query, QueryResult result) {
         this.oracle = oracle;
@@ -35,7 +36,7 @@ final class ResultCheck {
     }
 
     /** Returns the first violation of each promise. */
-    List<Violation> findViolations(RowTable table, long uncertaintyNanos) {
+    List<Violation> findViolations(RowTable table, ClientClocks clocks) {
         Set<RowKey> keys = HashSet.newHashSet(result.rows().size());
         for (ResultRow listed : result.rows()) {
             if (!keys.add(listed.rowKey())) {
@@ -46,9 +47,14 @@ final class ResultCheck {
         if (sweep == null) {
             checkScreen();
         } else {
-            checkSweep(sweep, table, uncertaintyNanos);
+            checkSweep(sweep, table, clocks);
         }
         return violations;
+    }
+
+    /** Returns the coverage of {@link #findViolations}, which is the same for every content. */
+    SweepCoverage getSweepCoverage() {
+        return sweepCoverage;
     }
 
     private void checkScreen() {
@@ -71,24 +77,24 @@ final class ResultCheck {
         checkCounts(0);
     }
 
-    private void checkSweep(SweepRequest sweep, RowTable table, long uncertaintyNanos) {
+    private void checkSweep(SweepRequest sweep, RowTable table, ClientClocks clocks) {
         NaiveConditions where = sweep.where() == null ? null : NaiveConditions.parse(sweep.where());
-        List<Row> windowRows = table.findRows(sweep);
-        long confirmedBeforeNanos = query.getStartNanos() - uncertaintyNanos;
-        Map<Row.Label, List<Row>> candidatesByLabel = LinkedHashMap.newLinkedHashMap(windowRows.size());
+        List<Row> selectedRows = table.findRows(sweep);
+        selectedRows.removeIf(row -> clocks.isCertainlyBefore(query.getEnd(), row.sent)
+                || (where != null && !where.matches(ParsedScan.parse(row.scan), Map.of())));
+        Predicate<Row> isRequired = row -> clocks.isCertainlyBefore(row.confirmed, query.getStart());
+        sweepCoverage = new SweepCoverage(
+                selectedRows.size(), selectedRows.stream().filter(isRequired).count());
+        Map<Row.Label, List<Row>> candidatesByLabel = LinkedHashMap.newLinkedHashMap(selectedRows.size());
         long minUnlistedCount = 0;
         long maxUnlistedCount = 0;
-        for (Row row : windowRows) {
-            if (row.sentNanos > query.getEndNanos() + uncertaintyNanos
-                    || (where != null && !where.matches(ParsedScan.parse(row.scan), Map.of()))) {
-                continue;
-            }
+        for (Row row : selectedRows) {
             if (sweep.includeAll() || oracle.getMatch(row, content).verdict() != Verdict.CLEAR) {
                 candidatesByLabel
                         .computeIfAbsent(row.getLabel(), _ -> new ArrayList<>(1))
                         .add(row);
             } else {
-                minUnlistedCount += row.confirmedNanos < confirmedBeforeNanos ? 1 : 0;
+                minUnlistedCount += isRequired.test(row) ? 1 : 0;
                 maxUnlistedCount++;
             }
         }
@@ -97,11 +103,11 @@ final class ResultCheck {
         }
         for (List<Row> omittedRows : candidatesByLabel.values()) {
             for (Row row : omittedRows) {
-                if (row.confirmedNanos < confirmedBeforeNanos) {
+                if (isRequired.test(row)) {
                     report(
                             Promise.P8,
                             () -> "lacks %s, which was confirmed at %s"
-                                    .formatted(row.getLabel(), Times.format(row.confirmedNanos)));
+                                    .formatted(row.getLabel(), Times.format(row.confirmed.nanos())));
                 }
             }
         }
@@ -124,7 +130,7 @@ final class ResultCheck {
                         Comparator.comparing((Row candidate) -> !listed.rowKey().equals(candidate.key))
                                 .thenComparing(candidate -> candidate.key != null)
                                 .thenComparing(candidate -> !hasExpectedOutput(listed, candidate))
-                                .thenComparingLong(candidate -> candidate.confirmedNanos));
+                                .thenComparingLong(candidate -> candidate.confirmed.nanos()));
         candidates.remove(row);
         checkRow(listed, row);
     }

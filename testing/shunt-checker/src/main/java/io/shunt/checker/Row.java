@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** One distinct scan that a client sent, and what the history says about it. */
 final class Row {
     final Scan scan;
-    final long sentNanos;
-    long confirmedNanos = Long.MAX_VALUE;
+    final Timestamp sent;
+    Timestamp confirmed = Timestamp.NEVER;
     /** The key that the first screen result gave this row. */
     @Nullable
     RowKey key;
@@ -20,9 +20,9 @@ final class Row {
     @Nullable
     Evaluation evaluation;
 
-    Row(Scan scan, long sentNanos) {
+    Row(Scan scan, Timestamp sent) {
         this.scan = scan;
-        this.sentNanos = sentNanos;
+        this.sent = sent;
     }
 
     Label getLabel() {

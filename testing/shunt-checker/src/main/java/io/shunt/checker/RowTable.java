@@ -28,14 +28,14 @@ final class RowTable {
     private @Nullable Instant newestEvictedTime;
 
     /** Returns the distinct rows of {@code scans}, in order. A resent scan has its earlier row. */
-    List<Row> addAll(List<Scan> scans, long timeNanos) {
+    List<Row> addAll(List<Scan> scans, Timestamp sent) {
         Set<Row> rows = new LinkedHashSet<>();
-        scans.forEach(scan -> rows.add(rowByScan.computeIfAbsent(scan, _ -> add(scan, timeNanos))));
+        scans.forEach(scan -> rows.add(rowByScan.computeIfAbsent(scan, _ -> add(scan, sent))));
         return List.copyOf(rows);
     }
 
-    private Row add(Scan scan, long timeNanos) {
-        Row row = new Row(scan, timeNanos);
+    private Row add(Scan scan, Timestamp sent) {
+        Row row = new Row(scan, sent);
         getBuckets(scan)
                 .computeIfAbsent(getBucketIndex(scan.scannedAt()), _ -> new ArrayDeque<>(4))
                 .add(row);
@@ -82,7 +82,7 @@ final class RowTable {
     }
 
     void evictSentBefore(long timeNanos) {
-        while (!rowsInSendOrder.isEmpty() && rowsInSendOrder.element().sentNanos < timeNanos) {
+        while (!rowsInSendOrder.isEmpty() && rowsInSendOrder.element().sent.nanos() < timeNanos) {
             Row row = rowsInSendOrder.remove();
             Instant scannedAt = row.scan.scannedAt();
             getBuckets(row.scan).computeIfPresent(getBucketIndex(scannedAt), (_, rows) -> {

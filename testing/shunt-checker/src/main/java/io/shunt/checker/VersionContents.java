@@ -79,16 +79,13 @@ final class VersionContents {
         return internedRules.values();
     }
 
-    /** Returns the possible contents of {@code version} whose changes had all been sent by {@code timeNanos}. */
-    List<Content> findContents(long version, long timeNanos) {
-        return contentsByVersion.getOrDefault(version, List.of()).stream()
-                .filter(content -> content.earliestNanos() <= timeNanos)
-                .toList();
+    List<Content> getContents(long version) {
+        return contentsByVersion.getOrDefault(version, List.of());
     }
 
     /** Keeps only the {@code observed} contents of {@code version}. Returns false if none of them was still possible. */
     boolean narrow(long version, List<Content> observed) {
-        List<Content> possible = contentsByVersion.getOrDefault(version, List.of());
+        List<Content> possible = getContents(version);
         if (possible.equals(observed)) {
             return true;
         }

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 
 /** Checks the order of versions in real time: P2, P3, P4 and P7. */
 final class VersionOrder {
-    private final long uncertaintyNanos;
+    private final ClientClocks clocks;
     private final List<CatalogOutage> outages;
     private final ViolationLog violations;
     private final VersionFloor acknowledged = new VersionFloor();
@@ -21,8 +21,8 @@ final class VersionOrder {
     private final Map<Integer, Long> deliveredVersionByClient = new HashMap<>();
 
     VersionOrder(
-            long uncertaintyNanos, List<ChangeRecord> changes, List<CatalogOutage> outages, ViolationLog violations) {
-        this.uncertaintyNanos = uncertaintyNanos;
+            ClientClocks clocks, List<ChangeRecord> changes, List<CatalogOutage> outages, ViolationLog violations) {
+        this.clocks = clocks;
         this.outages = outages;
         this.violations = violations;
         Set<Long> versions = new HashSet<>();
@@ -34,7 +34,7 @@ final class VersionOrder {
 
     private void checkChange(ChangeRecord change, boolean isVersionTaken) {
         String label = "the change sent at " + Times.format(change.startNanos());
-        long floor = acknowledged.getVersionBefore(change.startNanos() - uncertaintyNanos);
+        long floor = acknowledged.getVersionBefore(clocks.createTimestamp(ChangeRecord.CLIENT_ID, change.startNanos()));
         if (isVersionTaken) {
             violations.add(
                     Promise.P2, "%s got version=%d, which another change has".formatted(label, change.version()));
@@ -45,13 +45,13 @@ final class VersionOrder {
                             .formatted(label, change.version(), floor));
         }
         checkAvailability(label, change.startNanos(), change.endNanos());
-        acknowledged.raise(change.endNanos(), change.version());
+        acknowledged.raise(clocks.createTimestamp(ChangeRecord.CLIENT_ID, change.endNanos()), change.version());
     }
 
     /** Checks a result at the time of its delivery. */
     void checkResult(PendingQuery query, long version) {
-        checkRead(query, query.getStartNanos(), query.getEndNanos(), version);
-        long returnedFloor = returned.getVersionBefore(query.getStartNanos() - uncertaintyNanos);
+        checkRead(query, query.getStart(), query.getEnd().nanos(), version);
+        long returnedFloor = returned.getVersionBefore(query.getStart());
         long floor = Math.max(returnedFloor, deliveredVersionByClient.getOrDefault(query.getClientId(), 0L));
         if (version < floor) {
             violations.add(
@@ -59,23 +59,24 @@ final class VersionOrder {
                     "%s has rule_version=%d, expected at least the returned version=%d"
                             .formatted(query, version, floor));
         }
-        returned.raise(query.getEndNanos(), version);
+        returned.raise(query.getEnd(), version);
         deliveredVersionByClient.merge(query.getClientId(), version, Math::max);
     }
 
     /** Checks an answer that claims {@code version} to be the active one; 0 stands for an empty catalog. */
-    void checkRead(Object label, long startNanos, long endNanos, long version) {
-        long floor = acknowledged.getVersionBefore(startNanos - uncertaintyNanos);
+    void checkRead(Object label, Timestamp start, long endNanos, long version) {
+        long floor = acknowledged.getVersionBefore(start);
         if (version < floor) {
             violations.add(
                     Promise.P3,
                     "%s has rule_version=%d, expected at least the acknowledged version=%d"
                             .formatted(label, version, floor));
         }
-        checkAvailability(label, startNanos, endNanos);
+        checkAvailability(label, start.nanos(), endNanos);
     }
 
     private void checkAvailability(Object label, long startNanos, long endNanos) {
+        long uncertaintyNanos = clocks.uncertainty().toNanos();
         for (CatalogOutage outage : outages) {
             if (startNanos - uncertaintyNanos > outage.startNanos()
                     && endNanos + uncertaintyNanos < outage.endNanos()) {
@@ -87,18 +88,27 @@ final class VersionOrder {
         }
     }
 
-    /** The highest version as a function of time. It is raised in order of time. */
-    private static final class VersionFloor {
-        private final NavigableMap<Long, Long> versionByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+    /** The highest version as a function of each host's time. It is raised in order of time. */
+    private final class VersionFloor {
+        private final Map<Integer, NavigableMap<Long, Long>> versionByTimeByHost = new HashMap<>();
 
-        void raise(long timeNanos, long version) {
-            if (version > getVersionBefore(Long.MAX_VALUE)) {
-                versionByTime.put(timeNanos, version);
+        void raise(Timestamp time, long version) {
+            NavigableMap<Long, Long> versionByTime = versionByTimeByHost.computeIfAbsent(
+                    time.hostIndex(), _ -> new TreeMap<>(Map.of(Long.MIN_VALUE, 0L)));
+            if (version > versionByTime.lastEntry().getValue()) {
+                versionByTime.put(time.nanos(), version);
             }
         }
 
-        long getVersionBefore(long timeNanos) {
-            return requireNonNull(versionByTime.lowerEntry(timeNanos)).getValue();
+        long getVersionBefore(Timestamp time) {
+            long version = 0;
+            for (Map.Entry<Integer, NavigableMap<Long, Long>> host : versionByTimeByHost.entrySet()) {
+                long timeNanos = clocks.getEarliestNanos(time, host.getKey());
+                version = Math.max(
+                        version,
+                        requireNonNull(host.getValue().lowerEntry(timeNanos)).getValue());
+            }
+            return version;
         }
     }
 }

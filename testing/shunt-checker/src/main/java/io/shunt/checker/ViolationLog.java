@@ -22,8 +22,8 @@ final class ViolationLog {
         add(new Violation(promise, message));
     }
 
-    CheckResult createResult(long checkedQueryCount, long checkedRowCount) {
+    CheckResult createResult(long checkedQueryCount, long checkedRowCount, SweepCoverage sweepCoverage) {
         long count = countByPromise.values().stream().mapToLong(Long::longValue).sum();
-        return new CheckResult(List.copyOf(listed), count, checkedQueryCount, checkedRowCount);
+        return new CheckResult(List.copyOf(listed), count, checkedQueryCount, checkedRowCount, sweepCoverage);
     }
 }

@@ -91,7 +91,10 @@ class BrokenEngineTest {
             runQueries(engine, includeAll);
         }
         var settings = new CheckerSettings(
-                Map.of("risk", StandInScore.forName("risk")), Duration.ZERO, Duration.ofHours(1), Duration.ZERO);
+                Map.of("risk", StandInScore.forName("risk")),
+                ClientClocks.SINGLE_HOST,
+                Duration.ofHours(1),
+                Duration.ZERO);
         var checker = new HistoryChecker(settings, changes, List.of());
         queries.forEach(query -> query.accept(checker));
         return checker.finish();

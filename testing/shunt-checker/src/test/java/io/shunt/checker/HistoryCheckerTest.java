@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Scripted histories at the boundary between legal and illegal. Times are nanoseconds. */
+/** Scripted histories at the boundary between legal and illegal. Times are nanoseconds. Each host has two clients. */
 class HistoryCheckerTest {
     private static final Duration DEADLINE = Duration.ofNanos(100);
     private static final Scan SCAN = createScan("GB");
@@ -41,12 +41,12 @@ class HistoryCheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 20, false", "0, 21, true", "5, 25, false", "5, 26, true"})
-    void requiresAcknowledgedVersionOnlyBeyondClockUncertainty(long uncertainty, long start, boolean isViolation) {
+    @CsvSource({"1, 20, false", "1, 21, true", "2, 25, false", "2, 26, true"})
+    void requiresAcknowledgedVersionAtOnceOnlyOnTheSameHost(int clientId, long start, boolean isViolation) {
         QueryResult staleResult = engine.screen(List.of(SCAN));
         publish(createChange("second", "GB"), 10, 20);
-        HistoryChecker checker = createChecker(uncertainty);
-        startScreen(checker, 0, start, SCAN).complete(30, staleResult);
+        HistoryChecker checker = createChecker(5);
+        startScreen(checker, clientId, start, SCAN).complete(30, staleResult);
         assertThat(getViolatedPromises(checker)).isEqualTo(isViolation ? List.of(Promise.P3) : List.of());
     }
 
@@ -59,6 +59,17 @@ class HistoryCheckerTest {
         PendingQuery older = startScreen(checker, 0, 20, SCAN);
         startScreen(checker, secondClientId, 21, SCAN).complete(30, engine.screen(List.of(SCAN)));
         older.complete(40, olderResult);
+        assertThat(getViolatedPromises(checker)).isEqualTo(isViolation ? List.of(Promise.P4) : List.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 30, false", "3, 31, true", "1, 35, false", "1, 36, true"})
+    void requiresReturnedVersionAtOnceOnlyOnTheSameHost(int clientId, long start, boolean isViolation) {
+        QueryResult staleResult = engine.screen(List.of(SCAN));
+        publish(createChange("second", "GB"), 10, 90);
+        HistoryChecker checker = createChecker(5);
+        startScreen(checker, 2, 20, SCAN).complete(30, engine.screen(List.of(SCAN)));
+        startScreen(checker, clientId, start, SCAN).complete(40, staleResult);
         assertThat(getViolatedPromises(checker)).isEqualTo(isViolation ? List.of(Promise.P4) : List.of());
     }
 
@@ -128,12 +139,13 @@ class HistoryCheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 29, true", "0, 30, false", "5, 24, true", "5, 25, false"})
-    void requiresRowOnlyIfConfirmedBeforeSweepStarts(long uncertainty, long confirmed, boolean isViolation) {
-        HistoryChecker checker = createChecker(uncertainty);
-        checker.startStore(10, List.of(SCAN)).confirm(confirmed);
+    @CsvSource({"1, 29, true", "1, 30, false", "2, 24, true", "2, 25, false"})
+    void requiresRowOnlyIfConfirmedBeforeSweepStarts(int storingClientId, long confirmed, boolean isViolation) {
+        HistoryChecker checker = createChecker(5);
+        checker.startStore(storingClientId, 10, List.of(SCAN)).confirm(confirmed);
         checker.startSweep(0, 30, SWEEP).complete(40, engine.sweep(SWEEP));
         assertThat(getViolatedPromises(checker)).isEqualTo(isViolation ? List.of(Promise.P8) : List.of());
+        assertThat(checker.finish().sweepCoverage()).isEqualTo(new SweepCoverage(1, isViolation ? 1 : 0));
     }
 
     @ParameterizedTest
@@ -142,7 +154,7 @@ class HistoryCheckerTest {
         engine.screen(List.of(SCAN));
         HistoryChecker checker = createChecker(5);
         checker.startSweep(0, 30, SWEEP).complete(40, engine.sweep(SWEEP));
-        checker.startStore(sent, List.of(SCAN));
+        checker.startStore(2, sent, List.of(SCAN));
         assertThat(getViolatedPromises(checker)).isEqualTo(isViolation ? List.of(Promise.P5) : List.of());
     }
 
@@ -153,7 +165,7 @@ class HistoryCheckerTest {
         QueryResult oneRow = engine.sweep(SWEEP);
         engine.screen(List.of(SCAN));
         HistoryChecker checker = createChecker(0);
-        checker.startStore(10, List.of(SCAN, flaggedScan)).confirm(11);
+        checker.startStore(0, 10, List.of(SCAN, flaggedScan)).confirm(11);
         checker.startSweep(0, 20, SWEEP).complete(21, engine.sweep(SWEEP));
         checker.startSweep(0, 30, SWEEP).complete(31, oneRow);
         assertThat(getViolatedPromises(checker)).containsExactly(Promise.P8);
@@ -162,7 +174,7 @@ class HistoryCheckerTest {
     @Test
     void refusesSweepOfRowsPastLookback() {
         HistoryChecker checker = createChecker(0);
-        checker.startStore(10, Collections.nCopies(50_000, SCAN));
+        checker.startStore(0, 10, Collections.nCopies(50_000, SCAN));
         checker.startSweep(0, 2_000, SWEEP).complete(2_001, engine.sweep(SWEEP));
         assertThatThrownBy(checker::finish).hasMessageContaining("past the lookback");
     }
@@ -175,7 +187,7 @@ class HistoryCheckerTest {
     private HistoryChecker createChecker(long uncertaintyNanos) {
         var settings = new CheckerSettings(
                 Map.of("risk", StandInScore.forName("risk")),
-                Duration.ofNanos(uncertaintyNanos),
+                new ClientClocks(clientId -> clientId / 2, Duration.ofNanos(uncertaintyNanos)),
                 Duration.ofNanos(1_000),
                 Duration.ZERO);
         return new HistoryChecker(settings, changes, outages);

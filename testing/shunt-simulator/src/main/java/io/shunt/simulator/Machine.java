@@ -115,7 +115,7 @@ final class Machine {
                     environment.clusterFile(),
                     newProcess.getContext(),
                     resources,
-                    FaultDecorators.create(() -> settings));
+                    FaultDecorators.create(() -> settings, resources::getStageCpuNanos));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -209,6 +209,7 @@ final class Machine {
         private final SimulatedNode owner;
         private final List<SimulatedBackgroundExecutor> executors = new ArrayList<>();
         private boolean diesBeforeSync;
+        private @Nullable VirtualProcessor processor;
 
         private Resources(SimulatedNode owner) {
             this.owner = owner;
@@ -232,7 +233,12 @@ final class Machine {
 
         @Override
         public Processor createProcessor(double cores) {
-            return new VirtualProcessor(owner.getLoop(), cores <= 1 ? 0 : (int) Math.ceil(cores));
+            processor = new VirtualProcessor(owner.getLoop(), cores <= 1 ? 0 : (int) Math.ceil(cores));
+            return processor;
+        }
+
+        private long getStageCpuNanos() {
+            return requireNonNull(processor).getConsumedCpuNanos();
         }
 
         @Override

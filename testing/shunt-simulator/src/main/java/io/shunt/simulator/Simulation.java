@@ -1,5 +1,6 @@
 package io.shunt.simulator;
 
+import io.shunt.checker.ClientClocks;
 import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.VirtualScheduler;
 import io.shunt.workload.Workload;
@@ -36,7 +37,7 @@ public final class Simulation {
     private static final int AUDITED_ROW_COUNT = 20_000;
     /** All clients share one clock, and nothing delays them. */
     private static final ReportBuilder.Tolerances TOLERANCES =
-            new ReportBuilder.Tolerances(Duration.ZERO, Duration.ofMillis(1), Duration.ZERO);
+            new ReportBuilder.Tolerances(ClientClocks.SINGLE_HOST, Duration.ofMillis(1), Duration.ZERO);
 
     private final Scenario scenario;
     private final Workload workload;

@@ -40,6 +40,11 @@ final class VirtualProcessor implements Processor {
         return cpuTimeNanos;
     }
 
+    /** Unlike {@link #getCpuTimeNanos}, this reading costs nothing. */
+    long getConsumedCpuNanos() {
+        return cpuTimeNanos;
+    }
+
     @Override
     public void burn(long cpuNanos) {
         cpuTimeNanos += cpuNanos;

@@ -76,8 +76,13 @@ public final class ReportOutput {
         }
         Report.Checked checked = report.checked();
         output.printf(
-                "checked %d results with %d rows, and audited %d rows: %d violations%n",
-                checked.queries(), checked.rows(), checked.auditedRows(), checked.violations());
+                "checked %d results with %d rows, required %s of the swept rows, %d lagged and %d audited rows: %d violations%n",
+                checked.queries(),
+                checked.rows(),
+                formatShare(Objects.requireNonNullElse(checked.requiredShare(), 0.0)),
+                checked.laggedRows(),
+                checked.auditedRows(),
+                checked.violations());
         output.flush();
         PrintWriter errors = commandLine.getErr();
         report.warnings().forEach(warning -> errors.println("warning: " + TextTable.escapeText(warning)));

@@ -38,6 +38,7 @@ class BenchCommandIT {
         assertThat(report.faults().stream().map(FaultMark::kind).distinct()).hasSize(8);
         assertThat(report.classes().get("belt").rowsAnswered()).isPositive();
         assertThat(report.checked().auditedRows()).isPositive();
+        assertThat(report.checked().laggedRows()).isPositive();
         assertThat(report.cpuS().standIn())
                 .isPositive()
                 .isLessThan(report.cpuS().total());

@@ -5,6 +5,8 @@ import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Processor;
 import io.shunt.worker.ThrottledProcessor;
+import java.lang.management.ManagementFactory;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** The points at which faults enter a node's components. Each default method returns its argument unchanged. */
@@ -16,6 +18,11 @@ public interface FaultDecorators {
      * count {@code stand_in_cpu_nanos_total}. The caller injects the faults of its own network and disk.
      */
     static FaultDecorators create(Supplier<FaultSettings> settings) {
+        return create(settings, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
+    }
+
+    /** As {@link #create(Supplier)}, with the clock that measures the stand-ins. */
+    static FaultDecorators create(Supplier<FaultSettings> settings, LongSupplier threadCpuClock) {
         return new FaultDecorators() {
             @Override
             public EventLoop decorateLoop(EventLoop loop) {
@@ -24,7 +31,8 @@ public interface FaultDecorators {
 
             @Override
             public Processor decorateProcessor(Processor processor, double cores, NodeContext context) {
-                var metered = new MeteredProcessor(processor, context.metrics().getCounter("stand_in_cpu_nanos_total"));
+                var metered = new MeteredProcessor(
+                        processor, threadCpuClock, context.metrics().getCounter("stand_in_cpu_nanos_total"));
                 return new ThrottledProcessor(
                         metered, context.loop(), () -> settings.get().computeCoreLimit(cores));
             }

@@ -2,13 +2,19 @@ package io.shunt.node.fault;
 
 import io.shunt.protocol.Processor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 
-/** Counts the CPU time that the stand-in operators burn, which is the numerator of the work ratio. */
-record MeteredProcessor(Processor delegate, LongAdder burnedNanos) implements Processor {
+/**
+ * Measures the CPU time that the stand-in operators burn, which is the numerator of the work ratio.
+ *
+ * @param threadCpuClock the calling thread's CPU time, from another source than {@code delegate}'s own readings
+ */
+record MeteredProcessor(Processor delegate, LongSupplier threadCpuClock, LongAdder burnedNanos) implements Processor {
     @Override
     public void burn(long cpuNanos) {
+        long startNanos = threadCpuClock.getAsLong();
         delegate.burn(cpuNanos);
-        burnedNanos.add(cpuNanos);
+        burnedNanos.add(threadCpuClock.getAsLong() - startNanos);
     }
 
     @Override

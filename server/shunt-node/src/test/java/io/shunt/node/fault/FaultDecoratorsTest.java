@@ -13,6 +13,7 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.VersionTransfer;
 import io.shunt.testkit.SimulatedNetwork;
+import io.shunt.testkit.TimerProcessor;
 import io.shunt.testkit.VirtualScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +37,17 @@ class FaultDecoratorsTest {
 
         assertThat(loop.wallTimeMillis()).isEqualTo(context.loop().wallTimeMillis() - 5_000);
         assertThat(loop.nanoTime()).isEqualTo(context.loop().nanoTime());
+    }
+
+    @Test
+    void metersTheMeasuredAndNotTheRequestedCpuTime() {
+        // A TimerProcessor uses no real CPU time.
+        decorators
+                .decorateProcessor(new TimerProcessor(context.loop()), 1, context)
+                .burn(SECONDS.toNanos(1_000));
+
+        assertThat(context.metrics().takeSnapshot().get("stand_in_cpu_nanos_total"))
+                .isLessThan(100e9);
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.workload.Workload;
+import io.shunt.workload.generator.LaggedSweeps;
 import io.shunt.workload.generator.Query;
 import io.shunt.workload.generator.RuleChangePlan;
 import io.shunt.workload.generator.RuleChangePlan.ScheduledChange;
@@ -23,11 +24,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one client of a run that changes rules and audits the final state. It sends one change at a time, and repeats it
- * under its idempotency key until it is acknowledged. Only the session's loop calls it.
+ * The one client of a run that changes rules, sends the {@link LaggedSweeps} and audits the final state. It sends one
+ * change at a time, and repeats it under its idempotency key until it is acknowledged. Only the session's loop calls it.
  */
 public final class ControlDriver {
     private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
@@ -65,17 +67,28 @@ public final class ControlDriver {
     }
 
     /**
-     * Records the first catalog, and starts the scheduled changes. The future completes when all are acknowledged, and
-     * fails if one is invalid or the catalog does not recover after the run.
+     * Records the first catalog, and starts the scheduled changes and sweeps. The future completes when all have ended,
+     * and fails if a change is invalid or the catalog does not recover after the run.
      *
      * @param firstVersion the result of {@link #publishCatalog}
      */
-    public CompletableFuture<@Nullable Void> start(long firstVersion, AcknowledgementListener listener) {
+    public CompletableFuture<Void> start(long firstVersion, AcknowledgementListener listener) {
         // Another host's queries can have seen the first version at any earlier time.
         session.history().accept(new Event.ChangeSent(-Workload.FOREVER_NANOS, 0));
         session.history().accept(new Event.ChangeAcknowledged(session.getTimeNanos(), 0, firstVersion));
         var completion = new CompletableFuture<@Nullable Void>();
         scheduleChange(1, listener, completion);
+        return CompletableFuture.allOf(Stream.concat(
+                        Stream.of(completion),
+                        LaggedSweeps.createSweeps(generator).stream().map(this::scheduleSweep))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private CompletableFuture<@Nullable Void> scheduleSweep(Query.Sweep sweep) {
+        var completion = new CompletableFuture<@Nullable Void>();
+        session.scheduleAt(
+                sweep.scheduledNanos(),
+                () -> Futures.listen(sendSweep(sweep), _ -> completion.complete(null), _ -> completion.complete(null)));
         return completion;
     }
 
@@ -143,7 +156,7 @@ public final class ControlDriver {
         }
         long toNanos = workload.durationNanos() - (remainingCount - 1) * strideNanos;
         Futures.listen(
-                retryAudit(() -> sendSweep(toNanos - windowNanos, toNanos)),
+                retryAudit(() -> sendAuditSweep(toNanos - windowNanos, toNanos)),
                 _ -> auditWindows(remainingCount - 1, strideNanos, windowNanos, completion),
                 failure -> {
                     if (failure.getCode() == ErrorCode.OUTSIDE_RETENTION) {
@@ -154,19 +167,22 @@ public final class ControlDriver {
                 });
     }
 
-    private CompletableFuture<QueryResult> sendSweep(long fromNanos, long toNanos) {
-        long queryId = nextQueryId++;
+    private CompletableFuture<QueryResult> sendAuditSweep(long fromNanos, long toNanos) {
         var stationIndexes = new BitSet();
         stationIndexes.set(0, generator.getStations().size());
-        var sweep = new Query.Sweep(
+        return sendSweep(new Query.Sweep(
                 Query.NO_CLASS,
                 session.getTimeNanos(),
                 AUDIT_DEADLINE.toNanos(),
                 fromNanos,
                 toNanos,
                 stationIndexes,
-                null);
-        session.history().accept(new Event.QuerySent(sweep.scheduledNanos(), queryId, sweep));
+                null));
+    }
+
+    private CompletableFuture<QueryResult> sendSweep(Query.Sweep sweep) {
+        long queryId = nextQueryId++;
+        session.history().accept(new Event.QuerySent(session.getTimeNanos(), queryId, sweep));
         var recorded = new CompletableFuture<QueryResult>();
         Futures.listen(
                 session.client().sweep(sweep.createRequest(generator)),

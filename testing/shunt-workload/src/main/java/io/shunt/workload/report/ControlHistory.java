@@ -13,6 +13,7 @@ import java.util.TreeMap;
 /** What the checker must know in advance from the history of the {@link io.shunt.workload.load.ControlDriver}. */
 final class ControlHistory {
     private final Map<Integer, ChangeRecord> changeByIndex = new TreeMap<>();
+    /** For the start of each swept window, the latest end of the windows that start no later. */
     private final NavigableMap<Long, Long> auditEndByStart = new TreeMap<>();
 
     ControlHistory(ScanGenerator generator, List<Event> events) {
@@ -25,8 +26,13 @@ final class ControlHistory {
                 changeByIndex.computeIfPresent(
                         index, (_, sent) -> new ChangeRecord(sent.change(), sent.startNanos(), timeNanos, version));
             } else if (event instanceof Event.QuerySent sent && sent.query() instanceof Query.Sweep sweep) {
-                auditEndByStart.put(sweep.fromNanos(), sweep.toNanos());
+                auditEndByStart.merge(sweep.fromNanos(), sweep.toNanos(), Math::max);
             }
+        }
+        long maxEndNanos = Long.MIN_VALUE;
+        for (Map.Entry<Long, Long> window : auditEndByStart.entrySet()) {
+            maxEndNanos = Math.max(maxEndNanos, window.getValue());
+            window.setValue(maxEndNanos);
         }
     }
 
@@ -34,7 +40,7 @@ final class ControlHistory {
         return List.copyOf(changeByIndex.values());
     }
 
-    /** Returns whether an audit sweep overlaps the span from {@code firstNanos} to {@code lastNanos}, inclusive. */
+    /** Returns whether a sweep of this history overlaps {@code firstNanos} to {@code lastNanos}, inclusive. */
     boolean isAudited(long firstNanos, long lastNanos) {
         Map.Entry<Long, Long> window = auditEndByStart.floorEntry(lastNanos);
         return window != null && window.getValue() > firstNanos;

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ScreenRequest;
+import io.shunt.checker.ChangeRecord;
 import io.shunt.checker.HistoryChecker;
 import io.shunt.checker.PendingQuery;
 import io.shunt.checker.PendingStore;
@@ -22,8 +23,8 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Feeds the merged histories of a run to the checker and to the statistics. The audit has a checker of its own, which
- * gets only the scans in the audited windows, so that the main checker can forget old rows.
+ * Feeds the merged histories of a run to the checker and to the statistics. The lagged sweeps and the audit have a
+ * checker of their own, which gets only the scans in their windows, so that the main checker can forget old rows.
  */
 final class HistoryReplay {
     private static final class Cursor {
@@ -59,7 +60,7 @@ final class HistoryReplay {
         }
     }
 
-    private static final int CONTROL_CLIENT_ID = 0;
+    private static final int CONTROL_CLIENT_ID = ChangeRecord.CLIENT_ID;
 
     private final ScanGenerator generator;
     private final ControlHistory control;
@@ -145,13 +146,13 @@ final class HistoryReplay {
             case Query.Screen screen -> {
                 ScreenRequest request = screen.createRequest(generator);
                 if (screen.classIndex() == Query.NO_CLASS) {
-                    open.store = checker.startStore(timeNanos, request.scans());
+                    open.store = checker.startStore(clientId, timeNanos, request.scans());
                 } else {
                     open.query = checker.startScreen(clientId, timeNanos, request);
                 }
                 long firstNanos = generator.getTimeNanos(screen.firstScanId());
                 if (control.isAudited(firstNanos, firstNanos + MICROSECONDS.toNanos(screen.scanCount()))) {
-                    open.auditedStore = auditChecker.startStore(timeNanos, request.scans());
+                    open.auditedStore = auditChecker.startStore(clientId, timeNanos, request.scans());
                 }
             }
         }

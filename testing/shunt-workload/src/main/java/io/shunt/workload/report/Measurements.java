@@ -4,8 +4,10 @@ import io.shunt.workload.Workload;
 import io.shunt.workload.fault.FaultMark;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
@@ -32,6 +34,9 @@ public record Measurements(
         List<FaultMark> faults,
         List<String> warnings) {
     private static final String STAND_IN_COUNTER = "stand_in_cpu_nanos_total";
+
+    /** Below 1, because a process that is killed while it is paused loses its latest counts. */
+    private static final double MIN_PAID_COST_SHARE = 0.9;
 
     /** Returns the times at which the report needs the counters: the bounds of the run and of each window. */
     public static NavigableSet<Long> getSampleTimes(Workload workload) {
@@ -84,6 +89,9 @@ public record Measurements(
                 window.offeredCpuS(),
                 computeWorkRatio(window.atS(), window.forS(), window.offeredCpuS())));
         Report.Load load = report.load();
+        // A host's warning can mean that counters are missing.
+        List<String> unpaidCost = checkStandInCost(report, counters).stream().toList();
+        List<String> violations = warnings.isEmpty() ? unpaidCost : List.of();
         return new Report(
                 report.formatVersion(),
                 report.workload(),
@@ -92,8 +100,10 @@ public record Measurements(
                 report.durationS(),
                 report.processCount(),
                 report.settings(),
-                report.violations(),
-                Stream.concat(report.warnings().stream(), warnings.stream()).toList(),
+                Stream.concat(report.violations().stream(), violations.stream()).toList(),
+                Stream.of(report.warnings(), warnings, warnings.isEmpty() ? List.<String>of() : unpaidCost)
+                        .flatMap(List::stream)
+                        .toList(),
                 report.classes(),
                 windows,
                 computeWorkRatio(0, report.durationS(), report.cpuS().offered()),
@@ -106,6 +116,7 @@ public record Measurements(
                         cpuSeconds,
                         getStandInSeconds(counters),
                         report.cpuS().offered(),
+                        report.cpuS().answered(),
                         loadGeneratorCpuSeconds,
                         stealSeconds,
                         cpuSecondsByRole),
@@ -114,13 +125,25 @@ public record Measurements(
                         load.scans(),
                         load.hitRate(),
                         cpuSeconds * 1e6 / Math.max(1, load.scans())),
-                report.checked(),
+                report.checked().addViolations(violations.size()),
                 peakRssMibByRole,
                 counters,
                 report.ruleChanges(),
                 report.misses().stream().map(this::addFaults).toList(),
                 faults,
                 new Report.Series(report.series().classes(), rackCores));
+    }
+
+    /** Returns a violation if the stand-ins burned less CPU time than the answered rows cost. */
+    private static Optional<String> checkStandInCost(Report report, Map<String, Double> counters) {
+        double standInSeconds = getStandInSeconds(counters);
+        return standInSeconds >= MIN_PAID_COST_SHARE * report.cpuS().answered()
+                ? Optional.empty()
+                : Optional.of(String.format(
+                        Locale.ROOT,
+                        "work: cpu_s.stand_in=%.3f, expected at least the cost of the answered rows, cpu_s.answered=%.3f",
+                        standInSeconds,
+                        report.cpuS().answered()));
     }
 
     private Report.Miss addFaults(Report.Miss miss) {

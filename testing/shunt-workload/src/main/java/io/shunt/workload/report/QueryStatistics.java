@@ -44,6 +44,7 @@ final class QueryStatistics {
     long unconfirmedScreenCount;
     long screenedRowCount;
     long flaggedRowCount;
+    long laggedRowCount;
 
     QueryStatistics(ScanGenerator generator, long lookbackNanos) {
         this.generator = generator;
@@ -71,7 +72,11 @@ final class QueryStatistics {
             return;
         }
         QueryResult result = answer.result();
-        replanCount += result.replanCount();
+        if (sent.query().classIndex() == Query.NO_CLASS) {
+            laggedRowCount += result.rows().size();
+        } else {
+            replanCount += result.replanCount();
+        }
         if (sent.query() instanceof Query.Screen) {
             answeredScreenCount++;
             unconfirmedScreenCount += answer.isStored() ? 0 : 1;
@@ -94,8 +99,11 @@ final class QueryStatistics {
         }
     }
 
-    private static boolean isMeasured(Query query) {
-        return query.scheduledNanos() >= 0 && query.classIndex() != Query.NO_CLASS;
+    /** Returns whether the query offers rows to the stand-ins within the measured span. */
+    private boolean isMeasured(Query query) {
+        return query.scheduledNanos() >= 0
+                && query.scheduledNanos() < workload.durationNanos()
+                && (query.classIndex() != Query.NO_CLASS || query instanceof Query.Sweep);
     }
 
     private void addOutcome(
@@ -106,7 +114,7 @@ final class QueryStatistics {
         var outcome = new Outcome(query, endNanos - query.scheduledNanos(), error, costs.getCount(), costs.getSum());
         run.add(outcome);
         windows.values().forEach(window -> window.add(outcome));
-        if (!outcome.isMiss()) {
+        if (!outcome.isMiss() || query.classIndex() == Query.NO_CLASS) {
             return;
         }
         missCount++;

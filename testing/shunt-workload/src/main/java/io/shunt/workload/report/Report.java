@@ -38,7 +38,7 @@ public record Report(
         List<Miss> misses,
         List<FaultMark> faults,
         Series series) {
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
 
     public Report {
         if (formatVersion != FORMAT_VERSION) {
@@ -69,10 +69,12 @@ public record Report(
 
     public record Percentiles(double p50, double p99, double p999, double max) {}
 
+    /** {@code answered} is the stand-in cost of the results within the run, which {@code standIn} must cover. */
     public record Cpu(
             double total,
             double standIn,
             double offered,
+            double answered,
             double loadGenerator,
             double steal,
             Map<String, Double> byRole) {}
@@ -80,7 +82,21 @@ public record Report(
     /** {@code configuredRatePerS} is the workload's {@code scans.rate_per_s}, and the rest is measured. */
     public record Load(double configuredRatePerS, long scans, double hitRate, double cpuUsPerScan) {}
 
-    public record Checked(long queries, long rows, long auditedRows, long violations) {}
+    /** {@code requiredShare} is null if the workload's answered sweeps select no row. */
+    public record Checked(
+            long queries,
+            long rows,
+            long sweptRows,
+            long requiredRows,
+            @Nullable Double requiredShare,
+            long laggedRows,
+            long auditedRows,
+            long violations) {
+        Checked addViolations(int count) {
+            return new Checked(
+                    queries, rows, sweptRows, requiredRows, requiredShare, laggedRows, auditedRows, violations + count);
+        }
+    }
 
     /** {@code ackMs} is null if the change was never acknowledged. */
     public record Change(double atS, int rules, @Nullable Double ackMs) {}

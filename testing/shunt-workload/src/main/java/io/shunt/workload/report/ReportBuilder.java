@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.shunt.api.Conditions;
 import io.shunt.checker.CheckResult;
 import io.shunt.checker.CheckerSettings;
+import io.shunt.checker.ClientClocks;
 import io.shunt.checker.HistoryChecker;
+import io.shunt.checker.SweepCoverage;
 import io.shunt.checker.Violation;
 import io.shunt.workload.Workload;
 import io.shunt.workload.fault.FaultMark;
@@ -17,25 +19,28 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the histories of a run against P1 to P8, and builds its {@link Report}. */
 public final class ReportBuilder {
     private static final double MAX_SEND_LAG_MS = 10;
+    private static final double MIN_REQUIRED_SHARE = 0.25;
     /** Covers a load generator that is behind its schedule, beyond the age of the rows that sweeps select. */
     private static final long LOOKBACK_MARGIN_NANOS = SECONDS.toNanos(10);
 
     /**
      * How exact the recorded times are.
      *
-     * @param clockUncertainty the largest difference between the clocks of two hosts that record histories
+     * @param clocks client 0 is the control client, and the load clients follow in order
      * @param signalDelay how long after its mark a pause or a kill certainly has taken effect, on any host's clock
      * @param deadlineGrace how long the process that records a history can stall
      */
-    public record Tolerances(Duration clockUncertainty, Duration signalDelay, Duration deadlineGrace) {}
+    public record Tolerances(ClientClocks clocks, Duration signalDelay, Duration deadlineGrace) {}
 
     private final Workload workload;
     private final List<FaultMark> faults;
@@ -108,7 +113,7 @@ public final class ReportBuilder {
                         : ClassStatistics.computeShare(statistics.promptErrorCount, statistics.missCount),
                 acknowledgements.getPercentiles(),
                 statistics.sendLags.getPercentiles(),
-                new Report.Cpu(0, 0, run.offeredCpuS(), 0, 0, Map.of()),
+                new Report.Cpu(0, 0, run.offeredCpuS(), statistics.run.getAnsweredCpuSeconds(), 0, 0, Map.of()),
                 new Report.Load(
                         workload.scans().ratePerSecond(),
                         statistics.scanCount,
@@ -117,7 +122,11 @@ public final class ReportBuilder {
                 new Report.Checked(
                         loadCheck.checkedQueryCount(),
                         loadCheck.checkedRowCount(),
-                        auditCheck.checkedRowCount(),
+                        loadCheck.sweepCoverage().selectedRowCount(),
+                        loadCheck.sweepCoverage().requiredRowCount(),
+                        computeRequiredShare(),
+                        statistics.laggedRowCount,
+                        auditCheck.checkedRowCount() - statistics.laggedRowCount,
                         loadCheck.violationCount() + auditCheck.violationCount()),
                 Map.of(),
                 Map.of(),
@@ -139,7 +148,22 @@ public final class ReportBuilder {
         if (loadCheck.checkedQueryCount() == 0) {
             warnings.add("no query has a result, so the checker compared nothing");
         }
+        Double requiredShare = computeRequiredShare();
+        if (requiredShare != null && requiredShare < MIN_REQUIRED_SHARE) {
+            warnings.add(String.format(
+                    Locale.ROOT,
+                    "checked.required_share=%.3f is below %s: this run has not checked the completeness of its sweeps",
+                    requiredShare,
+                    MIN_REQUIRED_SHARE));
+        }
         return warnings;
+    }
+
+    private @Nullable Double computeRequiredShare() {
+        SweepCoverage coverage = loadCheck.sweepCoverage();
+        return coverage.selectedRowCount() == 0
+                ? null
+                : (double) coverage.requiredRowCount() / coverage.selectedRowCount();
     }
 
     private long computeLookbackNanos() {
@@ -158,7 +182,7 @@ public final class ReportBuilder {
         return new HistoryChecker(
                 new CheckerSettings(
                         Map.of(Conditions.DEFAULT_SCORER, ScanGenerator.SCORER),
-                        tolerances.clockUncertainty(),
+                        tolerances.clocks(),
                         Duration.ofNanos(lookbackNanos),
                         tolerances.deadlineGrace()),
                 control.getChanges(),

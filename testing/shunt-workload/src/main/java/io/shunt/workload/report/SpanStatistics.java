@@ -1,6 +1,9 @@
 package io.shunt.workload.report;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.shunt.workload.Workload;
+import io.shunt.workload.generator.Query;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,11 +11,15 @@ import java.util.function.Function;
 
 /** Accumulates the queries that were scheduled within the whole run or within one report window. */
 final class SpanStatistics {
+    /** Covers a reading of the nodes' counters that is late, or on another host's clock. */
+    private static final long SAMPLING_MARGIN_NANOS = SECONDS.toNanos(1);
+
     private final Workload workload;
     private final long startNanos;
     private final long endNanos;
     private final List<ClassStatistics> classes;
     private double costFactorSum;
+    private double answeredCostFactorSum;
 
     SpanStatistics(Workload workload, long startNanos, long endNanos) {
         this.workload = workload;
@@ -26,19 +33,36 @@ final class SpanStatistics {
     void add(Outcome outcome) {
         long scheduledNanos = outcome.query().scheduledNanos();
         if (startNanos <= scheduledNanos && scheduledNanos < endNanos) {
-            classes.get(outcome.query().classIndex()).add(outcome);
+            if (outcome.query().classIndex() != Query.NO_CLASS) {
+                classes.get(outcome.query().classIndex()).add(outcome);
+            }
             costFactorSum += outcome.costFactorSum();
+        }
+        if (outcome.error() == null
+                && scheduledNanos >= startNanos + SAMPLING_MARGIN_NANOS
+                && scheduledNanos + outcome.latencyNanos() < endNanos - SAMPLING_MARGIN_NANOS) {
+            answeredCostFactorSum += outcome.costFactorSum();
         }
     }
 
+    /** Returns the stand-in cost of the results that were certainly computed within this span. */
+    double getAnsweredCpuSeconds() {
+        return toCpuSeconds(answeredCostFactorSum);
+    }
+
+    private double toCpuSeconds(double factorSum) {
+        return factorSum
+                * (double) (workload.cost().scoreNanos() + workload.cost().joinNanos())
+                / 1e9;
+    }
+
     Report.WindowSummary createSummary() {
-        double offeredNanos = costFactorSum
-                * (double) (workload.cost().scoreNanos() + workload.cost().joinNanos());
+
         return new Report.WindowSummary(
                 startNanos / 1e9,
                 (endNanos - startNanos) / 1e9,
                 mapClasses(ClassStatistics::createSummary),
-                offeredNanos / 1e9,
+                toCpuSeconds(costFactorSum),
                 null);
     }
 

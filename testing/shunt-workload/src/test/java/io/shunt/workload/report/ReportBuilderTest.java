@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Scan;
+import io.shunt.checker.ClientClocks;
 import io.shunt.workload.TestHistories;
 import io.shunt.workload.fault.FaultMark;
 import io.shunt.workload.generator.Query;
@@ -32,6 +33,7 @@ class ReportBuilderTest {
             createGenerator("report_windows=[{'name': 'late', 'at_s': 10, 'for_s': 50}]");
     private final TestHistories load = new TestHistories(generator);
     private final TestHistories control = new TestHistories(generator);
+    private final TestHistories remoteLoad = new TestHistories(generator);
 
     @BeforeEach
     void publishCatalog() {
@@ -104,6 +106,48 @@ class ReportBuilderTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
+    void requiresARecentScanOfTheSameHostAndOtherwiseWarns(boolean isSameHost) {
+        answerScreen(1_000, 10, true);
+        (isSameHost ? load : remoteLoad).addAnswer(createSweep(1, 1_020, 945, 1_020), MILLISECOND, List.of(), false);
+
+        Report report = buildReport(List.of());
+
+        assertThat(report.violations()).hasSize(isSameHost ? 1 : 0);
+        assertThat(report.checked().requiredShare()).isEqualTo(isSameHost ? 1.0 : 0.0);
+        assertThat(report.warnings())
+                .hasSize(isSameHost ? 0 : 1)
+                .allMatch(warning -> warning.contains("has not checked the completeness"));
+    }
+
+    @Test
+    void countsALaggedSweepAsOfferedWorkButInNoClass() {
+        List<Scan> scans = answerScreen(1_000, 10, true);
+        control.addAnswer(createSweep(Query.NO_CLASS, 5_000, 0, 2_000), MILLISECOND, scans, false);
+        control.addFailure(createSweep(Query.NO_CLASS, 6_000, 100, 200), MILLISECOND, ErrorCode.OVERLOADED);
+
+        Report report = buildReport(List.of());
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.misses()).isEmpty();
+        assertThat(report.classes().get("sweep").queries()).isZero();
+        assertThat(report.checked().laggedRows()).isEqualTo(2);
+        assertThat(report.cpuS().offered()).isCloseTo(4 * 500e-6, within(1e-9));
+    }
+
+    @Test
+    void findsStandInsThatBurnedLessThanTheAnsweredRowsCost() {
+        answerScreen(2_000, 10, true);
+        var host = new Measurements(
+                Map.of(20 * SECOND, createSample(0.8)), Map.of(), List.of(), Map.of(), 0, 0, List.of(), List.of());
+
+        Report report = host.completeReport(buildReport(List.of()));
+
+        assertThat(report.violations()).singleElement().asString().startsWith("work");
+        assertThat(report.checked().violations()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
     void findsAnOldScanThatTheAuditOmits(boolean isListed) {
         List<Scan> scans = answerScreen(1_000, 10, false);
         load.addEvent(new Event.StoreConfirmed(2 * SECOND, 0));
@@ -159,11 +203,14 @@ class ReportBuilderTest {
     }
 
     private Report buildReport(List<FaultMark> faults) {
-        var tolerances = new ReportBuilder.Tolerances(Duration.ZERO, Duration.ZERO, Duration.ofMillis(50));
+        var clocks = new ClientClocks(clientId -> clientId / 2, Duration.ofMillis(100));
+        var tolerances = new ReportBuilder.Tolerances(clocks, Duration.ZERO, Duration.ofMillis(50));
         return new ReportBuilder(
                         generator,
                         control.getEvents().iterator(),
-                        List.of(load.getEvents().iterator()),
+                        List.of(
+                                load.getEvents().iterator(),
+                                remoteLoad.getEvents().iterator()),
                         faults,
                         tolerances)
                 .build("adaptive", Map.of());
