@@ -1,12 +1,13 @@
 package io.shunt.transport;
 
 import io.netty.util.NetUtil;
+import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.Topology;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -70,7 +71,7 @@ public final class CertificateAuthority {
             PrivateKey privateKey = converter.getPrivateKey(readPem(keyFile, PrivateKeyInfo.class));
             return new CertificateAuthority(directory, new KeyPair(publicKey, privateKey));
         }
-        Files.createDirectories(directory);
+        DurableFiles.createDirectories(directory);
         CertificateAuthority authority = new CertificateAuthority(directory, generateKeys());
         X509v3CertificateBuilder certificate = startCertificate(SUBJECT, authority.keys.getPublic(), CA_VALIDITY)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -112,15 +113,13 @@ public final class CertificateAuthority {
         if (!Files.exists(files.certificate())) {
             throw new IllegalArgumentException("nodeId=\"" + nodeId + "\" has no certificate in " + directory);
         }
-        Files.write(
-                files.getRevocationFile(),
-                Files.readAllBytes(files.certificate()),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.APPEND,
-                StandardOpenOption.SYNC);
+        Path revocationFile = files.getRevocationFile();
+        String revoked = Files.exists(revocationFile) ? Files.readString(revocationFile) : "";
+        writePublicFile(revocationFile, revoked + Files.readString(files.certificate()));
         Files.delete(files.certificate());
         Files.deleteIfExists(files.privateKey());
-        return files.getRevocationFile();
+        DurableFiles.sync(directory);
+        return revocationFile;
     }
 
     private static void checkNodeId(String nodeId) {
@@ -169,22 +168,32 @@ public final class CertificateAuthority {
                             Extension.authorityKeyIdentifier,
                             false,
                             extensions.createAuthorityKeyIdentifier(keys.getPublic()));
-            writePem(file, certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate())));
+            writePublicFile(
+                    file,
+                    formatPem(certificate.build(
+                            new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()))));
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IOException("cannot sign file=" + file + " with " + directory.resolve(KEY_NAME), e);
         }
     }
 
     private static void writeKey(Path file, PrivateKey key) throws IOException {
-        Files.deleteIfExists(file);
-        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        writePem(file, new JcaPKCS8Generator(key, null));
+        DurableFiles.replace(file, formatPem(new JcaPKCS8Generator(key, null)));
     }
 
-    private static void writePem(Path file, Object content) throws IOException {
-        try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(file))) {
+    private static void writePublicFile(Path file, String content) throws IOException {
+        DurableFiles.replace(file, temporaryFile -> {
+            Files.writeString(temporaryFile, content);
+            Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString("rw-r--r--"));
+        });
+    }
+
+    private static String formatPem(Object content) throws IOException {
+        var text = new StringWriter();
+        try (var writer = new JcaPEMWriter(text)) {
             writer.writeObject(content);
         }
+        return text.toString();
     }
 
     private static <T> T readPem(Path file, Class<T> type) throws IOException {

@@ -3,6 +3,7 @@ package io.shunt.launcher;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.node.server.TrainingMain;
+import io.shunt.protocol.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -69,6 +70,7 @@ final class AotCache {
             return false;
         }
         Files.setLastModifiedTime(partialCache, jarTime);
+        DurableFiles.sync(partialCache);
         Files.move(partialCache, cache, StandardCopyOption.ATOMIC_MOVE);
         return true;
     }

@@ -6,7 +6,7 @@ import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.node.config.MemberConfig;
-import io.shunt.node.config.PrivateFiles;
+import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.Tokens;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.transport.TlsFiles;
@@ -35,8 +35,8 @@ public final class ClusterDirectory {
     private ClusterDirectory(Path root, ClusterFile file) throws IOException {
         this.root = root;
         this.file = file;
-        PrivateFiles.createDirectories(root.resolve("run"));
-        PrivateFiles.createDirectories(root.resolve("logs"));
+        DurableFiles.createDirectories(root.resolve("run"));
+        DurableFiles.createDirectories(root.resolve("logs"));
     }
 
     public static boolean exists(Path directory) {
@@ -54,7 +54,7 @@ public final class ClusterDirectory {
 
     /** Creates a cluster on loopback ports that no other cluster uses. */
     public static ClusterDirectory create(Path directory, ClusterSpec spec) throws IOException {
-        Path root = Files.createDirectories(directory).toRealPath();
+        Path root = createRoot(directory);
         Deque<Integer> ports = PortRegistry.openDefault().reservePorts(root, spec.countAddresses());
         return create(root, spec, _ -> new Address(LOOPBACK, ports.remove()));
     }
@@ -63,7 +63,7 @@ public final class ClusterDirectory {
     public static ClusterDirectory create(
             Path directory, ClusterSpec spec, UnaryOperator<String> hostByNodeId, int firstPort) throws IOException {
         Map<String, Integer> portCountByHost = new HashMap<>();
-        return create(Files.createDirectories(directory).toRealPath(), spec, nodeId -> {
+        return create(createRoot(directory), spec, nodeId -> {
             String host = hostByNodeId.apply(nodeId);
             return new Address(host, firstPort + portCountByHost.merge(host, 1, Integer::sum) - 1);
         });
@@ -77,10 +77,15 @@ public final class ClusterDirectory {
         String token = Tokens.generateToken();
         var directory = new ClusterDirectory(
                 root, new ClusterFile(root.resolve(CLUSTER_FILE_NAME), spec.createConfig(token, allocator)));
-        PrivateFiles.createDirectories(directory.file.getSecretsDirectory());
-        PrivateFiles.replace(directory.file.getAdminTokenFile(), token + "\n");
+        DurableFiles.createDirectories(directory.file.getSecretsDirectory());
+        DurableFiles.replace(directory.file.getAdminTokenFile(), token + "\n");
         directory.saveMembers(directory.getConfig().members());
         return directory;
+    }
+
+    private static Path createRoot(Path directory) throws IOException {
+        DurableFiles.createDirectories(directory);
+        return directory.toRealPath();
     }
 
     /** Adds the member to the cluster file, or replaces the one with its id, and issues its certificate. */
@@ -104,7 +109,7 @@ public final class ClusterDirectory {
     private void saveMembers(List<MemberConfig> members) throws IOException {
         var updated = new ClusterFile(file.path(), getConfig().withMembers(members));
         Secrets.createMissing(updated);
-        PrivateFiles.replace(updated.path(), ClusterFile.formatYaml(updated.config()));
+        DurableFiles.replace(updated.path(), ClusterFile.formatYaml(updated.config()));
         file = updated;
     }
 

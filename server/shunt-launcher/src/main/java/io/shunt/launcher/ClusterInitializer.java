@@ -4,10 +4,12 @@ import io.shunt.catalog.ReplicaPlacement.Quorums;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.GroupConfig;
 import io.shunt.node.config.TokenConfig;
+import io.shunt.protocol.DurableFiles;
 import io.shunt.transport.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
@@ -33,24 +35,30 @@ public final class ClusterInitializer {
                     "tokens", List.of(TokenConfig.createAdmin(Secrets.readOrCreateToken(file.getAdminTokenFile()))));
         }
         if (!additions.isEmpty()) {
-            String original = Files.readString(path);
-            Files.writeString(
-                    path,
-                    "\n# Written by shunt cluster init. Never edit the replica groups.\n"
-                            + ClusterFile.formatYaml(additions),
-                    StandardOpenOption.APPEND);
-            try {
-                file = ClusterFile.read(path);
-            } catch (IOException e) {
-                Files.writeString(path, original);
-                throw new IOException(
-                        "cannot append %s to %s; write it in block style, without these keys"
-                                .formatted(additions.keySet(), path),
-                        e);
-            }
+            appendSections(path, additions);
+            file = ClusterFile.read(path);
         }
         Secrets.createMissing(file);
         return file;
+    }
+
+    private static void appendSections(Path path, Map<String, Object> sections) throws IOException {
+        DurableFiles.replace(path.toRealPath(), temporaryFile -> {
+            Files.copy(path, temporaryFile, StandardCopyOption.REPLACE_EXISTING, StandardCopyOption.COPY_ATTRIBUTES);
+            Files.writeString(
+                    temporaryFile,
+                    "\n# Written by shunt cluster init. Never edit the replica groups.\n"
+                            + ClusterFile.formatYaml(sections),
+                    StandardOpenOption.APPEND);
+            try {
+                ClusterFile.read(temporaryFile);
+            } catch (IOException e) {
+                throw new IOException(
+                        "cannot append %s to %s; write it in block style, without these keys"
+                                .formatted(sections.keySet(), path),
+                        e);
+            }
+        });
     }
 
     /** Revokes the certificate of {@code nodeId}, issues another if it is still a member, and returns the revocation file. */

@@ -3,9 +3,9 @@ package io.shunt.launcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shunt.node.config.MemberConfig;
-import io.shunt.node.config.PrivateFiles;
 import io.shunt.node.server.NodeOptions;
 import io.shunt.node.server.StatusFile;
+import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.wire.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -99,7 +99,7 @@ public final class LocalCluster implements AutoCloseable {
         command.addAll(options.commandPrefix().apply(member));
         command.addAll(commandLine.createForSharedMachine(nodeOptions, directory.getConfig()));
         Files.deleteIfExists(directory.getStatusFile(nodeId));
-        PrivateFiles.createDirectories(nodeOptions.dataDirectory());
+        DurableFiles.createDirectories(nodeOptions.dataDirectory());
         Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(directory.getOutputFile(nodeId).toFile())

@@ -1,6 +1,6 @@
 package io.shunt.launcher;
 
-import io.shunt.node.config.PrivateFiles;
+import io.shunt.protocol.DurableFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -34,7 +34,7 @@ final class PortRegistry {
 
     /** Returns at least {@code count} ports that nothing listens on and that no other cluster has reserved. */
     Deque<Integer> reservePorts(Path clusterDirectory, int count) throws IOException {
-        PrivateFiles.createDirectories(registryDirectory);
+        DurableFiles.createDirectories(registryDirectory);
         return FileLocks.callLocked(registryDirectory.resolve("lock"), () -> {
             // The marker, unlike the directory's path, does not come back when a new cluster is created at that path.
             Path marker = Files.createTempFile(clusterDirectory, ".ports-", "");
@@ -51,7 +51,7 @@ final class PortRegistry {
                 int firstPort = FIRST_PORT + (firstBlock + offset) % BLOCK_COUNT * BLOCK_SIZE;
                 Path reservation = registryDirectory.resolve(Integer.toString(firstPort));
                 if (!Files.exists(reservation) || !Files.exists(Path.of(Files.readString(reservation)))) {
-                    PrivateFiles.replace(reservation, marker.toString());
+                    Files.writeString(reservation, marker.toString());
                     IntStream.range(firstPort, firstPort + BLOCK_SIZE)
                             .filter(PortRegistry::isFree)
                             .forEach(ports::add);

@@ -2,7 +2,7 @@ package io.shunt.launcher;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shunt.node.config.MemberConfig;
-import io.shunt.node.config.PrivateFiles;
+import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import java.io.IOException;
@@ -59,6 +59,6 @@ public record ProcessFile(String token, List<Entry> processes) {
     }
 
     void write(Path file) throws IOException {
-        PrivateFiles.replace(file, MAPPER.writeValueAsString(this) + "\n");
+        DurableFiles.replace(file, MAPPER.writeValueAsString(this) + "\n");
     }
 }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.shunt.node.config.Address;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.MemberConfig;
-import io.shunt.node.config.PrivateFiles;
+import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.Tokens;
 import io.shunt.transport.CertificateAuthority;
 import io.shunt.transport.TlsFiles;
@@ -21,8 +21,8 @@ final class Secrets {
     /** Returns the token in this file, which it first creates if that is missing. */
     static String readOrCreateToken(Path file) throws IOException {
         if (!Files.exists(file)) {
-            PrivateFiles.createDirectories(requireNonNull(file.getParent()));
-            PrivateFiles.replace(file, Tokens.generateToken() + "\n");
+            DurableFiles.createDirectories(requireNonNull(file.getParent()));
+            DurableFiles.replace(file, Tokens.generateToken() + "\n");
         }
         return Files.readString(file).strip();
     }

@@ -1,12 +1,11 @@
 package io.shunt.cli.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ShuntClient;
+import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
@@ -14,13 +13,11 @@ import io.shunt.protocol.wire.GetBackupPage;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,11 +39,17 @@ public final class CatalogCommand {
                     "Writes a backup while the cluster runs. An existing file is replaced only by a complete backup.")
     void writeBackup(@Parameters(paramLabel = "FILE") Path file, @Mixin ConnectionOptions connection)
             throws IOException {
-        Path partialFile =
-                Files.createTempFile(requireNonNull(file.toAbsolutePath().getParent()), ".backup", ".tmp");
-        long version = 0;
-        try (ShuntClient client = connection.createClient();
-                FileChannel output = FileChannel.open(partialFile, StandardOpenOption.WRITE)) {
+        var version = new AtomicLong();
+        try (ShuntClient client = connection.createClient()) {
+            DurableFiles.replace(file, temporaryFile -> version.set(writePages(client, temporaryFile)));
+        }
+        spec.commandLine().getOut().println("Wrote the catalog up to version " + version + " to " + file);
+    }
+
+    /** Returns the backup's newest version. */
+    private static long writePages(ShuntClient client, Path file) throws IOException {
+        try (OutputStream output = Files.newOutputStream(file)) {
+            long version = 0;
             BackupPage page;
             do {
                 var request = CatalogRequest.newBuilder()
@@ -54,15 +57,11 @@ public final class CatalogCommand {
                 CatalogResponse response =
                         client.callCatalog(request.build(), PAGE_TIMEOUT).join();
                 page = BackupPage.parseFrom(response.getPayload());
-                page.writeDelimitedTo(Channels.newOutputStream(output));
+                page.writeDelimitedTo(output);
                 version = response.getVersion();
             } while (!page.getIsLast());
-            output.force(true);
-            Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
-        } finally {
-            Files.deleteIfExists(partialFile);
+            return version;
         }
-        spec.commandLine().getOut().println("Wrote the catalog up to version " + version + " to " + file);
     }
 
     @Command(name = "restore", description = "Restores a backup into a catalog that has no rule version yet.")

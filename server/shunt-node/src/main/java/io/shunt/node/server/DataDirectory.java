@@ -1,6 +1,6 @@
 package io.shunt.node.server;
 
-import io.shunt.node.config.PrivateFiles;
+import io.shunt.protocol.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -12,7 +12,7 @@ final class DataDirectory implements AutoCloseable {
     private final FileChannel lockFile;
 
     DataDirectory(Path directory, String nodeId) throws IOException {
-        PrivateFiles.createDirectories(directory);
+        DurableFiles.createDirectories(directory);
         lockFile =
                 FileChannel.open(directory.resolve("node.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
@@ -31,7 +31,7 @@ final class DataDirectory implements AutoCloseable {
         // Power loss soon after the first start can leave the file empty.
         String ownerId = Files.exists(idFile) ? Files.readString(idFile).strip() : "";
         if (ownerId.isEmpty()) {
-            PrivateFiles.replace(idFile, nodeId + "\n");
+            DurableFiles.replace(idFile, nodeId + "\n");
         } else if (!ownerId.equals(nodeId)) {
             throw new IOException("%s holds the data of node %s, expected %s".formatted(directory, ownerId, nodeId));
         }

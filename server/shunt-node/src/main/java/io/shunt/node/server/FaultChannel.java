@@ -1,6 +1,5 @@
 package io.shunt.node.server;
 
-import io.shunt.node.config.PrivateFiles;
 import io.shunt.node.fault.FaultSettings;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
@@ -42,7 +41,7 @@ public final class FaultChannel {
 
     /** Stores the settings and notifies the node without waiting: a paused or stopped node applies them later. */
     public void sendSettings(FaultSettings settings) throws IOException {
-        PrivateFiles.replace(settingsFile, MAPPER.writeValueAsString(settings));
+        RuntimeFiles.replace(settingsFile, MAPPER.writeValueAsString(settings));
         try (SocketChannel channel = SocketChannel.open(StandardProtocolFamily.UNIX)) {
             channel.configureBlocking(false);
             channel.connect(socketAddress);

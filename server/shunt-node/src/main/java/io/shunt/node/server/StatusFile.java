@@ -1,6 +1,5 @@
 package io.shunt.node.server;
 
-import io.shunt.node.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -21,6 +20,6 @@ public final class StatusFile {
     }
 
     public static void write(Path statusFile, String status) throws IOException {
-        PrivateFiles.replace(statusFile, status + "\n");
+        RuntimeFiles.replace(statusFile, status + "\n");
     }
 }
