@@ -1,9 +1,12 @@
 package io.shunt.coordinator;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
 
 /**
@@ -11,16 +14,21 @@ import io.shunt.protocol.wire.Response;
  *
  * @param deadlineNanos on this coordinator's clock, less the time that the request spent in queues
  */
-record ClientRequest(Key key, long arrivalNanos, long deadlineNanos) {
+record ClientRequest(Key key, Request message, long arrivalNanos, long deadlineNanos) {
     /** Request ids are unique for each connection. */
     record Key(Peer client, long requestId) {}
+
+    /** Returns the arrival time, less the time that the request spent in queues. */
+    long getSentNanos() {
+        return deadlineNanos - MICROSECONDS.toNanos(message.getTimeoutMicros());
+    }
 
     long getTimeoutNanos() {
         return deadlineNanos - arrivalNanos;
     }
 
-    void send(ClientMessage.Builder message) {
-        key.client().send(Envelope.newBuilder().setClient(message).build());
+    void send(ClientMessage.Builder reply) {
+        key.client().send(Envelope.newBuilder().setClient(reply).build());
     }
 
     void respond(Response.Builder response) {

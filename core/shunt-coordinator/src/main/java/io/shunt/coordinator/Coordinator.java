@@ -162,7 +162,10 @@ public final class Coordinator implements Component {
         engine.load.recordRequest(delayNanos, nowNanos);
         long timeoutNanos = MICROSECONDS.toNanos(message.getTimeoutMicros());
         ClientRequest request = new ClientRequest(
-                new ClientRequest.Key(client, message.getId()), nowNanos, nowNanos - delayNanos + timeoutNanos);
+                new ClientRequest.Key(client, message.getId()),
+                message,
+                nowNanos,
+                nowNanos - delayNanos + timeoutNanos);
         try {
             TokenGrant grant = engine.topology.findGrant(tokenHash);
             if (grant == null) {
@@ -226,6 +229,8 @@ public final class Coordinator implements Component {
         double minRemainingShare = isBacklogged ? BACKLOG_MIN_REMAINING_SHARE : MIN_REMAINING_SHARE;
         if (engine.policy.shedsQueries()
                 && remainingNanos < minRemainingShare * MICROSECONDS.toNanos(message.getTimeoutMicros())) {
+            scheduler.reportSlowRequest(
+                    RequestTimeline.createRefused(message, request.getSentNanos(), request.arrivalNanos()));
             throw new ShuntException(
                     isBacklogged && !scheduler.isCutOffFromCatalog(request.arrivalNanos())
                             ? ErrorCode.OVERLOADED

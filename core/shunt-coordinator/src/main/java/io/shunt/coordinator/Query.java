@@ -1,5 +1,6 @@
 package io.shunt.coordinator;
 
+import static io.shunt.coordinator.RequestTimeline.NOT_REACHED;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -374,6 +375,43 @@ abstract sealed class Query permits Screen, Sweep {
     /** Returns whether each listed row of the result carries its scan. */
     boolean includesScans() {
         return false;
+    }
+
+    final RequestTimeline buildTimeline(ClientRequest request, boolean isAnswered, long nowNanos) {
+        long readNanos = isSweep() && !isInputKnown() ? NOT_REACHED : arrivalNanos;
+        long scoredNanos = arrivalNanos;
+        long joinedNanos = isJoined() ? arrivalNanos : NOT_REACHED;
+        Attempt awaited = null;
+        for (Attempt attempt : history.getAttempts()) {
+            boolean isAwaited = attempt.state == Attempt.State.RUNNING
+                    && !attempt.duplicated
+                    && (attempt.pendingRead != null ? !isInputKnown() : !attempt.isSatisfied());
+            if (isAwaited && awaited == null) {
+                awaited = attempt;
+            }
+            if (attempt.readRowCount > 0) {
+                readNanos = Math.max(readNanos, attempt.firstReplyNanos);
+            }
+            long usefulUntilNanos =
+                    isAwaited ? nowNanos : attempt.committedRowCount > 0 ? attempt.rowsReceivedAtNanos : arrivalNanos;
+            if (attempt.joins()) {
+                joinedNanos = Math.max(joinedNanos, usefulUntilNanos);
+            } else {
+                scoredNanos = Math.max(scoredNanos, usefulUntilNanos);
+            }
+        }
+        return new RequestTimeline(
+                request.message(),
+                isAnswered,
+                request.getSentNanos(),
+                request.arrivalNanos(),
+                pin == null ? NOT_REACHED : pinnedAtNanos,
+                readNanos,
+                scoredNanos,
+                joinedNanos,
+                nowNanos,
+                awaited == null ? null : awaited.link.node.getId(),
+                awaited == null ? NOT_REACHED : awaited.startNanos);
     }
 
     /** Returns the trace with times since the arrival of {@code request}. */

@@ -4,4 +4,7 @@ package io.shunt.coordinator;
 @FunctionalInterface
 public interface QueryObserver {
     void onQueryEnded(EndedQuery query);
+
+    /** Receives each request that is {@linkplain RequestTimeline#isSlow slow}, even if it was cancelled or never admitted. */
+    default void onSlowRequest(RequestTimeline timeline) {}
 }

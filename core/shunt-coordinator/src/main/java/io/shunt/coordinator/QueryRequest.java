@@ -99,6 +99,9 @@ sealed class QueryRequest implements EndedQuery permits ScreenRequest {
     }
 
     final void end(long nowNanos) {
+        if (RequestTimeline.isSlow(client.message(), failure == null, nowNanos - client.getSentNanos())) {
+            query.scheduler.reportSlowRequest(query.buildTimeline(client, failure == null, nowNanos));
+        }
         finalRuleVersion = getRuleVersion();
         finalReplanCount = getReplanCount();
         endNanos = nowNanos;

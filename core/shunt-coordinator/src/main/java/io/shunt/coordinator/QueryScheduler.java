@@ -184,6 +184,10 @@ final class QueryScheduler {
         }
     }
 
+    void reportSlowRequest(RequestTimeline timeline) {
+        observers.forEach(observer -> observer.onSlowRequest(timeline));
+    }
+
     void checkInvariants() {
         startedQueries.stream().filter(Query::isRunning).forEach(query -> query.pipeline.checkInvariants());
     }

@@ -2,6 +2,7 @@ package io.shunt.transport;
 
 import io.shunt.protocol.Component;
 import io.shunt.protocol.Metrics;
+import io.shunt.protocol.PacketCounter;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.Envelope;
 import java.nio.ByteBuffer;
@@ -22,7 +23,7 @@ record NetworkContext(
         MemoryBudget receiveBudget,
         LongAdder sentFrameCount,
         LongAdder sentByteCount,
-        LongAdder flushCount,
+        PacketCounter packets,
         LongAdder receivedFrameCount,
         LongAdder droppedFrameCount,
         LongAdder failedHandshakeCount,
@@ -42,7 +43,7 @@ record NetworkContext(
                 new MemoryBudget(bufferLimitBytes),
                 metrics.getCounter("transport_frames_sent_total"),
                 metrics.getCounter("transport_bytes_sent_total"),
-                metrics.getCounter("transport_flushes_total"),
+                new PacketCounter(metrics),
                 metrics.getCounter("transport_frames_received_total"),
                 metrics.getCounter("transport_frames_dropped_total"),
                 metrics.getCounter("transport_handshakes_failed_total"),

@@ -2,6 +2,7 @@ package io.shunt.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.shunt.protocol.wire.Envelope;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -42,6 +43,9 @@ final class SendBuffer {
             return false;
         }
         ByteBuf chunk = chunks.peekLast();
+        if (chunk == null && frame.payload() instanceof Envelope envelope) {
+            network.packets().countPacket(envelope);
+        }
         if (chunk == null || chunk.writableBytes() < size) {
             int chunkBytes = chunk == null ? MIN_CHUNK_BYTES : Math.min(MAX_CHUNK_BYTES, 4 * chunk.capacity());
             chunk = Sockets.ALLOCATOR.directBuffer(Math.max(size, chunkBytes));
@@ -60,7 +64,7 @@ final class SendBuffer {
             int capacity = chunk.capacity();
             var _ = channel.write(chunk).addListener(_ -> release(capacity));
         }
-        network.flushCount().increment();
+
         channel.flush();
     }
 

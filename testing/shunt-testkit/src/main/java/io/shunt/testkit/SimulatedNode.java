@@ -5,6 +5,7 @@ import io.shunt.protocol.Component;
 import io.shunt.protocol.Metrics;
 import io.shunt.protocol.Network;
 import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.PacketCounter;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Envelope;
@@ -30,7 +31,7 @@ public final class SimulatedNode implements Network {
     private final Map<String, OutboundPeer> peerById = new HashMap<>();
     private final List<Socket> sockets = new ArrayList<>();
 
-    private final LongAdder flushCounter;
+    private final PacketCounter packetCounter;
     private final LongAdder frameCounter;
 
     private List<Component> components = List.of();
@@ -42,7 +43,7 @@ public final class SimulatedNode implements Network {
         this.tokenHash = tokenHash;
         loop = new SimulatedEventLoop(scheduler);
         context = new NodeContext(id, loop, this, new Metrics());
-        flushCounter = context.metrics().getCounter("transport_flushes_total");
+        packetCounter = new PacketCounter(context.metrics());
         frameCounter = context.metrics().getCounter("transport_frames_sent_total");
     }
 
@@ -128,9 +129,9 @@ public final class SimulatedNode implements Network {
     }
 
     /** Updates the counters that the real transport has under the same names. */
-    void countPacket(int messageCount) {
-        flushCounter.increment();
-        frameCounter.add(messageCount);
+    void countPacket(List<Envelope> packet) {
+        packetCounter.countPacket(packet.getFirst());
+        frameCounter.add(packet.size());
     }
 
     void register(Socket socket) {

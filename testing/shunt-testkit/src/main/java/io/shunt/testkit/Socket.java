@@ -72,7 +72,7 @@ final class Socket implements Peer {
         List<Envelope> packet = outbox;
         outbox = new ArrayList<>();
         consumeCpu(network.getCosts().sendPacketNanos(), packet);
-        owner.countPacket(packet.size());
+        owner.countPacket(packet);
         long sentNanos = owner.getLoop().nanoTime();
         packet.removeIf(envelope -> !network.admit(remote, owner.getId(), envelope, sentNanos));
         if (!packet.isEmpty()) {

@@ -1,0 +1,43 @@
+package io.shunt.protocol;
+
+import io.shunt.protocol.wire.Envelope;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Counts the packets that a node sends, in total and by the kind of their first message. Not thread-safe. */
+public final class PacketCounter {
+    private final Metrics metrics;
+    private final LongAdder totalCount;
+    private final Map<Enum<?>, LongAdder> countByKind = new HashMap<>();
+
+    public PacketCounter(Metrics metrics) {
+        this.metrics = metrics;
+        totalCount = metrics.getCounter("transport_flushes_total");
+    }
+
+    public void countPacket(Envelope firstMessage) {
+        totalCount.increment();
+        countByKind
+                .computeIfAbsent(getKind(firstMessage), kind -> {
+                    String purpose = (firstMessage.getKindCase() + "." + kind).toLowerCase(Locale.ROOT);
+                    return metrics.getCounter("transport_packets_total{purpose=\"" + purpose + "\"}");
+                })
+                .increment();
+    }
+
+    private static Enum<?> getKind(Envelope envelope) {
+        return switch (envelope.getKindCase()) {
+            case CLIENT ->
+                envelope.getClient().hasRequest()
+                        ? envelope.getClient().getRequest().getKindCase()
+                        : envelope.getClient().getKindCase();
+            case EXECUTION -> envelope.getExecution().getKindCase();
+            case STORAGE -> envelope.getStorage().getKindCase();
+            case CATALOG -> envelope.getCatalog().getKindCase();
+            case ADMIN -> envelope.getAdmin().getKindCase();
+            default -> envelope.getKindCase();
+        };
+    }
+}
