@@ -233,6 +233,11 @@
         <artifactId>agrona</artifactId>
         <version>2.6.0</version>
       </dependency>
+      <dependency>
+        <groupId>com.ibm.icu</groupId>
+        <artifactId>icu4j</artifactId>
+        <version>78.3</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 
