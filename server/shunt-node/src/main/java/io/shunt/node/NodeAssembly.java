@@ -2,6 +2,7 @@ package io.shunt.node;
 
 import io.shunt.catalog.CatalogClient;
 import io.shunt.catalog.CatalogReplica;
+import io.shunt.catalog.CatalogWitness;
 import io.shunt.catalog.RuleSubscription;
 import io.shunt.catalog.TopologySubscription;
 import io.shunt.coordinator.Coordinator;
@@ -21,6 +22,7 @@ import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.storage.Disk;
 import io.shunt.storage.QuorumWriter;
 import io.shunt.storage.ScanReplica;
@@ -64,6 +66,10 @@ public final class NodeAssembly implements Component {
             case INTAKE -> assembleWorker(member, createScanReplica(), null);
             case RULE, MIXED -> assembleWorker(member, null, createRuleSubscription(member));
             case NODE_ROLE_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("role=" + member.role());
+        }
+        if (member.role() != NodeRole.CATALOG) {
+            add(new CatalogWitness(
+                    this.context.loop(), resources.openWitnessStore(), resources.createExecutor("witness")));
         }
     }
 

@@ -2,6 +2,7 @@ package io.shunt.node;
 
 import io.shunt.catalog.IndexCache;
 import io.shunt.catalog.ReplicatedLog;
+import io.shunt.catalog.WitnessStore;
 import io.shunt.coordinator.QueryObserver;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.NodeContext;
@@ -33,6 +34,11 @@ public interface NodeResources {
 
     /** Returns a catalog replica's log. */
     ReplicatedLog openLog(NodeContext context) throws IOException;
+
+    /** Returns the store of a node outside the catalog. */
+    default WitnessStore openWitnessStore() throws IOException {
+        return new WitnessStore.InMemory();
+    }
 
     default IndexCache getIndexCache() {
         return IndexCache.NONE;

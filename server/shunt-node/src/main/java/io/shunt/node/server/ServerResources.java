@@ -1,12 +1,15 @@
 package io.shunt.node.server;
 
 import io.shunt.catalog.ReplicatedLog;
+import io.shunt.catalog.WitnessFile;
+import io.shunt.catalog.WitnessStore;
 import io.shunt.coordinator.QueryObserver;
 import io.shunt.decisionlog.DecisionLog;
 import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.node.fault.SlowDisk;
 import io.shunt.protocol.BackgroundExecutor;
+import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Processor;
@@ -53,6 +56,12 @@ final class ServerResources extends ThreadResources {
     @Override
     public ReplicatedLog openLog(NodeContext context) throws IOException {
         return register(new RatisLog(context, options.dataDirectory().resolve("catalog"), options.trustsCatalogDisk()));
+    }
+
+    @Override
+    public WitnessStore openWitnessStore() throws IOException {
+        DurableFiles.createDirectories(options.dataDirectory());
+        return new WitnessFile(options.dataDirectory().resolve("witness"));
     }
 
     @Override

@@ -1,0 +1,167 @@
+package io.shunt.catalog;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.protocol.BackgroundExecutor;
+import io.shunt.protocol.Component;
+import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.Peer;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.LogPosition;
+import io.shunt.protocol.wire.WitnessMessage;
+import io.shunt.protocol.wire.WitnessRecord;
+import io.shunt.protocol.wire.WitnessReply;
+import io.shunt.protocol.wire.WitnessRequest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs on every node outside the catalog, and durably records how far the catalog has come. To the catalog's log it is
+ * a Raft voter that stores one position instead of entries. See models/rejoin.pml.
+ */
+public final class CatalogWitness implements Component {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogWitness.class);
+    private static final long WRITE_RETRY_DELAY_NANOS = SECONDS.toNanos(5);
+
+    /** Further requests are dropped, and their senders repeat them. */
+    private static final int MAX_PENDING_REPLY_COUNT = 64;
+
+    private final EventLoop loop;
+    private final WitnessStore store;
+    private final BackgroundExecutor background;
+
+    /** The replies that wait for the next write to start and finish. */
+    private final List<Runnable> pendingReplies = new ArrayList<>();
+
+    private WitnessRecord record;
+    private WitnessRecord durableRecord;
+    private long grantedVoteId;
+    private boolean isWriting;
+
+    public CatalogWitness(EventLoop loop, WitnessStore store, BackgroundExecutor background) throws IOException {
+        this.loop = loop;
+        this.store = store;
+        this.background = background;
+        record = store.readRecord();
+        durableRecord = record;
+    }
+
+    @Override
+    public void onTopology(Topology topology) {
+        ClusterState state = topology.getState();
+        if (state.getEpoch() > 0 && state.getCatalogId() != record.getTopology().getCatalogId()) {
+            record = record.toBuilder().setTopology(state).clearPosition().build();
+        } else if (state.getEpoch() > record.getTopology().getEpoch()) {
+            record = record.toBuilder().setTopology(state).build();
+        }
+        flushRecord();
+    }
+
+    @Override
+    public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
+        if (envelope.hasCatalog()) {
+            CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
+            if (raiseVersion(Math.max(
+                    message.getAnnouncement().getHeadVersion(),
+                    message.getPinReply().getPosition().getActiveVersion()))) {
+                flushRecord();
+            }
+        } else if (envelope.getWitness().hasRequest()) {
+            answerRequest(sender, envelope.getWitness().getRequest());
+        }
+    }
+
+    private boolean raiseVersion(long version) {
+        boolean isHigher = version > record.getHighestVersion();
+        if (isHigher) {
+            record = record.toBuilder().setHighestVersion(version).build();
+        }
+        return isHigher;
+    }
+
+    private void answerRequest(Peer replica, WitnessRequest request) {
+        if (request.getCatalogId() != record.getTopology().getCatalogId()
+                || pendingReplies.size() >= MAX_PENDING_REPLY_COUNT) {
+            return;
+        }
+        raiseVersion(request.getHeadVersion());
+        WitnessReply.Builder reply = WitnessReply.newBuilder()
+                .setId(request.getId())
+                .setIsGranted(applyRequest(request))
+                .setPosition(record.getPosition())
+                .setEpoch(record.getTopology().getEpoch());
+        pendingReplies.add(() -> replica.send(Envelope.newBuilder()
+                .setWitness(WitnessMessage.newBuilder().setReply(reply))
+                .build()));
+        flushRecord();
+    }
+
+    /** A witness without a position may have lost one, so it grants nothing but a leader's request to store one. */
+    private boolean applyRequest(WitnessRequest request) {
+        return switch (request.getKindCase()) {
+            case STORE -> storePosition(request.getStore());
+            case VOTE -> record.hasPosition() && grantVote(request.getId(), request.getVote());
+            case KIND_NOT_SET -> record.hasPosition();
+        };
+    }
+
+    private boolean storePosition(LogPosition position) {
+        if (position.getCurrentTerm() < record.getPosition().getCurrentTerm()) {
+            return false;
+        }
+        record = record.toBuilder()
+                .setPosition(LogPositions.merge(record.getPosition(), position))
+                .build();
+        return true;
+    }
+
+    private boolean grantVote(long requestId, LogPosition candidate) {
+        LogPosition position = record.getPosition();
+        if (candidate.getCurrentTerm() > position.getCurrentTerm() && LogPositions.coversEntry(candidate, position)) {
+            record = record.toBuilder()
+                    .setPosition(position.toBuilder().setCurrentTerm(candidate.getCurrentTerm()))
+                    .build();
+            grantedVoteId = requestId;
+        }
+        return requestId == grantedVoteId;
+    }
+
+    private void flushRecord() {
+        if (isWriting) {
+            return;
+        }
+        List<Runnable> replies = List.copyOf(pendingReplies);
+        pendingReplies.clear();
+        if (record.equals(durableRecord)) {
+            replies.forEach(Runnable::run);
+            return;
+        }
+        isWriting = true;
+        WitnessRecord newRecord = record;
+        background.submit(
+                () -> {
+                    store.writeRecord(newRecord);
+                    return newRecord;
+                },
+                writtenRecord -> {
+                    durableRecord = writtenRecord;
+                    replies.forEach(Runnable::run);
+                    endWrite();
+                },
+                exception -> {
+                    LOG.error("cannot write the witness record; this node does not count as a witness", exception);
+                    loop.schedule(WRITE_RETRY_DELAY_NANOS, this::endWrite);
+                });
+    }
+
+    private void endWrite() {
+        isWriting = false;
+        flushRecord();
+    }
+}
