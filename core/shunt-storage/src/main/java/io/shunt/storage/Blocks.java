@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
- * The checksummed unit of every file. The magic number holds the format version and bytes that UTF-8 never has, so a
+ * The checksummed unit of every file. The magic number holds the type of the block and bytes that UTF-8 never has, so a
  * reader can find the next block after a damaged one, and a scan's text cannot imitate a block.
  *
  * <pre>
@@ -14,7 +14,18 @@ import java.util.zip.CRC32C;
 final class Blocks {
     static final int HEADER_BYTES = 32;
 
-    private static final int MAGIC = 0x01_53_FE_FF;
+    /** Rows in a segment, or the content of a state file. Format version 1 has no other type. */
+    static final byte DATA = 1;
+    /** Fills a segment up to a page boundary. */
+    static final byte PADDING = 2;
+    /** Ends a segment. */
+    static final byte SEAL = 3;
+
+    static final byte JOURNAL_ENTRY = 4;
+
+    private static final int MAGIC = 0x53_FE_FF;
+    private static final int MAGIC_MASK = 0xFF_FF_FF;
+    private static final int TYPE_OFFSET = 3;
     private static final int CHECKSUM_OFFSET = 4;
     private static final int LENGTH_OFFSET = 8;
     private static final int UPTIME_OFFSET = 12;
@@ -35,15 +46,29 @@ final class Blocks {
     static byte[] encode(byte[] content) {
         byte[] block = new byte[HEADER_BYTES + content.length];
         System.arraycopy(content, 0, block, HEADER_BYTES, content.length);
-        writeHeader(block, 0, block.length, new Timestamp(0, 0));
+        writeHeader(block, 0, DATA, block.length);
         return block;
     }
 
-    /** Returns consecutive blocks that hold the rows of {@code buffer}, to be written at {@code commitOffset}. */
-    static byte[] encodeRows(RowBuffer buffer, int commitOffset, Timestamp timestamp) {
+    /** Returns the last block of a segment whose commits end at {@code committedLength}. */
+    static byte[] encodeSeal(int committedLength) {
+        byte[] block = new byte[HEADER_BYTES];
+        Bytes.putInt(block, COMMIT_OFFSET, committedLength);
+        writeHeader(block, 0, SEAL, block.length);
+        return block;
+    }
+
+    /**
+     * Returns consecutive blocks that hold the rows of {@code buffer}, to be written at {@code commitOffset}.
+     *
+     * @param padded whether the blocks must end at a page boundary
+     */
+    static byte[] encodeRows(RowBuffer buffer, int commitOffset, Timestamp timestamp, boolean padded) {
         byte[] rows = buffer.getArray();
         int maxBlockCount = Math.ceilDiv(buffer.getSize(), TARGET_CONTENT_BYTES);
-        byte[] blocks = new byte[buffer.getSize() + maxBlockCount * HEADER_BYTES];
+        int maxLength = buffer.getSize() + maxBlockCount * HEADER_BYTES;
+        byte[] blocks =
+                new byte[padded ? alignToPage(commitOffset + maxLength + HEADER_BYTES) - commitOffset : maxLength];
         int blockOffset = 0;
         for (int start = 0; start < buffer.getSize(); ) {
             // The copy streams rows that another thread wrote into the cache, where following their lengths is cheap.
@@ -60,17 +85,27 @@ final class Blocks {
                     blockOffset + HEADER_BYTES + copiedLength,
                     end - start - copiedLength);
             Bytes.putInt(blocks, blockOffset + COMMIT_OFFSET, commitOffset);
-            writeHeader(blocks, blockOffset, HEADER_BYTES + end - start, timestamp);
+            Bytes.putLong(blocks, blockOffset + UPTIME_OFFSET, timestamp.uptimeMillis());
+            Bytes.putLong(blocks, blockOffset + WALL_TIME_OFFSET, timestamp.wallTimeMillis());
+            writeHeader(blocks, blockOffset, DATA, HEADER_BYTES + end - start);
             blockOffset += getLength(blocks, blockOffset);
             start = end;
         }
+        if (padded) {
+            writeHeader(blocks, blockOffset, PADDING, blocks.length - blockOffset);
+            return blocks;
+        }
         return blockOffset == blocks.length ? blocks : Arrays.copyOf(blocks, blockOffset);
+    }
+
+    static int alignToPage(int offset) {
+        return Math.ceilDiv(offset, Disk.PAGE_BYTES) * Disk.PAGE_BYTES;
     }
 
     /** Returns the offset of the first intact block at or after {@code fromOffset}, or -1. */
     static int findBlock(byte[] data, int fromOffset) {
         for (int offset = fromOffset; offset <= data.length - HEADER_BYTES; offset++) {
-            if (Bytes.getInt(data, offset) == MAGIC) {
+            if ((Bytes.getInt(data, offset) & MAGIC_MASK) == MAGIC) {
                 int length = getLength(data, offset);
                 if (length >= HEADER_BYTES
                         && length <= data.length - offset
@@ -82,11 +117,20 @@ final class Blocks {
         return -1;
     }
 
+    static byte getType(byte[] data, int offset) {
+        return data[offset + TYPE_OFFSET];
+    }
+
+    /** Returns the offset of the first row of a segment's block, or the end of the block if it has no rows. */
+    static int getRowsOffset(byte[] data, int offset) {
+        return offset + (getType(data, offset) == DATA ? HEADER_BYTES : getLength(data, offset));
+    }
+
     static int getLength(byte[] data, int offset) {
         return Bytes.getInt(data, offset + LENGTH_OFFSET);
     }
 
-    /** Returns the file offset of the commit that wrote a block. Everything before it had been synced. */
+    /** Returns the file offset of the commit that wrote a block. Everything before it was durable. */
     static int getCommitOffset(byte[] data, int offset) {
         return Bytes.getInt(data, offset + COMMIT_OFFSET);
     }
@@ -96,17 +140,18 @@ final class Blocks {
                 Bytes.getLong(data, offset + UPTIME_OFFSET), Bytes.getLong(data, offset + WALL_TIME_OFFSET));
     }
 
-    private static void writeHeader(byte[] data, int offset, int length, Timestamp timestamp) {
+    /** Completes the block at {@code offset}, whose other bytes are final. */
+    static void writeHeader(byte[] data, int offset, byte type, int length) {
         Bytes.putInt(data, offset, MAGIC);
+        data[offset + TYPE_OFFSET] = type;
         Bytes.putInt(data, offset + LENGTH_OFFSET, length);
-        Bytes.putLong(data, offset + UPTIME_OFFSET, timestamp.uptimeMillis());
-        Bytes.putLong(data, offset + WALL_TIME_OFFSET, timestamp.wallTimeMillis());
         Bytes.putInt(data, offset + CHECKSUM_OFFSET, computeChecksum(data, offset));
     }
 
     private static int computeChecksum(byte[] data, int offset) {
         var checksum = new CRC32C();
         checksum.update(data, offset + LENGTH_OFFSET, getLength(data, offset) - LENGTH_OFFSET);
-        return (int) checksum.getValue();
+        // Covers the type too, and leaves the checksums of format version 1 valid.
+        return (int) checksum.getValue() + getType(data, offset) - DATA;
     }
 }

@@ -3,15 +3,23 @@ package io.shunt.storage;
 import java.io.IOException;
 import java.util.List;
 
-/** A flat directory of files. Calls block. One thread may modify the disk while another calls {@link #read}. */
+/** A flat directory of files. Calls block. One thread may modify the disk while another reads it. */
 public interface Disk {
+    /** The unit of writes to the device. Power loss can garble every page that was written to since the last sync. */
+    int PAGE_BYTES = 4 << 10;
+
     /** Returns the file names in ascending order. */
     List<String> listFiles() throws IOException;
 
-    /** Reads {@code length} bytes, or fewer at the end of the file. A file can end with zeros that nobody wrote. */
+    int getLength(String name) throws IOException;
+
+    /** Reads {@code length} bytes, or fewer at the end of the file. */
     byte[] read(String name, int offset, int length) throws IOException;
 
-    /** Writes {@code content} at {@code offset}, and creates the file if necessary. Later bytes become undefined. */
+    /** Like {@link #read} at offset 0, but from the device, whose damage the page cache can hide. */
+    byte[] readUncached(String name, int length) throws IOException;
+
+    /** Writes {@code content} at {@code offset}, and creates the file if necessary. */
     void write(String name, int offset, byte[] content) throws IOException;
 
     /** Makes the content and the directory entry of a file survive power loss. */

@@ -7,32 +7,37 @@ import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.StoreState;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The purge watermark and the incarnations of each group. Values only rise, and each change is saved at once. */
+/** The purge watermark, the manifest of the segments and the incarnations of each group. Each change is saved at once. */
 final class DurableState {
     private static final Logger LOG = LoggerFactory.getLogger(DurableState.class);
 
+    /** Whoever changes it calls {@link #markDirty}. */
+    final SegmentManifest manifest = new SegmentManifest();
+
     private final EventLoop loop;
-    private final Disk disk;
+    private final StateFiles files;
     private final BackgroundExecutor writeExecutor;
     private final Runnable onSaved;
     private final Map<Integer, List<Long>> incarnationsByGroup = new TreeMap<>();
+    private final Set<Integer> groupIdsWithLostRows = new HashSet<>();
     private long watermarkSecond;
-    private long savedWatermarkSecond;
     private boolean dirty;
     private boolean saving;
     private @Nullable String failure;
 
     /** Calls {@code onSaved} whenever every change has become durable. */
-    DurableState(EventLoop loop, Disk disk, BackgroundExecutor writeExecutor, Runnable onSaved) {
+    DurableState(EventLoop loop, StateFiles files, BackgroundExecutor writeExecutor, Runnable onSaved) {
         this.loop = loop;
-        this.disk = disk;
+        this.files = files;
         this.writeExecutor = writeExecutor;
         this.onSaved = onSaved;
     }
@@ -41,7 +46,13 @@ final class DurableState {
     void restore(List<StoreState> copies) {
         for (StoreState copy : copies) {
             watermarkSecond = Math.max(watermarkSecond, copy.getWatermarkSecond());
-            copy.getGroupsList().forEach(group -> mergeIncarnations(group.getGroupId(), group.getIncarnationsList()));
+            manifest.merge(copy);
+            for (GroupState group : copy.getGroupsList()) {
+                mergeIncarnations(group.getGroupId(), group.getIncarnationsList());
+                if (group.getLostRows()) {
+                    groupIdsWithLostRows.add(group.getGroupId());
+                }
+            }
         }
         markDirty();
     }
@@ -59,10 +70,6 @@ final class DurableState {
     /** Returns the epoch second before which this node may lack confirmed rows. */
     long getWatermarkSecond() {
         return watermarkSecond;
-    }
-
-    long getSavedWatermarkSecond() {
-        return savedWatermarkSecond;
     }
 
     void raiseWatermark(long epochSecond) {
@@ -87,6 +94,16 @@ final class DurableState {
         }
     }
 
+    boolean hasLostRows(int groupId) {
+        return groupIdsWithLostRows.contains(groupId);
+    }
+
+    void setLostRows(int groupId, boolean lostRows) {
+        if (lostRows ? groupIdsWithLostRows.add(groupId) : groupIdsWithLostRows.remove(groupId)) {
+            markDirty();
+        }
+    }
+
     private boolean mergeIncarnations(int groupId, List<Long> incarnations) {
         List<Long> known = incarnationsByGroup.getOrDefault(groupId, List.of());
         List<Long> merged = new ArrayList<>(incarnations);
@@ -97,7 +114,7 @@ final class DurableState {
         return !merged.equals(known);
     }
 
-    private void markDirty() {
+    void markDirty() {
         if (isSaved()) {
             loop.execute(this::save);
         }
@@ -110,15 +127,18 @@ final class DurableState {
         StoreState.Builder builder = StoreState.newBuilder()
                 .setFormatVersion(StateFiles.FORMAT_VERSION)
                 .setWatermarkSecond(watermarkSecond);
-        incarnationsByGroup.forEach((groupId, incarnations) ->
-                builder.addGroups(GroupState.newBuilder().setGroupId(groupId).addAllIncarnations(incarnations)));
+        incarnationsByGroup.forEach((groupId, incarnations) -> builder.addGroups(GroupState.newBuilder()
+                .setGroupId(groupId)
+                .addAllIncarnations(incarnations)
+                .setLostRows(hasLostRows(groupId))));
+        manifest.writeTo(builder);
         StoreState state = builder.build();
         writeExecutor.submit(
                 () -> {
-                    StateFiles.write(disk, state);
-                    return state.getWatermarkSecond();
+                    files.write(state);
+                    return state;
                 },
-                this::finishSave,
+                _ -> finishSave(),
                 exception -> {
                     if (failure == null) {
                         LOG.error("Cannot write the state files; retrying", exception);
@@ -128,10 +148,9 @@ final class DurableState {
                 });
     }
 
-    private void finishSave(long writtenWatermarkSecond) {
+    private void finishSave() {
         saving = false;
         failure = null;
-        savedWatermarkSecond = writtenWatermarkSecond;
         if (dirty) {
             save();
         } else {

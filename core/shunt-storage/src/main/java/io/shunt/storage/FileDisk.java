@@ -4,29 +4,30 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.util.Objects.requireNonNull;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/**
- * A {@link Disk} in a directory of the file system. It keeps the last written file open, and extends it with zeros ahead
- * of the writes, so that most syncs change no metadata. See journal/scan-commit.md.
- */
+/** A {@link Disk} in a directory of the file system. */
 public final class FileDisk implements Disk {
-    private static final int MAX_EXTENSION_BYTES = 256 << 10;
+    /** A commit writes to a segment and to the journal. */
+    private static final int MAX_OPEN_FILE_COUNT = 2;
 
-    private final ByteBuffer zeros = ByteBuffer.allocateDirect(MAX_EXTENSION_BYTES);
     private final Path directory;
-    private @Nullable BulkFileWriter openWriter;
-    private String openName = "";
-    private long openLength;
-    private boolean directorySynced;
+    /** In order of last use. */
+    private final SequencedMap<String, BulkFileWriter> writerByName = new LinkedHashMap<>();
+    /** The open files whose directory entry is known to be durable. */
+    private final Set<String> syncedNames = new HashSet<>();
 
     /** Creates {@code directory} if it is missing. */
     public FileDisk(Path directory) throws IOException {
@@ -52,46 +53,62 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public void write(String name, int offset, byte[] content) throws IOException {
-        BulkFileWriter writer = openFile(name);
-        writer.write(ByteBuffer.wrap(content), offset);
-        int end = offset + content.length;
-        if (end > openLength) {
-            // After a large write, zeros would double the bytes and spare few syncs their metadata.
-            int zeroCount = content.length >= BulkFileWriter.MIN_DIRECT_BYTES ? 0 : Math.min(end, MAX_EXTENSION_BYTES);
-            openLength = (long) end + writer.getChannel().write(zeros.clear().limit(zeroCount), end);
+    public byte[] readUncached(String name, int length) throws IOException {
+        try (FileChannel channel = DirectIo.openChannel(directory.resolve(name), READ)) {
+            byte[] content = new byte[Math.clamp(channel.size(), 0, length)];
+            for (int offset = 0; offset < content.length; ) {
+                ByteBuffer buffer = DirectIo.getBuffer();
+                int readLength = Math.min(channel.read(buffer, offset), content.length - offset);
+                if (readLength < 0) {
+                    throw new EOFException("file %s ends at offset=%d".formatted(name, offset));
+                }
+                buffer.get(0, content, offset, readLength);
+                offset += readLength;
+            }
+            return content;
         }
+    }
+
+    @Override
+    public int getLength(String name) throws IOException {
+        return Math.toIntExact(Files.size(directory.resolve(name)));
+    }
+
+    @Override
+    public void write(String name, int offset, byte[] content) throws IOException {
+        openFile(name).write(ByteBuffer.wrap(content), offset);
     }
 
     @Override
     public void sync(String name) throws IOException {
         openFile(name).getChannel().force(false);
-        if (!directorySynced) {
+        if (!syncedNames.contains(name)) {
             syncDirectory(directory);
-            directorySynced = true;
+            syncedNames.add(name);
         }
     }
 
     @Override
     public void delete(String name) throws IOException {
-        closeFile();
+        closeFile(name);
         Files.deleteIfExists(directory.resolve(name));
     }
 
     private BulkFileWriter openFile(String name) throws IOException {
-        if (openWriter == null || !openName.equals(name)) {
-            closeFile();
-            openWriter = new BulkFileWriter(directory.resolve(name), CREATE);
-            openName = name;
-            directorySynced = false;
-            openLength = openWriter.getChannel().size();
+        BulkFileWriter writer = writerByName.get(name);
+        if (writer == null) {
+            if (writerByName.size() == MAX_OPEN_FILE_COUNT) {
+                closeFile(writerByName.firstEntry().getKey());
+            }
+            writer = new BulkFileWriter(directory.resolve(name), CREATE);
         }
-        return openWriter;
+        writerByName.putLast(name, writer);
+        return writer;
     }
 
-    private void closeFile() throws IOException {
-        BulkFileWriter writer = openWriter;
-        openWriter = null;
+    private void closeFile(String name) throws IOException {
+        syncedNames.remove(name);
+        BulkFileWriter writer = writerByName.remove(name);
         if (writer != null) {
             writer.close();
         }

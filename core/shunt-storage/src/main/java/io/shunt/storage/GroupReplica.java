@@ -45,6 +45,7 @@ final class GroupReplica implements Merge.Owner {
     private final EventLoop loop;
     private final ScanStore store;
     private final PageReader reader;
+    private final Runnable onReady;
     private final int ownIndex;
     private final LongAdder repairedRowCounter;
     private final List<NavigableMap<Long, RowDigest>> mergedDigestsByPeer = new ArrayList<>();
@@ -58,21 +59,26 @@ final class GroupReplica implements Merge.Owner {
     private boolean announced;
     private boolean ready;
     private boolean suspect;
-    private boolean lostRows;
+    /** Whether neither this disk nor any peer so far knows an earlier incarnation. */
+    private boolean isFirstIncarnation;
+    /** Whether the group was added while the node was serving another, so that a lack of state is expected. */
+    private boolean isAddedGroup;
+
     private long mergedRowCount;
     private @Nullable Merge merge;
     private int lastPeerIndex;
-    /** The peers whose merge failed since the last timer, as a bit mask. */
+    /** The peers that were suspect or whose merge failed since the last timer, as a bit mask. */
     private int failedPeers;
 
     private Cancellable timer = () -> {};
 
-    GroupReplica(NodeContext context, ScanStore store, PageReader reader, ReplicaGroup group) {
+    GroupReplica(NodeContext context, ScanStore store, PageReader reader, ReplicaGroup group, Runnable onReady) {
         this.context = context;
         this.loop = context.loop();
         this.store = store;
         this.reader = reader;
         this.group = group;
+        this.onReady = onReady;
         this.ownIndex = group.getReplicasList().indexOf(context.nodeId());
         this.lastPeerIndex = ownIndex;
         this.recovery = new Recovery(group, loop.nanoTime());
@@ -80,9 +86,15 @@ final class GroupReplica implements Merge.Owner {
         group.getReplicasList().forEach(_ -> mergedDigestsByPeer.add(new TreeMap<>()));
     }
 
-    /** Starts a new incarnation on a store that was just opened, or for a group that was just learned. */
-    void open() {
-        if (getIncarnations().get(ownIndex) == 0) {
+    /**
+     * Starts a new incarnation on a store that was just opened, or for a group that was just learned.
+     *
+     * @param isNodeServing whether the node has recovered another group
+     */
+    void open(boolean isNodeServing) {
+        isAddedGroup = isNodeServing;
+        isFirstIncarnation = getIncarnations().get(ownIndex) == 0;
+        if (isFirstIncarnation) {
             suspect = true;
             restartRecovery();
         } else {
@@ -123,9 +135,15 @@ final class GroupReplica implements Merge.Owner {
 
     String describeRecovery() {
         String damagedFile = store.findDamagedFile();
-        if (group.getReplicasCount() == 1 && damagedFile != null) {
-            return "group %d has no other replica, and file %s is corrupt; delete it and restart to accept the loss"
-                    .formatted(group.getId(), damagedFile);
+        if (hasLostRows() && recovery.isWriteQuorumSuspect()) {
+            return ("group %d may have lost confirmed scans: %s, and too few other replicas are intact; "
+                            + "create the file scans/%s and restart to accept the loss")
+                    .formatted(
+                            group.getId(),
+                            damagedFile == null
+                                    ? "this disk is empty or old"
+                                    : "file " + damagedFile + " is corrupt or missing",
+                            ScanStore.ACCEPT_LOSS_FILE_NAME);
         }
         return "recovering group %d: %s; %d rows are copied and about %d remain"
                 .formatted(
@@ -165,7 +183,7 @@ final class GroupReplica implements Merge.Owner {
         if (peerIndex >= 0) {
             deferredRequests.put(peerIndex, request);
             if (announced
-                    && !ready
+                    && isStarting()
                     && request.getRequestId() == 0
                     && request.getIncarnations(ownIndex) != incarnation) {
                 // The peer has just started, so it missed the announcement.
@@ -200,25 +218,44 @@ final class GroupReplica implements Merge.Owner {
             announced = true;
             announceIncarnation();
         }
-        if (incarnation == 0 && recovery.isRegistered()) {
+        boolean isNewGroup = isAddedGroup && isFirstIncarnation;
+        if (incarnation == 0 && (isNewGroup ? recovery.knowsEarlierIncarnations() : recovery.isRegistered())) {
             startIncarnation();
             return;
         }
         if (ready || incarnation == 0 || merge != null || !store.isLoaded()) {
             return;
         }
-        boolean damaged = store.findDamagedFile() != null;
-        if (recovery.isComplete(lostRows || damaged, loop.nanoTime()) && !(damaged && group.getReplicasCount() == 1)) {
+        boolean lostRows = hasLostRows() && !isLossAccepted();
+        // A first incarnation has acknowledged nothing, so no read quorum relies on it for any row.
+        if (!isNewGroup && !recovery.isComplete(lostRows, loop.nanoTime())) {
+            startMerge(peerIndex -> recovery.needsMerge(peerIndex, lostRows) && (failedPeers & (1 << peerIndex)) == 0);
+        } else if (store.state.hasLostRows(group.getId())) {
+            store.state.setLostRows(group.getId(), false);
+        } else {
             LOG.info("Recovered group {} with {} rows copied from peers", group.getId(), mergedRowCount);
             ready = true;
             suspect = false;
-            lostRows = false;
+            isNewGroup = false;
             scheduleTimer();
-        } else {
-            startMerge(peerIndex -> recovery.isRegisteredWith(peerIndex)
-                    && !recovery.hasMerged(peerIndex)
-                    && (failedPeers & (1 << peerIndex)) == 0);
+            onReady.run();
         }
+    }
+
+    private boolean hasLostRows() {
+        return store.state.hasLostRows(group.getId()) || store.findDamagedFile() != null;
+    }
+
+    /** Returns whether the operator has accepted the loss, or every row from before this recovery has expired. */
+    private boolean isLossAccepted() {
+        return store.acceptsLoss()
+                || recovery.getElapsedNanos(loop.nanoTime())
+                        > MILLISECONDS.toNanos(store.window.getRetentionMillis() + RetentionWindow.MAX_FUTURE_MILLIS);
+    }
+
+    /** The replica of a new group can answer reads before it is registered. */
+    private boolean isStarting() {
+        return !ready || !recovery.isRegistered();
     }
 
     @Override
@@ -238,7 +275,8 @@ final class GroupReplica implements Merge.Owner {
         merge = null;
         if (succeeded) {
             recovery.recordMerge(endedMerge);
-        } else {
+        }
+        if (!succeeded || endedMerge.wasPeerSuspect()) {
             failedPeers |= 1 << endedMerge.peerIndex;
         }
         advance();
@@ -264,8 +302,10 @@ final class GroupReplica implements Merge.Owner {
         }
         store.state.raiseIncarnations(group.getId(), incarnations);
         long rememberedIncarnation = incarnations.get(ownIndex);
-        if (rememberedIncarnation > incarnation) {
-            lostRows = true;
+        if (rememberedIncarnation > incarnation
+                || (isFirstIncarnation && rememberedIncarnation != 0 && rememberedIncarnation != incarnation)) {
+            isFirstIncarnation = false;
+            store.state.setLostRows(group.getId(), true);
             startIncarnation();
         }
         return peerIndex;
@@ -285,7 +325,7 @@ final class GroupReplica implements Merge.Owner {
                 .addAllIncarnations(getIncarnations())
                 .setRequestId(request.getRequestId())
                 .setReady(isReady())
-                .setSuspect(!isReady() && (suspect || lostRows || store.findDamagedFile() != null));
+                .setSuspect(!isReady() && (suspect || hasLostRows()));
         if (request.hasRowQuery()) {
             readPage(request.getRowQuery(), page -> {
                 if (page != null) {
@@ -337,16 +377,16 @@ final class GroupReplica implements Merge.Owner {
 
     private void scheduleTimer() {
         timer.cancel();
-        long delayNanos = ready
-                ? loop.random().nextLong(REPAIR_INTERVAL_NANOS / 2, REPAIR_INTERVAL_NANOS * 3 / 2)
-                : RECOVERY_RETRY_NANOS;
+        long delayNanos = isStarting()
+                ? RECOVERY_RETRY_NANOS
+                : loop.random().nextLong(REPAIR_INTERVAL_NANOS / 2, REPAIR_INTERVAL_NANOS * 3 / 2);
         timer = loop.schedule(delayNanos, this::onTimer);
     }
 
     private void onTimer() {
         scheduleTimer();
         failedPeers = 0;
-        if (!ready) {
+        if (isStarting()) {
             if (announced) {
                 announceIncarnation();
             }

@@ -15,11 +15,18 @@ record IndexDelta(Segment segment, Map<Bucket.Id, Bucket> buckets) {
             if (start != end) {
                 delta.segment.gaps.put(baseOffset + end, baseOffset + start);
             }
-            delta.segment.corrupt = delta.segment.gaps.lowerKey(Blocks.getCommitOffset(data, start)) != null;
+            delta.segment.committedLength =
+                    Math.max(delta.segment.committedLength, Blocks.getCommitOffset(data, start));
+            delta.segment.sealed |= Blocks.getType(data, start) == Blocks.SEAL;
             end = start + Blocks.getLength(data, start);
-            delta.addBlock(data, start, end, Segment.toPosition(segmentId, baseOffset));
+            if (Blocks.getType(data, start) == Blocks.DATA) {
+                delta.addBlock(data, start, end, Segment.toPosition(segmentId, baseOffset));
+            }
         }
         delta.segment.length = baseOffset + end;
+        for (int offset = end; offset < data.length; offset++) {
+            delta.segment.hasTrailingGarbage |= data[offset] != 0;
+        }
         return delta;
     }
 
@@ -47,6 +54,7 @@ record IndexDelta(Segment segment, Map<Bucket.Id, Bucket> buckets) {
         Blocks.Timestamp timestamp = Blocks.getTimestamp(data, start);
         long leadMillis = Math.clamp(
                 NANOSECONDS.toMillis(maxEpochNanos) - timestamp.wallTimeMillis(), 0, RetentionWindow.MAX_FUTURE_MILLIS);
+        segment.intactBytes += end - start;
         segment.maxEpochSecond = Math.max(segment.maxEpochSecond, Rows.toEpochSecond(maxEpochNanos));
         segment.lastUptimeMillis = timestamp.uptimeMillis();
         segment.newestRowUptimeMillis = Math.max(segment.newestRowUptimeMillis, timestamp.uptimeMillis() + leadMillis);

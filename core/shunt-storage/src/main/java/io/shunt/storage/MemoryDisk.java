@@ -10,16 +10,21 @@ import java.util.random.RandomGenerator;
 
 /** A {@link Disk} for simulation, with power loss, corruption and a capacity. Not thread-safe. */
 public final class MemoryDisk implements Disk {
+    private static final int SECTOR_BYTES = 512;
+
     private static final class MemoryFile {
         byte[] content = new byte[0];
         int length;
         /** The length at the last sync, or -1 if the directory entry is not durable. */
         int syncedLength = -1;
-        /** The lowest offset written since the last sync. */
-        int dirtyOffset = Integer.MAX_VALUE;
+        /** The synced content of each page that was written since, by its offset. */
+        final Map<Integer, byte[]> syncedPageByOffset = new TreeMap<>();
     }
 
     private final Map<String, MemoryFile> files = new TreeMap<>();
+    /** The files that were deleted since the last sync. */
+    private final Map<String, MemoryFile> deletedFiles = new TreeMap<>();
+
     private long capacityBytes = Long.MAX_VALUE;
 
     @Override
@@ -35,6 +40,16 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
+    public byte[] readUncached(String name, int length) throws IOException {
+        return read(name, 0, length);
+    }
+
+    @Override
+    public int getLength(String name) throws IOException {
+        return getFile(name).length;
+    }
+
+    @Override
     public void write(String name, int offset, byte[] content) throws IOException {
         MemoryFile file = files.computeIfAbsent(name, _ -> new MemoryFile());
         int end = offset + content.length;
@@ -46,21 +61,28 @@ public final class MemoryDisk implements Disk {
         if (end > file.content.length) {
             file.content = Arrays.copyOf(file.content, end + file.length / 2);
         }
+        for (int page = offset - offset % PAGE_BYTES; page < end; page += PAGE_BYTES) {
+            file.syncedPageByOffset.computeIfAbsent(
+                    page, start -> Arrays.copyOfRange(file.content, start, start + PAGE_BYTES));
+        }
         System.arraycopy(content, 0, file.content, offset, content.length);
         file.length = Math.max(file.length, end);
-        file.dirtyOffset = Math.min(file.dirtyOffset, offset);
     }
 
     @Override
     public void sync(String name) throws IOException {
         MemoryFile file = getFile(name);
         file.syncedLength = file.length;
-        file.dirtyOffset = Integer.MAX_VALUE;
+        file.syncedPageByOffset.clear();
+        deletedFiles.clear();
     }
 
     @Override
     public void delete(String name) {
-        files.remove(name);
+        MemoryFile file = files.remove(name);
+        if (file != null) {
+            deletedFiles.put(name, file);
+        }
     }
 
     public long getUsedBytes() {
@@ -72,14 +94,34 @@ public final class MemoryDisk implements Disk {
         this.capacityBytes = capacityBytes;
     }
 
-    /** Drops the files that were never synced, and truncates each other file at a random unsynced byte. */
+    /**
+     * Undoes a random part of what was not synced. Each page that was written to ends up new, old, torn between the two,
+     * zeroed or garbled, which includes its bytes that were synced before.
+     */
     public void losePower(RandomGenerator random) {
-        files.values().removeIf(file -> file.syncedLength < 0);
+        deletedFiles.values().removeIf(_ -> random.nextBoolean());
+        deletedFiles.forEach(files::putIfAbsent);
+        deletedFiles.clear();
+        files.values().removeIf(file -> file.syncedLength < 0 && random.nextBoolean());
         for (MemoryFile file : files.values()) {
-            if (file.dirtyOffset < file.length) {
-                file.length = random.nextInt(file.dirtyOffset, file.length);
-                file.dirtyOffset = Integer.MAX_VALUE;
+            file.content = Arrays.copyOf(file.content, Blocks.alignToPage(file.length));
+            file.syncedPageByOffset.forEach((offset, page) -> {
+                int writtenLength = 0;
+                switch (random.nextInt(5)) {
+                    case 0 -> writtenLength = PAGE_BYTES;
+                    case 1 -> writtenLength = SECTOR_BYTES * random.nextInt(1, PAGE_BYTES / SECTOR_BYTES);
+                    case 2 -> Arrays.fill(page, (byte) 0);
+                    case 3 -> random.nextBytes(page);
+                    default -> {}
+                }
+                System.arraycopy(page, writtenLength, file.content, offset + writtenLength, PAGE_BYTES - writtenLength);
+            });
+            if (random.nextBoolean()) {
+                file.length = random.nextInt(Math.max(0, file.syncedLength), file.length + 1);
             }
+            file.content = Arrays.copyOf(file.content, file.length);
+            file.syncedLength = file.length;
+            file.syncedPageByOffset.clear();
         }
     }
 

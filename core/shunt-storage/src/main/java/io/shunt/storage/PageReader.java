@@ -9,11 +9,13 @@ import io.shunt.protocol.wire.RowCursor;
 import io.shunt.protocol.wire.RowPage;
 import io.shunt.protocol.wire.RowQuery;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,18 +24,28 @@ import org.jspecify.annotations.Nullable;
 final class PageReader {
     private static final int TARGET_PAGE_BYTES = 256 << 10;
     private static final int MAX_READS_PER_PAGE = 8;
-    private static final int MAX_QUEUED_PAGES = 256;
+    /** Bounds the heap: a page takes memory from the start of its read until the event loop has handled it. */
+    private static final int MAX_RUNNING_BYTES = 1 << 20;
+    /** Bounds the wait for the disk. Further pages are refused. */
+    private static final int MAX_QUEUED_BYTES = 64 << 20;
 
     private record SegmentRange(Segment segment, int offset, int length) {}
+
+    private record DiskRead(
+            List<SegmentRange> ranges,
+            int byteCount,
+            RowFilter filter,
+            RowPage.Builder page,
+            Consumer<@Nullable RowPage> onPage) {}
 
     private static final class CorruptionException extends IOException {
         private static final long serialVersionUID = 1;
 
-        final int segmentId;
+        final transient Segment segment;
 
-        CorruptionException(int segmentId, IOException cause) {
+        CorruptionException(Segment segment, IOException cause) {
             super(cause);
-            this.segmentId = segmentId;
+            this.segment = segment;
         }
     }
 
@@ -45,7 +57,9 @@ final class PageReader {
     /** Collects a page from the cache, so that no page needs a growing buffer of its own. */
     private final RowBuffer cachePage = new RowBuffer();
 
-    private int queuedPageCount;
+    private final Queue<DiskRead> queuedReads = new ArrayDeque<>();
+    private int queuedBytes;
+    private int runningBytes;
 
     PageReader(ScanStore store, Disk disk, BackgroundExecutor executor, Metrics metrics) {
         this.store = store;
@@ -74,7 +88,7 @@ final class PageReader {
         if (!cursor.hasLogPosition() && buckets.values().stream().allMatch(bucket -> bucket.cachedRows != null)) {
             cachePageCounter.increment();
             onPage.accept(readCache(buckets, cursor, filter));
-        } else if (queuedPageCount < MAX_QUEUED_PAGES) {
+        } else if (queuedBytes < MAX_QUEUED_BYTES) {
             diskPageCounter.increment();
             readSegments(buckets.values(), firstSecond, cursor.getLogPosition(), filter, onPage);
         } else {
@@ -111,7 +125,7 @@ final class PageReader {
         long start = findNextStart(buckets, startPosition);
         while (start != Long.MAX_VALUE && totalBytes < TARGET_PAGE_BYTES && ranges.size() < MAX_READS_PER_PAGE) {
             long end = findEnd(buckets, start);
-            Segment segment = requireNonNull(store.findSegment(Segment.getId(start)));
+            Segment segment = requireNonNull(store.getSegments().get(Segment.getId(start)));
             ranges.add(new SegmentRange(segment, Segment.getOffset(start), (int) (end - start)));
             totalBytes += (int) (end - start);
             start = findNextStart(buckets, end);
@@ -120,22 +134,33 @@ final class PageReader {
         if (start != Long.MAX_VALUE) {
             page.setNextCursor(RowCursor.newBuilder().setSecond(firstSecond).setLogPosition(start));
         }
-        queuedPageCount++;
-        executor.submit(
-                () -> readRanges(ranges, filter),
-                rows -> {
-                    queuedPageCount--;
-                    onPage.accept(page.setRows(rows).build());
-                },
-                exception -> {
-                    queuedPageCount--;
-                    // A segment that was purged during the read is not corrupt.
-                    if (exception instanceof CorruptionException corruption
-                            && store.findSegment(corruption.segmentId) != null) {
-                        store.reportCorruption(corruption.segmentId, exception);
-                    }
-                    onPage.accept(null);
-                });
+        var read = new DiskRead(ranges, Math.max(totalBytes, Disk.PAGE_BYTES), filter, page, onPage);
+        queuedReads.add(read);
+        queuedBytes += read.byteCount();
+        startReads();
+    }
+
+    private void startReads() {
+        while (runningBytes < MAX_RUNNING_BYTES && !queuedReads.isEmpty()) {
+            DiskRead read = queuedReads.remove();
+            queuedBytes -= read.byteCount();
+            runningBytes += read.byteCount();
+            executor.submit(
+                    () -> readRanges(read.ranges(), read.filter()),
+                    rows -> finishRead(read, read.page().setRows(rows).build()),
+                    exception -> {
+                        if (exception instanceof CorruptionException corruption) {
+                            store.reportReadFailure(corruption.segment, exception);
+                        }
+                        finishRead(read, null);
+                    });
+        }
+    }
+
+    private void finishRead(DiskRead read, @Nullable RowPage page) {
+        runningBytes -= read.byteCount();
+        startReads();
+        read.onPage().accept(page);
     }
 
     /** Returns the lowest position at or after {@code position} that is in an extent, or {@code Long.MAX_VALUE}. */
@@ -169,7 +194,7 @@ final class PageReader {
             try {
                 readRange(range, filter, output);
             } catch (IOException exception) {
-                throw new CorruptionException(range.segment().id, exception);
+                throw new CorruptionException(range.segment(), exception);
             }
         }
         return output.asByteString();
@@ -184,7 +209,7 @@ final class PageReader {
                 throw new IOException("no intact block at offset=" + (range.offset() + end));
             }
             end = start + Blocks.getLength(data, start);
-            for (int offset = start + Blocks.HEADER_BYTES; offset < end; offset += Rows.getLength(data, offset)) {
+            for (int offset = Blocks.getRowsOffset(data, start); offset < end; offset += Rows.getLength(data, offset)) {
                 if (filter.matches(data, offset)) {
                     output.append(data, offset);
                 }

@@ -14,6 +14,8 @@ final class Recovery {
 
     private final int peerCount;
     /** The number of peers that intersects every write quorum that included this replica. */
+    private final int intersectingPeerCount;
+    /** The same, but at most {@link #peerCount}. */
     private final int mergeQuorum;
     /** The number of peers that also intersects the peers with which an earlier incarnation registered. */
     private final int registrationQuorum;
@@ -26,7 +28,8 @@ final class Recovery {
 
     Recovery(ReplicaGroup group, long startNanos) {
         this.peerCount = group.getReplicasCount() - 1;
-        this.mergeQuorum = Math.min(peerCount, group.getReplicasCount() - group.getWriteQuorum() + 1);
+        this.intersectingPeerCount = group.getReplicasCount() - group.getWriteQuorum() + 1;
+        this.mergeQuorum = Math.min(peerCount, intersectingPeerCount);
         this.registrationQuorum = Math.min(peerCount, Math.max(mergeQuorum, peerCount / 2 + 1));
         this.startNanos = startNanos;
     }
@@ -39,15 +42,30 @@ final class Recovery {
         int peer = 1 << merge.peerIndex;
         mergedPeers |= peer;
         mergedReadyPeers |= merge.wasPeerReady() ? peer : 0;
-        mergedSuspectPeers |= merge.wasPeerSuspect() ? peer : 0;
+        mergedSuspectPeers = merge.wasPeerSuspect() ? mergedSuspectPeers | peer : mergedSuspectPeers & ~peer;
     }
 
     boolean isRegisteredWith(int peerIndex) {
         return (registeredPeers & (1 << peerIndex)) != 0;
     }
 
-    boolean hasMerged(int peerIndex) {
-        return (mergedPeers & (1 << peerIndex)) != 0;
+    /** A replica that lost rows merges from a suspect peer again, until that peer has recovered. */
+    boolean needsMerge(int peerIndex, boolean lostRows) {
+        return isRegisteredWith(peerIndex) && (getTrustedPeers(lostRows) & (1 << peerIndex)) == 0;
+    }
+
+    /** Returns whether one of the peers that have answered would remember any incarnation that acknowledged a write. */
+    boolean knowsEarlierIncarnations() {
+        return Integer.bitCount(registeredPeers) > peerCount - registrationQuorum || peerCount == 0;
+    }
+
+    /** Returns whether the bad disks, with this replica's, are enough to have been a write quorum. */
+    boolean isWriteQuorumSuspect() {
+        return peerCount - Integer.bitCount(mergedSuspectPeers) < intersectingPeerCount;
+    }
+
+    long getElapsedNanos(long nowNanos) {
+        return nowNanos - startNanos;
     }
 
     boolean isRegistered() {
@@ -57,16 +75,20 @@ final class Recovery {
     /**
      * Returns whether the replica holds every confirmed row that it ever acknowledged. With at most one bad disk, any
      * {@code mergeQuorum} peers suffice: either this disk is intact, or theirs are. The preference for recovered peers
-     * extends that to two bad disks in most cases.
+     * extends that to two bad disks in most cases. Disks that are known to be bad never vouch for each other.
      *
      * @param lostRows whether this replica's disk is known to be bad
      */
     boolean isComplete(boolean lostRows, long nowNanos) {
-        int trustedPeers = lostRows ? mergedPeers & ~mergedSuspectPeers : mergedPeers;
         return isRegistered()
+                && Integer.bitCount(getTrustedPeers(lostRows)) >= (lostRows ? intersectingPeerCount : mergeQuorum)
                 && (Integer.bitCount(mergedPeers) == peerCount
                         || Integer.bitCount(mergedReadyPeers) >= mergeQuorum
-                        || (Integer.bitCount(trustedPeers) >= mergeQuorum && nowNanos - startNanos >= GRACE_NANOS));
+                        || getElapsedNanos(nowNanos) >= GRACE_NANOS);
+    }
+
+    private int getTrustedPeers(boolean lostRows) {
+        return lostRows ? mergedPeers & ~mergedSuspectPeers : mergedPeers;
     }
 
     String describeProgress() {

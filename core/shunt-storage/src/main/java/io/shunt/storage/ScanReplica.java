@@ -47,6 +47,7 @@ public final class ScanReplica implements Component, ScanSource {
     private final NodeContext context;
     private final ScanStore store;
     private final PageReader reader;
+    private final Scrubber scrubber;
     private final RowBuffer incomingRows = new RowBuffer();
     private final Map<Integer, GroupReplica> replicaByGroupId = new TreeMap<>();
     /** The acknowledgements of the commit that has just ended. */
@@ -67,7 +68,7 @@ public final class ScanReplica implements Component, ScanSource {
         this.store = new ScanStore(context, disk, writeExecutor, readExecutor, new ScanStore.Listener() {
             @Override
             public void onOpened() {
-                replicaByGroupId.values().forEach(GroupReplica::open);
+                replicaByGroupId.values().forEach(replica -> replica.open(/* isNodeServing= */ false));
             }
 
             @Override
@@ -82,6 +83,7 @@ public final class ScanReplica implements Component, ScanSource {
         });
         Metrics metrics = context.metrics();
         this.reader = new PageReader(store, disk, readExecutor, metrics);
+        this.scrubber = new Scrubber(context, store, disk, readExecutor);
         this.writtenRowCounter = metrics.getCounter("storage_written_rows_total");
         this.droppedBatchCounter = metrics.getCounter("storage_dropped_batches_total");
         metrics.registerGauge(
@@ -91,6 +93,7 @@ public final class ScanReplica implements Component, ScanSource {
     @Override
     public void start() {
         store.start();
+        scrubber.scheduleNextSegment();
     }
 
     @Override
@@ -105,10 +108,10 @@ public final class ScanReplica implements Component, ScanSource {
         address = newAddress;
         for (ReplicaGroup group : topology.getState().getGroupsList()) {
             if (group.getReplicasList().contains(context.nodeId()) && !replicaByGroupId.containsKey(group.getId())) {
-                var replica = new GroupReplica(context, store, reader, group);
+                var replica = new GroupReplica(context, store, reader, group, this::onReplicaReady);
                 replicaByGroupId.put(group.getId(), replica);
                 if (store.isOpen()) {
-                    replica.open();
+                    replica.open(replicaByGroupId.values().stream().anyMatch(GroupReplica::isReady));
                 }
             }
         }
@@ -171,6 +174,12 @@ public final class ScanReplica implements Component, ScanSource {
         });
     }
 
+    private void onReplicaReady() {
+        if (streamRecoveringReplicas().findAny().isEmpty()) {
+            store.markRepaired();
+        }
+    }
+
     private Stream<GroupReplica> streamRecoveringReplicas() {
         return replicaByGroupId.values().stream().filter(replica -> !replica.isReady());
     }
@@ -208,7 +217,7 @@ public final class ScanReplica implements Component, ScanSource {
         }
         if (!pendingAcks.isEmpty()) {
             // A duplicate waits too, because its first copy may not be durable yet.
-            store.writer.runAfterWrite(byteCount, () -> addAcks(sender, pendingAcks));
+            store.writer.runAfterWrite(pendingAcks.size(), byteCount, () -> addAcks(sender, pendingAcks));
         }
     }
 

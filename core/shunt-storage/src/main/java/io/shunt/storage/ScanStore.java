@@ -11,12 +11,13 @@ import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.wire.StoreState;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
@@ -28,6 +29,8 @@ import org.slf4j.LoggerFactory;
 /** The scans on one node's disk: loads the segments, appends to them and purges them. It knows nothing of peers. */
 final class ScanStore implements SegmentWriter.Owner {
     static final long DISK_RETRY_NANOS = SECONDS.toNanos(1);
+    /** An operator creates this file to let the next start answer reads without the rows that no replica has. */
+    static final String ACCEPT_LOSS_FILE_NAME = "accept-loss";
 
     private static final Logger LOG = LoggerFactory.getLogger(ScanStore.class);
     private static final long MAINTENANCE_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -51,7 +54,8 @@ final class ScanStore implements SegmentWriter.Owner {
         LOADED
     }
 
-    private record Directory(List<StoreState> stateCopies, List<Integer> segmentIds) {}
+    private record Directory(
+            List<StoreState> stateCopies, List<Integer> segmentIds, SegmentLog.Tail tail, boolean acceptsLoss) {}
 
     final ScanIndex index;
     final DurableState state;
@@ -60,20 +64,26 @@ final class ScanStore implements SegmentWriter.Owner {
 
     private final EventLoop loop;
     private final Disk disk;
+    private final SegmentLog log;
+    private final StateFiles stateFiles;
     private final BackgroundExecutor writeExecutor;
     private final BackgroundExecutor readExecutor;
     private final Listener listener;
     private final LongAdder corruptionCounter;
+    private final LongAdder tornCommitCounter;
     private final NavigableMap<Integer, Segment> segments = new TreeMap<>();
     private final Deque<Integer> unloadedSegmentIds = new ArrayDeque<>();
-    /** The segments that lack blocks for a reason other than an interrupted last write. */
-    private final Set<Integer> damagedSegmentIds = new TreeSet<>();
-    /** The length of each segment that was intact until a read failed. The failure may have been transient. */
-    private final Map<Integer, Integer> lengthBySuspectSegment = new TreeMap<>();
-    /** The expired segments, each with the watermark that must be durable before its deletion. */
-    private final Map<Integer, Long> watermarkByExpiredSegment = new TreeMap<>();
+    /** The segments that lack committed rows which have not been copied from peers yet. */
+    private final NavigableSet<Integer> damagedSegmentIds = new TreeSet<>();
+    /** The segments to delete once the state is durable. */
+    private final List<Integer> expiredSegmentIds = new ArrayList<>();
 
     private Phase phase = Phase.OPENING;
+    private SegmentLog.Tail tail = new SegmentLog.Tail(0, 0);
+    /** The segment whose read failed, as it was before. The failure may have been transient. */
+    private Segment suspectSegment = new Segment(0);
+
+    private boolean acceptsLoss;
     private int lastSegmentId;
     private long uptimeOffsetMillis;
     private @Nullable String openFailure;
@@ -91,14 +101,17 @@ final class ScanStore implements SegmentWriter.Owner {
         this.listener = listener;
         this.index = new ScanIndex(loop);
         this.window = new RetentionWindow(loop);
-        this.writer = new SegmentWriter(context, disk, writeExecutor, this);
-        this.state = new DurableState(loop, disk, writeExecutor, () -> {
+        this.log = new SegmentLog(disk);
+        this.stateFiles = new StateFiles(disk);
+        this.writer = new SegmentWriter(context, log, writeExecutor, this);
+        this.state = new DurableState(loop, stateFiles, writeExecutor, () -> {
             deleteExpiredSegments();
             listener.onProgress();
         });
         this.uptimeOffsetMillis = -NANOSECONDS.toMillis(loop.nanoTime());
         Metrics metrics = context.metrics();
         this.corruptionCounter = metrics.getCounter("storage_corruptions_total");
+        this.tornCommitCounter = metrics.getCounter("storage_torn_commits_total");
         metrics.registerGauge("storage_rows", index::getRowCount);
         metrics.registerGauge("storage_cache_bytes", index::getCacheBytes);
         metrics.registerGauge("storage_watermark_seconds", state::getWatermarkSecond);
@@ -125,9 +138,26 @@ final class ScanStore implements SegmentWriter.Owner {
     /** Returns the file name of a segment that lacks rows, or null if none is known. */
     @Nullable
     String findDamagedFile() {
-        return damagedSegmentIds.isEmpty()
-                ? null
-                : Segment.formatFileName(damagedSegmentIds.iterator().next());
+        return damagedSegmentIds.isEmpty() ? null : Segment.formatFileName(damagedSegmentIds.first());
+    }
+
+    boolean acceptsLoss() {
+        return acceptsLoss;
+    }
+
+    /** Records that every group has recovered, so that the known damage does not count at a later start. */
+    void markRepaired() {
+        acceptsLoss = false;
+        for (int id : damagedSegmentIds) {
+            Segment segment = segments.get(id);
+            if (segment == null) {
+                state.manifest.markRemoved(id);
+            } else {
+                state.manifest.markRepaired(id, segment.intactBytes);
+            }
+            state.markDirty();
+        }
+        damagedSegmentIds.clear();
     }
 
     @Nullable
@@ -139,9 +169,9 @@ final class ScanStore implements SegmentWriter.Owner {
         };
     }
 
-    @Nullable
-    Segment findSegment(int id) {
-        return segments.get(id);
+    /** Returns the segments by id. The caller must not change them. */
+    NavigableMap<Integer, Segment> getSegments() {
+        return segments;
     }
 
     /**
@@ -175,13 +205,11 @@ final class ScanStore implements SegmentWriter.Owner {
     }
 
     /** Handles a failed read as a restart would: the store forgets its index and loads what is still intact. */
-    void reportCorruption(int segmentId, Exception cause) {
-        if (phase == Phase.LOADED) {
-            LOG.error("Cannot read segment {}; reloading the scan store", Segment.formatFileName(segmentId), cause);
-            corruptionCounter.increment();
-            if (damagedSegmentIds.add(segmentId)) {
-                lengthBySuspectSegment.put(segmentId, requireNonNull(segments.get(segmentId)).length);
-            }
+    void reportReadFailure(Segment segment, Exception cause) {
+        // A segment that was purged or reloaded during the read says nothing about the disk.
+        if (phase == Phase.LOADED && segment.equals(segments.get(segment.id))) {
+            LOG.error("Cannot read segment {}; reloading the scan store", Segment.formatFileName(segment.id), cause);
+            suspectSegment = segment;
             phase = Phase.OPENING;
             writer.suspend();
             open();
@@ -229,25 +257,29 @@ final class ScanStore implements SegmentWriter.Owner {
     }
 
     private Directory readDirectory() throws IOException {
-        List<Integer> segmentIds = Segment.parseIds(disk.listFiles());
-        if (!segmentIds.isEmpty()) {
-            // A killed process can leave its last commit in the page cache, and the index must hold durable rows only.
-            disk.sync(Segment.formatFileName(segmentIds.getLast()));
-        }
-        return new Directory(StateFiles.read(disk), segmentIds);
+        List<StoreState> stateCopies = stateFiles.read();
+        SegmentLog.Tail recoveredTail = log.recover();
+        List<String> fileNames = disk.listFiles();
+        disk.delete(ACCEPT_LOSS_FILE_NAME);
+        return new Directory(
+                stateCopies, Segment.parseIds(fileNames), recoveredTail, fileNames.contains(ACCEPT_LOSS_FILE_NAME));
     }
 
     private void finishOpen(Directory directory) {
         openFailure = null;
         phase = Phase.LOADING;
         segments.clear();
-        watermarkByExpiredSegment.clear();
+        expiredSegmentIds.clear();
         index.removeBefore(Long.MAX_VALUE);
         state.restore(directory.stateCopies());
         unloadedSegmentIds.addAll(directory.segmentIds().reversed());
-        if (!unloadedSegmentIds.isEmpty()) {
-            lastSegmentId = Math.max(lastSegmentId, unloadedSegmentIds.getFirst());
-        }
+        state.manifest.initialize(directory.segmentIds());
+        tail = directory.tail();
+        acceptsLoss = directory.acceptsLoss();
+        lastSegmentId = Math.max(tail.segmentId(), state.manifest.getLastRemovedId());
+        state.manifest
+                .findMissingIds(directory.segmentIds(), lastSegmentId)
+                .forEach(id -> recordDamage(id, "is missing"));
         listener.onOpened();
         loadNextSegment();
     }
@@ -260,36 +292,64 @@ final class ScanStore implements SegmentWriter.Owner {
             // The age of an unreadable segment is unknown, and the next start may be able to read it.
             long uptimeMillis = getTimestamp().uptimeMillis();
             segments.values().stream()
-                    .filter(segment -> segment.length == 0)
+                    .filter(segment -> segment.intactBytes == 0)
                     .forEach(segment -> segment.newestRowUptimeMillis = uptimeMillis);
             writer.resume();
             listener.onProgress();
             return;
         }
+        String fileName = Segment.formatFileName(id);
+        boolean isSuspect = id == suspectSegment.id;
         readExecutor.submit(
-                () -> IndexDelta.compute(id, 0, disk.read(Segment.formatFileName(id), 0, MAX_SEGMENT_BYTES)),
+                () -> IndexDelta.compute(
+                        id,
+                        0,
+                        isSuspect
+                                ? disk.readUncached(fileName, MAX_SEGMENT_BYTES)
+                                : disk.read(fileName, 0, MAX_SEGMENT_BYTES)),
                 this::finishLoad,
                 exception -> {
-                    LOG.error("Cannot read segment {}", Segment.formatFileName(id), exception);
+                    LOG.error("Cannot read segment {}", fileName, exception);
                     var unreadable = new Segment(id);
-                    unreadable.corrupt = true;
+                    unreadable.committedLength = MAX_SEGMENT_BYTES;
                     finishLoad(new IndexDelta(unreadable, Map.of()));
                 });
     }
 
-    private void finishLoad(IndexDelta delta) {
-        Segment segment = delta.segment();
-        Integer expectedLength = lengthBySuspectSegment.remove(segment.id);
-        if (expectedLength != null && !segment.corrupt && segment.gaps.isEmpty() && segment.length >= expectedLength) {
-            damagedSegmentIds.remove(segment.id);
+    private void checkIntegrity(Segment segment) {
+        boolean isTail = segment.id == tail.segmentId();
+        if (isTail) {
+            segment.committedLength = Math.max(segment.committedLength, tail.committedLength());
         }
-        if (segment.corrupt && damagedSegmentIds.add(segment.id)) {
-            LOG.error("Segment {} is corrupt at offsets {}", Segment.formatFileName(segment.id), segment.gaps);
+        if (segment.lacksCommittedBlocks()
+                || (!isTail && !segment.sealed && state.manifest.requiresSeal(segment.id))
+                || (segment.id == suspectSegment.id && segment.intactBytes < suspectSegment.intactBytes)) {
+            if (!state.manifest.isRepaired(segment)) {
+                recordDamage(
+                        segment.id, "is corrupt: intact_length=%d, gaps=%s".formatted(segment.length, segment.gaps));
+            }
+        } else if (isTail && (segment.hasTrailingGarbage || !segment.gaps.isEmpty())) {
+            LOG.warn(
+                    "Segment {} has an incomplete commit after offset={}, which the journal does not record",
+                    Segment.formatFileName(segment.id),
+                    segment.committedLength);
+            tornCommitCounter.increment();
+        }
+    }
+
+    private void recordDamage(int segmentId, String description) {
+        if (damagedSegmentIds.add(segmentId)) {
+            LOG.error("Segment {} {}", Segment.formatFileName(segmentId), description);
             corruptionCounter.increment();
         }
+    }
+
+    private void finishLoad(IndexDelta delta) {
+        Segment segment = delta.segment();
+        checkIntegrity(segment);
         long lagMillis = Math.max(0, segment.lastUptimeMillis - getTimestamp().uptimeMillis());
         uptimeOffsetMillis += lagMillis;
-        if (segment.length > 0) {
+        if (segment.intactBytes > 0) {
             writer.resume();
         }
         segments.put(segment.id, segment);
@@ -319,31 +379,28 @@ final class ScanStore implements SegmentWriter.Owner {
             // The watermark is rounded up to a second, which must have expired by uptime too.
             if (segment.maxEpochSecond < expiredSecond
                     && now.uptimeMillis() - segment.newestRowUptimeMillis > retentionMillis + 1_000
-                    && writer.sealSegment(segment.id)) {
+                    && !damagedSegmentIds.contains(segment.id)
+                    && writer.closeSegment(segment.id)) {
                 state.raiseWatermark(segment.maxEpochSecond + 1);
-                watermarkByExpiredSegment.put(segment.id, state.getWatermarkSecond());
-                damagedSegmentIds.remove(segment.id);
+                state.manifest.markRemoved(segment.id);
+                state.markDirty();
+                expiredSegmentIds.add(segment.id);
                 iterator.remove();
             }
         }
         index.removeBefore(state.getWatermarkSecond());
-        deleteExpiredSegments();
     }
 
     private void deleteExpiredSegments() {
-        watermarkByExpiredSegment.entrySet().removeIf(entry -> {
-            boolean deletable = entry.getValue() <= state.getSavedWatermarkSecond();
-            if (deletable) {
-                deleteFile(Segment.formatFileName(entry.getKey()));
-            }
-            return deletable;
-        });
+        expiredSegmentIds.forEach(this::deleteSegment);
+        expiredSegmentIds.clear();
     }
 
-    private void deleteFile(String fileName) {
+    private void deleteSegment(int id) {
+        String fileName = Segment.formatFileName(id);
         writeExecutor.submit(
                 () -> {
-                    disk.delete(fileName);
+                    log.deleteSegment(id);
                     return fileName;
                 },
                 _ -> LOG.debug("Purged segment {}", fileName),

@@ -14,8 +14,14 @@ final class Segment {
     int length;
     /** The end offset of each damaged range that precedes an intact block, by its start offset. Set only by loading. */
     final NavigableMap<Integer, Integer> gaps = new TreeMap<>();
-    /** Whether a gap is in synced data. Power loss can leave gaps in the last commit, which was never acknowledged. */
-    boolean corrupt;
+    /** The total length of the intact blocks with rows. */
+    int intactBytes;
+    /** A lower bound on the end of the completed commits. Power loss can leave gaps only after it. */
+    int committedLength;
+
+    boolean sealed;
+    /** Whether bytes other than zeros follow the last intact block. */
+    boolean hasTrailingGarbage;
 
     long maxEpochSecond = Long.MIN_VALUE;
     long lastUptimeMillis;
@@ -29,9 +35,14 @@ final class Segment {
     /** Adds the metadata of blocks that were appended to this segment. */
     void extend(Segment tail) {
         length = Math.max(length, tail.length);
+        intactBytes += tail.intactBytes;
         maxEpochSecond = Math.max(maxEpochSecond, tail.maxEpochSecond);
         lastUptimeMillis = Math.max(lastUptimeMillis, tail.lastUptimeMillis);
         newestRowUptimeMillis = Math.max(newestRowUptimeMillis, tail.newestRowUptimeMillis);
+    }
+
+    boolean lacksCommittedBlocks() {
+        return length < committedLength || gaps.lowerKey(committedLength) != null;
     }
 
     boolean isKnownGap(int startOffset, int endOffset) {

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Group commit: appends the rows that arrived since the previous commit with one write and one sync. */
+/** Group commit: appends the rows that arrived since the previous commit to the {@link SegmentLog}. */
 final class SegmentWriter {
     static final int MAX_PENDING_BYTES = 4 << 20;
 
@@ -29,7 +28,9 @@ final class SegmentWriter {
     private static final long CONCURRENCY_WINDOW_NANOS = MILLISECONDS.toNanos(200);
 
     private static final int TARGET_SEGMENT_BYTES = 4 << 20;
-    private static final int MAX_WAITER_COUNT = 16_384;
+    /** The heap that a batch takes until its acknowledgement, even if all its rows are duplicates. */
+    private static final int PENDING_ACK_BYTES = 256;
+
     private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
 
     /** The part of the store that a commit needs. */
@@ -49,10 +50,11 @@ final class SegmentWriter {
     private static final class Commit {
         RowBuffer rows = new RowBuffer();
         final List<Runnable> waiters = new ArrayList<>();
+        int ackBytes;
     }
 
     private final EventLoop loop;
-    private final Disk disk;
+    private final SegmentLog log;
     private final BackgroundExecutor executor;
     private final Owner owner;
     private final LongAdder commitCounter;
@@ -74,9 +76,9 @@ final class SegmentWriter {
     private long segmentStartMillis;
     private @Nullable String failure;
 
-    SegmentWriter(NodeContext context, Disk disk, BackgroundExecutor executor, Owner owner) {
+    SegmentWriter(NodeContext context, SegmentLog log, BackgroundExecutor executor, Owner owner) {
         this.loop = context.loop();
-        this.disk = disk;
+        this.log = log;
         this.executor = executor;
         this.owner = owner;
         this.commitCounter = context.metrics().getCounter("storage_commits_total");
@@ -87,7 +89,7 @@ final class SegmentWriter {
     boolean hasCapacity() {
         return !suspended
                 && next.rows.getSize() < MAX_PENDING_BYTES
-                && next.waiters.size() + current.waiters.size() < MAX_WAITER_COUNT;
+                && next.ackBytes + current.ackBytes < MAX_PENDING_BYTES;
     }
 
     /** Returns true while a merge should wait, so that it leaves capacity for writes and keeps commits short. */
@@ -107,21 +109,25 @@ final class SegmentWriter {
     }
 
     /** Like {@link #runAfterCommit}, for a coordinator's write of {@code byteCount} bytes. Only such bytes pace commits. */
-    void runAfterWrite(int byteCount, Runnable action) {
+    void runAfterWrite(int batchCount, int byteCount, Runnable action) {
         if (!next.waiters.isEmpty() || !current.waiters.isEmpty()) {
             concurrentUntilNanos = loop.nanoTime() + CONCURRENCY_WINDOW_NANOS;
         }
         // A full message is part of a bulk write, whose later messages would only be delayed.
         unchargedWriteBytes += byteCount < ReplicaLink.MAX_MESSAGE_BYTES ? byteCount : 0;
-        runAfterCommit(action);
+        addWaiter(action, batchCount * PENDING_ACK_BYTES);
     }
 
     /** Runs {@code action} when every row appended so far is durable, which can be within this call. */
     void runAfterCommit(Runnable action) {
-        if (next.rows.getSize() > 0) {
-            next.waiters.add(action);
-        } else if (current.rows.getSize() > 0) {
-            current.waiters.add(action);
+        addWaiter(action, 0);
+    }
+
+    private void addWaiter(Runnable action, int ackBytes) {
+        Commit commit = next.rows.getSize() > 0 ? next : current;
+        if (commit.rows.getSize() > 0) {
+            commit.waiters.add(action);
+            commit.ackBytes += ackBytes;
         } else {
             action.run();
             owner.afterWaiters();
@@ -143,7 +149,7 @@ final class SegmentWriter {
     }
 
     /** Ensures that nothing more is appended to a segment. Returns false if a commit is writing to it. */
-    boolean sealSegment(int id) {
+    boolean closeSegment(int id) {
         if (id == segmentId) {
             if (writing) {
                 return false;
@@ -192,9 +198,8 @@ final class SegmentWriter {
                 Math.max(earliestStartNanos, nowNanos - MAX_COMMIT_INTERVAL_NANOS) + computeIntervalNanos(nowNanos);
         unchargedWriteBytes = 0;
         int id = segmentId;
-        int offset = segmentLength;
         RowBuffer rows = current.rows;
-        executor.submit(() -> writeRows(id, offset, rows, timestamp), this::finishCommit, this::retryCommit);
+        executor.submit(() -> log.append(id, rows, timestamp), this::finishCommit, this::retryCommit);
     }
 
     /** Returns the time that the current commit takes from the token bucket. */
@@ -204,15 +209,6 @@ final class SegmentWriter {
         long waiterNanos = waiterCount * waiterCount * MIN_COMMIT_INTERVAL_NANOS;
         long byteNanos = nowNanos < concurrentUntilNanos ? INTERVAL_NANOS_PER_BYTE * unchargedWriteBytes : 0;
         return Math.min(MAX_COMMIT_INTERVAL_NANOS, Math.max(waiterNanos, byteNanos));
-    }
-
-    /** Runs on the executor's thread. */
-    private IndexDelta writeRows(int id, int offset, RowBuffer rows, Blocks.Timestamp timestamp) throws IOException {
-        byte[] blocks = Blocks.encodeRows(rows, offset, timestamp);
-        String fileName = Segment.formatFileName(id);
-        disk.write(fileName, offset, blocks);
-        disk.sync(fileName);
-        return IndexDelta.compute(id, offset, blocks);
     }
 
     private void finishCommit(IndexDelta delta) {
@@ -230,6 +226,7 @@ final class SegmentWriter {
         current.rows.clear();
         List<Runnable> waiters = List.copyOf(current.waiters);
         current.waiters.clear();
+        current.ackBytes = 0;
         if (next.rows.getSize() > 0) {
             scheduleCommit();
         }

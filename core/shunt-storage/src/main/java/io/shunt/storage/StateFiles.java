@@ -11,16 +11,21 @@ import java.util.List;
  * needs no free space, so a node with a full disk can still raise its watermark and then purge.
  */
 final class StateFiles {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
 
     private static final List<String> FILE_NAMES = List.of("state-0", "state-1");
-    private static final int PAGE_BYTES = 4096;
     private static final int MAX_FILE_BYTES = 1 << 20;
 
-    private StateFiles() {}
+    private final Disk disk;
+    /** The copy to overwrite first. The other one is intact and synced, if any is. */
+    private int nextIndex;
+
+    StateFiles(Disk disk) {
+        this.disk = disk;
+    }
 
     /** Returns the intact copies. */
-    static List<StoreState> read(Disk disk) throws IOException {
+    List<StoreState> read() throws IOException {
         List<StoreState> copies = new ArrayList<>();
         for (String name :
                 disk.listFiles().stream().filter(FILE_NAMES::contains).toList()) {
@@ -28,22 +33,25 @@ final class StateFiles {
             if (Blocks.findBlock(data, 0) == 0) {
                 StoreState state = StoreState.parser()
                         .parseFrom(data, Blocks.HEADER_BYTES, Blocks.getLength(data, 0) - Blocks.HEADER_BYTES);
-                if (state.getFormatVersion() != FORMAT_VERSION) {
-                    throw new IOException("file %s has format_version=%d, expected %d"
+                if (state.getFormatVersion() > FORMAT_VERSION) {
+                    throw new IOException("file %s has format_version=%d, expected at most %d"
                             .formatted(name, state.getFormatVersion(), FORMAT_VERSION));
                 }
+                disk.sync(name);
                 copies.add(state);
+                nextIndex = 1 - FILE_NAMES.indexOf(name);
             }
         }
         return copies;
     }
 
-    static void write(Disk disk, StoreState state) throws IOException {
+    void write(StoreState state) throws IOException {
         byte[] block = Blocks.encode(state.toByteArray());
-        byte[] pages = Arrays.copyOf(block, Math.ceilDiv(block.length, PAGE_BYTES) * PAGE_BYTES);
-        for (String name : FILE_NAMES) {
-            disk.write(name, 0, pages);
-            disk.sync(name);
+        byte[] pages = Arrays.copyOf(block, Blocks.alignToPage(block.length));
+        for (int count = 0; count < FILE_NAMES.size(); count++) {
+            disk.write(FILE_NAMES.get(nextIndex), 0, pages);
+            disk.sync(FILE_NAMES.get(nextIndex));
+            nextIndex = 1 - nextIndex;
         }
     }
 }

@@ -18,10 +18,13 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskFaultTest {
     private static final String FIRST_SEGMENT = Segment.formatFileName(1);
+    /** After this time, a commit starts another segment. */
+    private static final Duration SEGMENT_AGE = Duration.ofSeconds(8);
 
     private final TestCluster cluster = TestCluster.startDefault();
 
@@ -55,6 +58,7 @@ class DiskFaultTest {
         single.waitUntilAllReady();
 
         assertThat(single.readKeys(0)).containsAll(keys).hasSizeLessThan(1_005);
+        assertThat(intake.getMetric("storage_torn_commits_total")).isEqualTo(1);
         assertThat(intake.getMetric("storage_corruptions_total")).isZero();
     }
 
@@ -76,11 +80,7 @@ class DiskFaultTest {
     void refusesAReadThatFindsDamageAndThenRecovers(boolean deleted) throws IOException {
         Set<RowKey> keys = storeThreeBlocks(cluster);
         cluster.runFor(Duration.ofNanos(ScanIndex.MAX_CACHE_IDLE_NANOS).plusSeconds(2));
-        if (deleted) {
-            cluster.get(0).disk.delete(FIRST_SEGMENT);
-        } else {
-            corruptSecondBlock(cluster.get(0).disk);
-        }
+        damageFirstSegment(cluster.get(0).disk, deleted);
 
         assertThat(cluster.readStatus(0)).isEqualTo(UNAVAILABLE);
         keys.addAll(cluster.store(cluster.createScans(5)));
@@ -90,23 +90,88 @@ class DiskFaultTest {
         assertThat(cluster.get(0).getMetric("storage_corruptions_total")).isEqualTo(1);
     }
 
-    @Test
-    void staysUnavailableWhenTheOnlyReplicaIsCorruptUntilTheFileIsDeleted() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void repairsAnIdleSegmentAndDoesNotCountItsDamageAtLaterStarts(boolean deleted) throws IOException {
+        Set<RowKey> keys = storeThreeBlocks(cluster);
+        MemoryDisk disk = cluster.get(0).disk;
+        damageFirstSegment(disk, deleted);
+
+        cluster.runFor(Duration.ofNanos(5 * Scrubber.INTERVAL_NANOS));
+
+        assertThat(cluster.get(0).getMetric("storage_corruptions_total")).isEqualTo(1);
+        assertThat(cluster.get(0).getMetric("storage_repaired_rows_total")).isEqualTo(deleted ? 15 : 5);
+        cluster.restartAll();
+        assertThat(cluster.get(0).getMetric("storage_corruptions_total")).isZero();
+        disk.write(Segment.formatFileName(deleted ? 2 : 1), 50, new byte[8]);
+        cluster.restartAll();
+        assertThat(cluster.get(0).getMetric("storage_corruptions_total")).isEqualTo(1);
+        assertThat(cluster.readKeys(0)).isEqualTo(keys);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0000000001.segment, 0", "journal, 19"})
+    void keepsEveryCommitWhenTheLastWrittenPageOfAFileIsLostOnEveryReplica(String fileName, int pageIndex)
+            throws IOException {
+        Set<RowKey> keys = new HashSet<>();
+        for (int commit = 0; commit < 20; commit++) {
+            keys.addAll(cluster.store(cluster.createScans(1)));
+            cluster.runFor(Duration.ofMillis(20));
+        }
+        for (Intake intake : cluster.getIntakes()) {
+            intake.disk.write(fileName, pageIndex * Disk.PAGE_BYTES, new byte[Disk.PAGE_BYTES]);
+        }
+
+        cluster.restartAll();
+
+        assertThat(cluster.readKeys(0)).isEqualTo(keys);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusesReadsUntilTheRowsExpireWhenEveryReplicaLostTheEndOfASegment(boolean sealed) throws IOException {
+        cluster.store(cluster.createScans(1_000));
+        cluster.runFor(SEGMENT_AGE);
+        if (sealed) {
+            cluster.store(cluster.createScans(1));
+            cluster.runFor(Duration.ofMillis(20));
+        }
+        for (int index = 0; index < 4; index++) {
+            MemoryDisk disk = cluster.get(index).disk;
+            disk.write(FIRST_SEGMENT, 40_000, new byte[disk.getLength(FIRST_SEGMENT) - 40_000]);
+            cluster.restart(index, disk);
+        }
+
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(List.of(0, 1, 2, 3)).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+        assertThat(cluster.write(cluster.createScans(1))).isEqualTo("CONFIRMED");
+        cluster.runFor(TestCluster.RETENTION.plusMillis(RetentionWindow.MAX_FUTURE_MILLIS));
+        assertThat(cluster.readKeys(0)).isEmpty();
+        assertThat(cluster.get(0).disk.listFiles()).containsExactly("state-0", "state-1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void staysUnavailableWhenTheOnlyReplicaIsDamagedUntilTheLossIsAccepted(boolean deleted) throws IOException {
         var single = new TestCluster(1, 1, 1);
         single.waitUntilAllReady();
-        storeThreeBlocks(single);
+        Set<RowKey> keys = storeThreeBlocks(single);
         MemoryDisk disk = single.get(0).disk;
-        corruptSecondBlock(disk);
+        damageFirstSegment(disk, deleted);
 
         single.restart(0, disk);
         single.runFor(Duration.ofSeconds(10));
 
         assertThat(single.readStatus(0)).isEqualTo(UNAVAILABLE);
-        assertThat(single.get(0).replica.getUnreadyReason()).contains(FIRST_SEGMENT + " is corrupt");
-        disk.delete(FIRST_SEGMENT);
-        single.restart(0, disk);
-        single.waitUntilAllReady();
-        assertThat(single.readKeys(0)).isEmpty();
+        assertThat(single.get(0).replica.getUnreadyReason())
+                .contains(FIRST_SEGMENT + " is corrupt", "scans/accept-loss");
+        disk.write("accept-loss", 0, new byte[0]);
+        single.restartAll();
+        assertThat(disk.listFiles()).doesNotContain("accept-loss");
+        single.runFor(Duration.ofMillis(20));
+        single.restartAll();
+        assertThat(single.readKeys(0)).isSubsetOf(keys).hasSize(keys.size() - (deleted ? 15 : 5));
     }
 
     @Test
@@ -138,14 +203,14 @@ class DiskFaultTest {
     @Test
     void leavesADiskOfANewerFormatUntouched() throws IOException {
         var disk = new MemoryDisk();
-        StateFiles.write(disk, StoreState.newBuilder().setFormatVersion(2).build());
+        new StateFiles(disk).write(StoreState.newBuilder().setFormatVersion(3).build());
         byte[] content = disk.read("state-0", 0, 4096);
 
         Intake intake = cluster.restart(0, disk);
         cluster.store(cluster.createScans(1));
         cluster.runFor(Duration.ofSeconds(5));
 
-        assertThat(intake.replica.getUnreadyReason()).contains("format_version=2, expected 1");
+        assertThat(intake.replica.getUnreadyReason()).contains("format_version=3, expected at most 2");
         assertThat(disk.listFiles()).containsExactly("state-0", "state-1");
         assertThat(disk.read("state-0", 0, 4096)).isEqualTo(content);
     }
@@ -184,13 +249,25 @@ class DiskFaultTest {
         assertThat(intake.getMetric("storage_rows")).isEqualTo(rowCount);
     }
 
+    /** Stores three commits in the first segment, and one in the second, so that the journal cannot restore the first. */
     private static Set<RowKey> storeThreeBlocks(TestCluster cluster) {
         Set<RowKey> keys = new HashSet<>();
         for (int index = 0; index < 3; index++) {
             keys.addAll(cluster.store(cluster.createScans(5)));
             cluster.runFor(Duration.ofMillis(20));
         }
+        cluster.runFor(SEGMENT_AGE);
+        keys.addAll(cluster.store(cluster.createScans(5)));
+        cluster.runFor(Duration.ofMillis(20));
         return keys;
+    }
+
+    private static void damageFirstSegment(MemoryDisk disk, boolean deleted) throws IOException {
+        if (deleted) {
+            disk.delete(FIRST_SEGMENT);
+        } else {
+            corruptSecondBlock(disk);
+        }
     }
 
     private static void corruptSecondBlock(MemoryDisk disk) throws IOException {

@@ -7,6 +7,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,7 +35,10 @@ class DiskTest {
 
         assertThat(disk.listFiles()).containsExactly("a", "b");
         assertThat(disk.read("b", 0, content.length)).isEqualTo(content);
-        assertThat(disk.read("b", content.length, 1 << 20)).doesNotContain(1).hasSizeLessThanOrEqualTo(256 << 10);
+        assertThat(disk.read("b", content.length, 1 << 20)).isEmpty();
+        assertThat(disk.readUncached("b", 1 << 20)).isEqualTo(content);
+        assertThat(disk.readUncached("b", 10)).isEqualTo(Arrays.copyOf(content, 10));
+        assertThat(disk.getLength("b")).isEqualTo(content.length);
         assertThat(disk.read("a", 1_000, 10)).isEmpty();
         disk.delete("b");
         disk.delete("b");
@@ -58,18 +64,26 @@ class DiskTest {
     }
 
     @Test
-    void memoryDiskKeepsOnlySyncedWritesThroughPowerLoss() throws IOException {
-        var disk = new MemoryDisk();
-        disk.write("synced", 0, new byte[] {1, 2});
-        disk.sync("synced");
-        disk.write("synced", 2, new byte[] {3});
-        disk.write("unsynced", 0, new byte[] {1});
-        MemoryDisk copy = disk.copy();
+    void powerLossCanDamageSyncedBytesOnlyInAPageThatWasWrittenAgain() throws IOException {
+        byte[] content = new byte[Disk.PAGE_BYTES + 1];
+        Arrays.fill(content, (byte) 7);
+        Set<Byte> lastSyncedBytes = new HashSet<>();
+        Set<List<String>> listings = new HashSet<>();
+        for (int seed = 0; seed < 50; seed++) {
+            var disk = new MemoryDisk();
+            disk.write("synced", 0, content);
+            disk.sync("synced");
+            disk.write("synced", content.length, new byte[] {3});
+            disk.write("unsynced", 0, new byte[] {1});
 
-        disk.losePower(new SplittableRandom(1));
+            disk.losePower(new SplittableRandom(seed));
 
-        assertThat(disk.listFiles()).containsExactly("synced");
-        assertThat(disk.read("synced", 0, 10)).containsExactly(1, 2);
-        assertThat(copy.read("synced", 0, 10)).containsExactly(1, 2, 3);
+            assertThat(disk.read("synced", 0, Disk.PAGE_BYTES)).containsOnly(7);
+            lastSyncedBytes.add(disk.read("synced", Disk.PAGE_BYTES, 1)[0]);
+            listings.add(disk.listFiles());
+        }
+
+        assertThat(lastSyncedBytes).contains((byte) 0, (byte) 7).hasSizeGreaterThan(2);
+        assertThat(listings).containsOnly(List.of("synced"), List.of("synced", "unsynced"));
     }
 }

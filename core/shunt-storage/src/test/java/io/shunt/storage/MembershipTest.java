@@ -13,7 +13,10 @@ import io.shunt.storage.TestCluster.Listing;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
     private static final String OLD_ADDRESS = "old-host:1";
@@ -39,6 +42,41 @@ class MembershipTest {
         assertThat(cluster.readKeys(0, newRange)).isEqualTo(newKeys);
         assertThat(cluster.readKeys(0)).isEqualTo(Set.copyOf(oldKeys));
         assertThat(cluster.read(3, newRange).status).isEqualTo(UNAVAILABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void answersReadsOfAnAddedStationBeforeItsNodeStarts(int peerCount) {
+        cluster.addStoppedStation(4, IntStream.range(0, peerCount).toArray());
+        ScanRange range =
+                cluster.createRange(1, cluster.getTime(), cluster.getTime().plusSeconds(60));
+
+        cluster.runFor(Duration.ofMillis(20));
+
+        assertThat(cluster.readKeys(0, range)).isEmpty();
+        assertThat(cluster.readKeys(1, range)).isEmpty();
+        cluster.start(4, new MemoryDisk());
+        List<RowKey> keys = cluster.storeWithout(4, List.of(cluster.createScan(4, cluster.getTime())));
+        assertThat(cluster.readKeys(0, range)).isEqualTo(keys);
+    }
+
+    @Test
+    void mergesAnAddedGroupThatItsOldDiskAndItsClusterFileLack() {
+        MemoryDisk oldDisk = cluster.get(0).disk.copy();
+        Topology oldTopology = cluster.topology;
+        cluster.addStation(4, 0, 1, 2);
+        Topology newTopology = cluster.topology;
+        ScanRange range =
+                cluster.createRange(1, cluster.getTime(), cluster.getTime().plusSeconds(60));
+        List<RowKey> keys = cluster.store(List.of(cluster.createScan(4, cluster.getTime())));
+        cluster.topology = oldTopology;
+        Intake intake = cluster.restart(0, oldDisk);
+        cluster.waitUntilAllReady();
+
+        intake.replica.onTopology(newTopology);
+        cluster.waitUntilAllReady();
+
+        assertThat(cluster.readKeys(0, range)).isEqualTo(keys);
     }
 
     @Test

@@ -148,6 +148,23 @@ class ReadTest {
     }
 
     @Test
+    void refusesReadsBeyondItsQueuedBytesAndAnswersTheOthers() {
+        cluster.store(cluster.createScans(3_000));
+        cluster.runFor(CACHE_EXPIRY);
+        List<ScanPage.Status> statuses = new ArrayList<>();
+
+        for (int count = 0; count < 1_500; count++) {
+            cluster.get(0).replica.read(cluster.createRetainedRange(), page -> statuses.add(page.getStatus()));
+        }
+
+        // Each submitted read holds its page until the event loop takes it.
+        assertThat(cluster.get(0).submittedReadCount).isLessThan(10);
+        cluster.waitUntil(() -> statuses.size() == 1_500);
+        assertThat(statuses).containsOnly(COMPLETE, UNAVAILABLE);
+        assertThat(cluster.readKeys(0)).hasSize(3_000);
+    }
+
+    @Test
     void refusesACursorFromBeforeARestart() {
         cluster.store(cluster.createScans(10_000));
         cluster.runFor(Duration.ofMillis(50));

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shunt.api.RowKey;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EncodedScan;
-import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.RepairReply;
 import io.shunt.protocol.wire.RepairRequest;
 import io.shunt.storage.TestCluster.Intake;
@@ -166,6 +165,20 @@ class RecoveryTest {
     }
 
     @Test
+    void refusesReadsAfterThreeEmptyDisksAlsoAfterAnotherRestart() {
+        cluster.storeWithout(3, cluster.createScans(1));
+        List<MemoryDisk> disks = List.of(new MemoryDisk(), new MemoryDisk(), new MemoryDisk());
+
+        for (int startCount = 0; startCount < 2; startCount++) {
+            IntStream.range(0, 3).forEach(index -> cluster.restart(index, disks.get(index)));
+            cluster.runFor(Duration.ofSeconds(10));
+
+            assertThat(List.of(0, 1, 2)).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+            assertThat(cluster.get(0).replica.getUnreadyReason()).contains("this disk is empty or old");
+        }
+    }
+
+    @Test
     void startsANewGroupWithOneMachineDead() {
         var newCluster = new TestCluster(1, 4, 3);
         newCluster.get(3).node.crash();
@@ -253,11 +266,7 @@ class RecoveryTest {
 
     @Test
     void mergesMoreSecondsThanOneDigestPageHolds() {
-        cluster.topology = new Topology(cluster.topology.getState().toBuilder()
-                .setRetentionMillis(Duration.ofDays(1).toMillis())
-                .build());
-        cluster.writer.onTopology(cluster.topology);
-        cluster.getIntakes().forEach(intake -> intake.replica.onTopology(cluster.topology));
+        cluster.setRetention(Duration.ofDays(1));
         cluster.store(IntStream.range(0, 10_000)
                 .mapToObj(age -> cluster.createScan(0, cluster.getTime().minusSeconds(age)))
                 .toList());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
 import io.shunt.api.Scan;
+import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.ScanCodec;
@@ -29,7 +30,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -46,8 +49,12 @@ final class TestCluster {
         long syncNanos = MILLISECONDS.toNanos(1);
         long readNanos = MILLISECONDS.toNanos(1);
         long readBytes;
+        int submittedReadCount;
         /** Makes every sync fail, which leaves unsynced writes on the disk. */
         boolean syncFails;
+
+        /** The syncs that succeed before all others fail. It is negative once one has failed. */
+        long remainingSyncCount = Long.MAX_VALUE;
 
         boolean nextReadFails;
 
@@ -58,7 +65,7 @@ final class TestCluster {
                     node.getContext(),
                     new ObservedDisk(),
                     new SimulatedBackgroundExecutor(node.getLoop(), () -> syncNanos),
-                    new SimulatedBackgroundExecutor(node.getLoop(), () -> readNanos));
+                    new ObservedReadExecutor());
         }
 
         boolean isReady() {
@@ -67,6 +74,17 @@ final class TestCluster {
 
         long getMetric(String name) {
             return node.getContext().metrics().takeSnapshot().get(name).longValue();
+        }
+
+        private final class ObservedReadExecutor implements BackgroundExecutor {
+            private final BackgroundExecutor delegate =
+                    new SimulatedBackgroundExecutor(node.getLoop(), () -> readNanos);
+
+            @Override
+            public <T> void submit(Callable<T> work, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+                submittedReadCount++;
+                delegate.submit(work, onSuccess, onFailure);
+            }
         }
 
         private final class ObservedDisk implements Disk {
@@ -87,13 +105,23 @@ final class TestCluster {
             }
 
             @Override
+            public byte[] readUncached(String name, int length) throws IOException {
+                return disk.readUncached(name, length);
+            }
+
+            @Override
+            public int getLength(String name) throws IOException {
+                return disk.getLength(name);
+            }
+
+            @Override
             public void write(String name, int offset, byte[] content) throws IOException {
                 disk.write(name, offset, content);
             }
 
             @Override
             public void sync(String name) throws IOException {
-                if (syncFails) {
+                if (syncFails || remainingSyncCount-- <= 0) {
                     throw new IOException("Input/output error");
                 }
                 disk.sync(name);
@@ -189,20 +217,36 @@ final class TestCluster {
         return start(index, disk);
     }
 
-    /** Adds a node with a new group of itself and {@code otherIndexes}, and tells every running node. */
+    void restartAll() {
+        List.copyOf(intakeByIndex.keySet()).forEach(index -> restart(index, get(index).disk));
+        waitUntilAllReady();
+    }
+
+    void setRetention(Duration retention) {
+        publishTopology(topology.getState().toBuilder().setRetentionMillis(retention.toMillis()));
+    }
+
     void addStation(int index, int... otherIndexes) {
+        addStoppedStation(index, otherIndexes);
+        start(index, new MemoryDisk());
+    }
+
+    /** Adds a stopped node with a new group of itself and {@code otherIndexes}, and tells every running node. */
+    void addStoppedStation(int index, int... otherIndexes) {
         List<String> ids = IntStream.concat(IntStream.of(index), IntStream.of(otherIndexes))
                 .mapToObj(TestCluster::getId)
                 .toList();
         ClusterState state = topology.getState();
-        topology = new Topology(state.toBuilder()
+        publishTopology(state.toBuilder()
                 .setEpoch(state.getEpoch() + 1)
                 .addMembers(createMember(getId(index)))
-                .addGroups(createGroup(state.getGroupsCount(), ids, List.of(getId(index)), ids.size() / 2 + 1))
-                .build());
+                .addGroups(createGroup(state.getGroupsCount(), ids, List.of(getId(index)), ids.size() / 2 + 1)));
+    }
+
+    private void publishTopology(ClusterState.Builder state) {
+        topology = new Topology(state.build());
         writer.onTopology(topology);
         getIntakes().forEach(intake -> intake.replica.onTopology(topology));
-        start(index, new MemoryDisk());
     }
 
     /** Returns the true time, which no clock step affects. */

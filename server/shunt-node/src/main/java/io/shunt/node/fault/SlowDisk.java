@@ -23,6 +23,16 @@ public record SlowDisk(Disk delegate, Runnable delay) implements Disk {
     }
 
     @Override
+    public byte[] readUncached(String name, int length) throws IOException {
+        return delegate.readUncached(name, length);
+    }
+
+    @Override
+    public int getLength(String name) throws IOException {
+        return delegate.getLength(name);
+    }
+
+    @Override
     public void write(String name, int offset, byte[] content) throws IOException {
         delegate.write(name, offset, content);
     }

@@ -1,0 +1,66 @@
+package io.shunt.storage;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.protocol.BackgroundExecutor;
+import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.NodeContext;
+import java.io.IOException;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Verifies the segments on the device in turn, so that damage is repaired before a second replica has it too. */
+final class Scrubber {
+    static final long INTERVAL_NANOS = SECONDS.toNanos(10);
+
+    private final EventLoop loop;
+    private final ScanStore store;
+    private final Disk disk;
+    private final BackgroundExecutor executor;
+    private final LongAdder byteCounter;
+    private int previousSegmentId;
+
+    Scrubber(NodeContext context, ScanStore store, Disk disk, BackgroundExecutor executor) {
+        this.loop = context.loop();
+        this.store = store;
+        this.disk = disk;
+        this.executor = executor;
+        this.byteCounter = context.metrics().getCounter("storage_scrubbed_bytes_total");
+    }
+
+    void scheduleNextSegment() {
+        loop.schedule(INTERVAL_NANOS, this::scrubNextSegment);
+    }
+
+    /** Goes from the newest segment to the oldest, so that a pass ends however fast segments are added. */
+    private void scrubNextSegment() {
+        if (!store.isLoaded() || store.getSegments().isEmpty()) {
+            scheduleNextSegment();
+            return;
+        }
+        var older = store.getSegments().lowerEntry(previousSegmentId);
+        Segment segment = (older != null ? older : store.getSegments().lastEntry()).getValue();
+        previousSegmentId = segment.id;
+        int length = segment.length;
+        int expectedBytes = segment.intactBytes;
+        executor.submit(
+                () -> length == 0 ? 0 : verifySegment(segment.id, length, expectedBytes),
+                verifiedBytes -> {
+                    byteCounter.add(verifiedBytes);
+                    scheduleNextSegment();
+                },
+                exception -> {
+                    store.reportReadFailure(segment, exception);
+                    scheduleNextSegment();
+                });
+    }
+
+    /** Runs on the executor's thread. */
+    private int verifySegment(int id, int length, int expectedBytes) throws IOException {
+        byte[] data = disk.readUncached(Segment.formatFileName(id), length);
+        int intactBytes = IndexDelta.compute(id, 0, data).segment().intactBytes;
+        if (intactBytes < expectedBytes) {
+            throw new IOException("intact_bytes=%d, expected %d".formatted(intactBytes, expectedBytes));
+        }
+        return intactBytes;
+    }
+}

@@ -1,0 +1,112 @@
+package io.shunt.storage;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Appends commits to the segment files, and never writes to a page that has the durable copy of an earlier commit. A
+ * small commit is durable in the {@link Journal}. Any other syncs the segment, and pads it to a page boundary. Either
+ * ends with a journal entry, so damage to the end of the last segment is distinguishable from an interrupted commit. An
+ * earlier segment ends with a seal for that purpose. Only the write thread uses it. See journal/scan-durability.md.
+ */
+final class SegmentLog {
+    /** The last segment, or 0, and the length up to which its commits may have been acknowledged. */
+    record Tail(int segmentId, int committedLength) {}
+
+    private final Disk disk;
+    private final Journal journal;
+    /** The segment that has no seal yet, or 0. */
+    private int segmentId;
+
+    private int committedLength;
+    private int nextOffset;
+    /** After a failed sync, the kernel may have discarded any page that was written since the previous one. */
+    private boolean needsReplay;
+
+    SegmentLog(Disk disk) {
+        this.disk = disk;
+        this.journal = new Journal(disk);
+    }
+
+    /** Restores the last segment from the journal, and syncs it. The next commit must start another. */
+    Tail recover() throws IOException {
+        List<Journal.Entry> entries = journal.open();
+        List<Integer> ids = Segment.parseIds(disk.listFiles());
+        segmentId = ids.isEmpty() ? 0 : ids.getLast();
+        committedLength = 0;
+        if (!entries.isEmpty() && entries.getLast().segmentId() >= segmentId) {
+            Journal.Entry last = entries.getLast();
+            segmentId = last.segmentId();
+            committedLength = last.segmentOffset() + last.blocks().length;
+        }
+        var tail = new Tail(segmentId, committedLength);
+        replay(entries);
+        String fileName = Segment.formatFileName(segmentId);
+        if (disk.listFiles().contains(fileName)) {
+            // A killed process can leave its last commit in the page cache, and the index must hold durable rows only.
+            disk.sync(fileName);
+            nextOffset = Blocks.alignToPage(Math.max(committedLength, disk.getLength(fileName)));
+        } else {
+            segmentId = 0;
+        }
+        if (!entries.isEmpty()) {
+            journal.appendCheckpoint(tail.segmentId(), committedLength);
+        }
+        return tail;
+    }
+
+    /** Makes {@code rows} durable in segment {@code id}. After a failure, the same rows must be appended again. */
+    IndexDelta append(int id, RowBuffer rows, Blocks.Timestamp timestamp) throws IOException {
+        if (needsReplay) {
+            replay(journal.readEntries());
+        }
+        needsReplay = true;
+        if (id != segmentId) {
+            sealSegment();
+            segmentId = id;
+            committedLength = 0;
+            nextOffset = 0;
+        }
+        int offset = nextOffset;
+        String fileName = Segment.formatFileName(id);
+        boolean isJournaled = journal.hasCapacity(rows.getSize());
+        byte[] blocks = Blocks.encodeRows(rows, offset, timestamp, /* padded= */ !isJournaled);
+        disk.write(fileName, offset, blocks);
+        if (isJournaled) {
+            journal.append(id, offset, blocks);
+        } else {
+            disk.sync(fileName);
+            journal.appendCheckpoint(id, offset + blocks.length);
+        }
+        needsReplay = false;
+        nextOffset = offset + blocks.length;
+        committedLength = nextOffset;
+        return IndexDelta.compute(id, offset, blocks);
+    }
+
+    void deleteSegment(int id) throws IOException {
+        if (id == segmentId) {
+            journal.delete();
+            segmentId = 0;
+        }
+        disk.delete(Segment.formatFileName(id));
+    }
+
+    private void sealSegment() throws IOException {
+        if (segmentId != 0) {
+            String fileName = Segment.formatFileName(segmentId);
+            disk.write(fileName, nextOffset, Blocks.encodeSeal(committedLength));
+            disk.sync(fileName);
+        }
+    }
+
+    /** Writes the commits since the segment's last sync again. */
+    private void replay(List<Journal.Entry> entries) throws IOException {
+        for (Journal.Entry entry : entries.reversed()) {
+            if (entry.isCheckpoint() || entry.segmentId() != segmentId) {
+                return;
+            }
+            disk.write(Segment.formatFileName(segmentId), entry.segmentOffset(), entry.blocks());
+        }
+    }
+}

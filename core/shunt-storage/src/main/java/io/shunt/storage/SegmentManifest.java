@@ -1,0 +1,72 @@
+package io.shunt.storage;
+
+import io.shunt.protocol.wire.SegmentRange;
+import io.shunt.protocol.wire.StoreState;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Which segments a disk must have, and which damage is already repaired. Segment ids are consecutive from 1. */
+final class SegmentManifest {
+    /** The segments that expired, or that were missing and whose rows were copied from peers. */
+    private final BitSet removedIds = new BitSet();
+
+    private final Map<Integer, Integer> intactBytesByRepairedId = new TreeMap<>();
+    /** Earlier segments have format version 1, and so no seal. 0 until a state of the current version exists. */
+    private int firstSealedId;
+
+    void merge(StoreState state) {
+        state.getRemovedSegmentsList().forEach(range -> removedIds.set(range.getFromId(), range.getToId()));
+        state.getIntactBytesByRepairedSegmentMap().forEach(this::markRepaired);
+        firstSealedId = Math.max(firstSealedId, state.getFirstSealedSegmentId());
+    }
+
+    /** On a disk without a manifest, takes {@code existingIds} as complete. */
+    void initialize(List<Integer> existingIds) {
+        if (firstSealedId == 0) {
+            firstSealedId = existingIds.isEmpty() ? 1 : existingIds.getLast() + 1;
+            findMissingIds(existingIds, firstSealedId - 1).forEach(removedIds::set);
+        }
+    }
+
+    void writeTo(StoreState.Builder state) {
+        int toId;
+        for (int fromId = removedIds.nextSetBit(0); fromId >= 0; fromId = removedIds.nextSetBit(toId)) {
+            toId = removedIds.nextClearBit(fromId);
+            state.addRemovedSegments(SegmentRange.newBuilder().setFromId(fromId).setToId(toId));
+        }
+        intactBytesByRepairedId.keySet().removeIf(removedIds::get);
+        state.putAllIntactBytesByRepairedSegment(intactBytesByRepairedId).setFirstSealedSegmentId(firstSealedId);
+    }
+
+    int getLastRemovedId() {
+        return Math.max(0, removedIds.length() - 1);
+    }
+
+    List<Integer> findMissingIds(List<Integer> existingIds, int lastId) {
+        var missingIds = new BitSet();
+        missingIds.set(1, lastId + 1);
+        missingIds.andNot(removedIds);
+        existingIds.forEach(missingIds::clear);
+        return missingIds.stream().boxed().toList();
+    }
+
+    boolean requiresSeal(int id) {
+        return id >= firstSealedId;
+    }
+
+    /** Returns whether the rows that a damaged segment lacks have expired, or are in later segments. */
+    boolean isRepaired(Segment segment) {
+        return removedIds.get(segment.id)
+                || segment.intactBytes >= intactBytesByRepairedId.getOrDefault(segment.id, Integer.MAX_VALUE);
+    }
+
+    void markRepaired(int id, int intactBytes) {
+        intactBytesByRepairedId.merge(id, intactBytes, Math::min);
+    }
+
+    void markRemoved(int id) {
+        removedIds.set(id);
+    }
+}

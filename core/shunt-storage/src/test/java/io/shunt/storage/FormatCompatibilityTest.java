@@ -1,0 +1,60 @@
+package io.shunt.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.RowKey;
+import io.shunt.protocol.wire.ScanRange;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The files in format-1 are those of a real intake node of release 0.1.0. It stored 20 commits of 2 scans, was killed, and
+ * then stored 180 scans in a second segment.
+ */
+class FormatCompatibilityTest {
+    private static final Instant WRITE_TIME = Instant.parse("2027-01-08T09:34:23Z");
+
+    @ParameterizedTest
+    @CsvSource({"false, 220", "true, 180"})
+    void opensVersion1WholeAndAppendsToIt(boolean isFirstSegmentPurged, int expectedRowCount) throws IOException {
+        var cluster = new TestCluster(1, 4, 3);
+        cluster.setRetention(Duration.ofHours(1));
+        cluster.clockOffsetMillis =
+                Duration.between(cluster.getTime(), WRITE_TIME).toMillis();
+        cluster.coordinator.getLoop().stepWallClock(cluster.clockOffsetMillis);
+        MemoryDisk fixture = loadFixture();
+        if (isFirstSegmentPurged) {
+            fixture.delete(Segment.formatFileName(1));
+        }
+        for (int index = 0; index < 4; index++) {
+            cluster.restart(index, fixture.copy());
+        }
+        cluster.waitUntilAllReady();
+        ScanRange range = cluster.createRange(0, WRITE_TIME.minusSeconds(600), WRITE_TIME.plusSeconds(600));
+
+        List<RowKey> keys = new ArrayList<>(cluster.readKeys(0, range));
+
+        assertThat(keys).hasSize(expectedRowCount).doesNotHaveDuplicates();
+        assertThat(cluster.get(0).getMetric("storage_corruptions_total")).isZero();
+        keys.addAll(cluster.store(List.of(cluster.createScan(0, WRITE_TIME))));
+        cluster.restartAll();
+        assertThat(cluster.readKeys(0, range)).isEqualTo(keys);
+        assertThat(cluster.get(0).getMetric("storage_corruptions_total")).isZero();
+    }
+
+    private static MemoryDisk loadFixture() throws IOException {
+        var disk = new MemoryDisk();
+        for (String name : List.of(Segment.formatFileName(1), Segment.formatFileName(2), "state-0", "state-1")) {
+            try (InputStream input = FormatCompatibilityTest.class.getResourceAsStream("/format-1/" + name)) {
+                disk.write(name, 0, input.readAllBytes());
+            }
+        }
+        return disk;
+    }
+}
