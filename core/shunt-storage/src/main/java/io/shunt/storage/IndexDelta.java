@@ -20,7 +20,7 @@ record IndexDelta(Segment segment, Map<Bucket.Id, Bucket> buckets) {
             delta.segment.sealed |= Blocks.getType(data, start) == Blocks.SEAL;
             end = start + Blocks.getLength(data, start);
             if (Blocks.getType(data, start) == Blocks.DATA) {
-                delta.addBlock(data, start, end, Segment.toPosition(segmentId, baseOffset));
+                delta.addBlock(data, start, end, baseOffset);
             }
         }
         delta.segment.length = baseOffset + end;
@@ -30,7 +30,7 @@ record IndexDelta(Segment segment, Map<Bucket.Id, Bucket> buckets) {
         return delta;
     }
 
-    private void addBlock(byte[] data, int start, int end, long basePosition) {
+    private void addBlock(byte[] data, int start, int end, int baseOffset) {
         long maxEpochNanos = 0;
         Bucket.Id bucketId = null;
         Bucket bucket = null;
@@ -43,12 +43,10 @@ record IndexDelta(Segment segment, Map<Bucket.Id, Bucket> buckets) {
                     || bucketId.groupId() != groupId) {
                 bucketId = new Bucket.Id(epochSecond, groupId);
                 bucket = buckets.computeIfAbsent(bucketId, _ -> new Bucket());
-                if (bucket.findExtent(basePosition + start) == bucket.getExtentCount()) {
-                    bucket.addExtent(basePosition + start, basePosition + end);
-                }
+                segment.extents.add(groupId, epochSecond, epochSecond, baseOffset + start, baseOffset + end);
+                segment.minEpochSecond = Math.min(segment.minEpochSecond, epochSecond);
             }
-            bucket.rowCount++;
-            bucket.keySum += Rows.getKeyHigh(data, offset);
+            bucket.addRow(data, offset);
             maxEpochNanos = Math.max(maxEpochNanos, Rows.getEpochNanos(data, offset));
         }
         Blocks.Timestamp timestamp = Blocks.getTimestamp(data, start);

@@ -1,5 +1,6 @@
 package io.shunt.storage;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -21,7 +22,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies from one peer the rows of one group that this replica lacks, with one page in flight. On success, this replica
@@ -30,9 +36,6 @@ import java.util.stream.Stream;
 final class Merge {
     /** Bounds the set of local keys. A larger second is merged in partitions of the key space. */
     static final int MAX_LOCAL_KEY_COUNT = 65_536;
-
-    /** Fetching this many needless rows between two differing seconds is cheaper than another query and commit. */
-    private static final int MAX_GAP_ROW_COUNT = 1_024;
 
     private static final long RESEND_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
     private static final int MAX_SEND_COUNT = 5;
@@ -45,6 +48,13 @@ final class Merge {
 
         /** Called once, unless the merge is cancelled. */
         void onMergeEnded(Merge merge, boolean succeeded);
+    }
+
+    /** The pages of one query, from either replica. */
+    private record Read(RowQuery query, Consumer<RowBuffer> onRows, Runnable onEnd) {
+        Read continueAfter(RowPage page) {
+            return new Read(query.toBuilder().setCursor(page.getNextCursor()).build(), onRows, onEnd);
+        }
     }
 
     final int peerIndex;
@@ -60,10 +70,9 @@ final class Merge {
 
     private final Deque<RowDigest> remainingDigests = new ArrayDeque<>();
     private final List<RowDigest> runDigests = new ArrayList<>();
-    private final Set<RowKey> localKeys = new HashSet<>();
     private long nextFromSecond;
     private boolean digestsComplete;
-    private RowQuery query = RowQuery.getDefaultInstance();
+    private @Nullable Read peerRead;
     private long requestId;
     private long peerIncarnation = -1;
     private boolean peerReady = true;
@@ -117,12 +126,9 @@ final class Merge {
 
     /** Returns a lower bound on the rows that this merge has yet to copy. */
     long countMissingRows() {
-        NavigableMap<Long, Bucket> buckets = store.index.getBuckets(groupId);
         return Stream.concat(runDigests.stream(), remainingDigests.stream())
-                .mapToLong(digest -> {
-                    Bucket bucket = buckets.get(digest.getFirstSecond());
-                    return Math.max(0, digest.getRowCount() - (bucket == null ? 0 : bucket.rowCount));
-                })
+                .mapToLong(digest -> Math.max(
+                        0, digest.getRowCount() - getLocalDigest(digest).getRowCount()))
                 .sum();
     }
 
@@ -146,7 +152,7 @@ final class Merge {
         }
         switch (reply.getResultCase()) {
             case DIGEST_PAGE -> onDigestPage(reply.getDigestPage());
-            case ROW_PAGE -> onRowPage(reply.getRowPage());
+            case ROW_PAGE -> onPeerPage(requireNonNull(peerRead), reply.getRowPage());
             case RESULT_NOT_SET -> end(false);
         }
     }
@@ -157,20 +163,60 @@ final class Merge {
         if (!remainingDigests.isEmpty()) {
             nextFromSecond = remainingDigests.getLast().getFirstSecond() + 1;
         }
-        startNextRun();
+        compareTails(/* isPeerLarger= */ true, () -> compareTails(/* isPeerLarger= */ false, this::startNextRun));
+    }
+
+    /** Settles the seconds in which one replica has a few more rows, for as long as that is cheaper than reading them. */
+    private void compareTails(boolean isPeerLarger, Runnable onEnd) {
+        UnaryOperator<RowDigest> getLarger = digest -> isPeerLarger ? digest : getLocalDigest(digest);
+        UnaryOperator<RowDigest> getSmaller = digest -> isPeerLarger ? getLocalDigest(digest) : digest;
+        List<RowDigest> digests = remainingDigests.stream()
+                .filter(digest -> !isMerged(digest)
+                        && TailComparison.isSlightlyLarger(getLarger.apply(digest), getSmaller.apply(digest)))
+                .toList();
+        if (countRows(digests) < TailComparison.MIN_ROW_COUNT) {
+            onEnd.run();
+            return;
+        }
+        var comparison = new TailComparison();
+        Runnable finishComparison = () -> {
+            List<RowDigest> explainedDigests = digests.stream()
+                    .filter(digest -> comparison.explainsDifference(getLarger.apply(digest), getSmaller.apply(digest)))
+                    .toList();
+            if (isPeerLarger) {
+                Set<Long> seconds =
+                        explainedDigests.stream().map(RowDigest::getFirstSecond).collect(Collectors.toSet());
+                RowBuffer rows = comparison.candidateRows;
+                appendRows(rows, offset -> seconds.contains(Rows.getEpochSecond(rows.getArray(), offset)));
+            }
+            runAfterCommit(() -> {
+                explainedDigests.forEach(this::markMerged);
+                if (countRows(explainedDigests) < TailComparison.MIN_ROW_COUNT) {
+                    onEnd.run();
+                } else {
+                    compareTails(isPeerLarger, onEnd);
+                }
+            });
+        };
+        RowQuery.Builder query = createQuery(digests);
+        var largerRead = new Read(
+                query.setTailBytes(TailComparison.LARGER_TAIL_BYTES).build(),
+                comparison::addLargerTail,
+                finishComparison);
+        var smallerRead = new Read(
+                query.setTailBytes(TailComparison.SMALLER_TAIL_BYTES).build(),
+                comparison::addSmallerTail,
+                () -> startRead(isPeerLarger, largerRead));
+        startRead(!isPeerLarger, smallerRead);
     }
 
     private void startNextRun() {
         long localRowCount = selectRun();
         if (!runDigests.isEmpty()) {
             long partitionCount = Math.max(1, Math.ceilDiv(localRowCount, MAX_LOCAL_KEY_COUNT));
-            query = RowQuery.newBuilder()
-                    .setRange(TimeRange.newBuilder()
-                            .setFromNanos(SECONDS.toNanos(runDigests.getFirst().getFirstSecond()))
-                            .setToNanos(SECONDS.toNanos(runDigests.getLast().getFirstSecond() + 1)))
+            mergePartition(createQuery(runDigests)
                     .setPartitionMask(Long.highestOneBit(2 * partitionCount - 1) - 1)
-                    .build();
-            readLocalKeys(query);
+                    .build());
         } else if (!digestsComplete) {
             DigestQuery digestQuery = Digests.createQuery(store.index.getBuckets(groupId), nextFromSecond, !recovery);
             sendRequest(RepairRequest.newBuilder().setDigestQuery(digestQuery));
@@ -181,26 +227,15 @@ final class Merge {
 
     /** Moves the next differing seconds that one query fetches to {@code runDigests}, and counts the local rows there. */
     private long selectRun() {
-        NavigableMap<Long, Bucket> buckets = store.index.getBuckets(groupId);
         long localRowCount = 0;
         for (; !remainingDigests.isEmpty(); remainingDigests.removeFirst()) {
             RowDigest digest = remainingDigests.getFirst();
-            long second = digest.getFirstSecond();
-            Bucket bucket = buckets.get(second);
-            if (second < store.state.getWatermarkSecond()
-                    || digest.equals(mergedDigests.get(second))
-                    || (bucket != null && digest.equals(bucket.getDigest(second)))) {
+            if (isMerged(digest)) {
                 continue;
             }
-            long addedRowCount = bucket == null ? 0 : bucket.rowCount;
-            if (!runDigests.isEmpty()) {
-                long gapRowCount = buckets.subMap(runDigests.getLast().getFirstSecond() + 1, second).values().stream()
-                        .mapToLong(gapBucket -> gapBucket.rowCount)
-                        .sum();
-                addedRowCount += gapRowCount;
-                if (gapRowCount > MAX_GAP_ROW_COUNT || localRowCount + addedRowCount > MAX_LOCAL_KEY_COUNT) {
-                    break;
-                }
+            long addedRowCount = getLocalDigest(digest).getRowCount();
+            if (!runDigests.isEmpty() && localRowCount + addedRowCount > MAX_LOCAL_KEY_COUNT) {
+                break;
             }
             runDigests.add(digest);
             localRowCount += addedRowCount;
@@ -208,66 +243,121 @@ final class Merge {
         return localRowCount;
     }
 
-    private void readLocalKeys(RowQuery localQuery) {
+    private void mergePartition(RowQuery query) {
+        Set<RowKey> localKeys = new HashSet<>();
+        Consumer<RowBuffer> collectKeys = page -> {
+            for (int offset = 0; offset < page.getSize(); offset += Rows.getLength(page.getArray(), offset)) {
+                localKeys.add(Rows.getKey(page.getArray(), offset));
+            }
+        };
+        var copy = new Read(
+                query,
+                page -> appendRows(page, offset -> !localKeys.contains(Rows.getKey(page.getArray(), offset))),
+                () -> runAfterCommit(() -> finishPartition(query)));
+        readLocally(new Read(query, collectKeys, () -> readFromPeer(copy)));
+    }
+
+    private void finishPartition(RowQuery query) {
+        if (query.getPartitionIndex() < query.getPartitionMask()) {
+            mergePartition(query.toBuilder()
+                    .setPartitionIndex(query.getPartitionIndex() + 1)
+                    .build());
+        } else {
+            runDigests.forEach(this::markMerged);
+            runDigests.clear();
+            startNextRun();
+        }
+    }
+
+    private RowDigest getLocalDigest(RowDigest peerDigest) {
+        long second = peerDigest.getFirstSecond();
+        return store.index
+                .getBuckets(groupId)
+                .getOrDefault(second, new Bucket())
+                .getDigest(second);
+    }
+
+    private boolean isMerged(RowDigest peerDigest) {
+        return peerDigest.getFirstSecond() < store.state.getWatermarkSecond()
+                || peerDigest.equals(mergedDigests.get(peerDigest.getFirstSecond()))
+                || peerDigest.equals(getLocalDigest(peerDigest));
+    }
+
+    private void markMerged(RowDigest peerDigest) {
+        if (!isMerged(peerDigest)) {
+            mergedDigests.put(peerDigest.getFirstSecond(), peerDigest);
+        }
+    }
+
+    private static long countRows(List<RowDigest> digests) {
+        return digests.stream().mapToLong(RowDigest::getRowCount).sum();
+    }
+
+    private static RowQuery.Builder createQuery(List<RowDigest> digests) {
+        return RowQuery.newBuilder()
+                .addAllSeconds(digests.stream().map(RowDigest::getFirstSecond).toList())
+                .setRange(TimeRange.newBuilder()
+                        .setFromNanos(SECONDS.toNanos(digests.getFirst().getFirstSecond()))
+                        .setToNanos(SECONDS.toNanos(digests.getLast().getFirstSecond() + 1)));
+    }
+
+    private void appendRows(RowBuffer rows, IntPredicate filter) {
+        if (store.writer.hasCapacity()) {
+            owner.onRowsMerged(store.append(rows, filter));
+        } else {
+            end(false);
+        }
+    }
+
+    private void startRead(boolean fromPeer, Read read) {
+        if (fromPeer) {
+            readFromPeer(read);
+        } else {
+            readLocally(read);
+        }
+    }
+
+    private void readLocally(Read read) {
         if (ended) {
             return;
         }
-        reader.read(groupId, localQuery, page -> {
+        reader.read(groupId, read.query(), page -> {
             if (ended || page == null) {
                 end(false);
                 return;
             }
-            byte[] rows = page.getRows().toByteArray();
-            for (int offset = 0; offset < rows.length; offset += Rows.getLength(rows, offset)) {
-                localKeys.add(Rows.getKey(rows, offset));
-            }
+            read.onRows().accept(new RowBuffer().load(page.getRows()));
             if (page.hasNextCursor()) {
-                loop.execute(() -> readLocalKeys(
-                        query.toBuilder().setCursor(page.getNextCursor()).build()));
+                loop.execute(() -> readLocally(read.continueAfter(page)));
             } else {
-                sendRequest(RepairRequest.newBuilder().setRowQuery(query));
+                read.onEnd().run();
             }
         });
     }
 
-    private void onRowPage(RowPage page) {
-        RowBuffer rows = new RowBuffer().load(page.getRows());
-        if (!Rows.isWellFormed(rows, groupId) || !store.writer.hasCapacity()) {
-            end(false);
-            return;
-        }
-        owner.onRowsMerged(store.append(rows, offset -> !localKeys.contains(Rows.getKey(rows.getArray(), offset))));
-        if (!page.hasNextCursor()) {
-            localKeys.clear();
-            runAfterCommit(this::finishPartition);
-            return;
-        }
-        RepairRequest.Builder request =
-                RepairRequest.newBuilder().setRowQuery(query.toBuilder().setCursor(page.getNextCursor()));
-        if (store.writer.isBacklogged()) {
-            runAfterCommit(() -> sendRequest(request));
-        } else {
-            sendRequest(request);
-        }
+    private void readFromPeer(Read read) {
+        peerRead = read;
+        sendRequest(RepairRequest.newBuilder().setRowQuery(read.query()));
     }
 
-    private void finishPartition() {
-        if (query.getPartitionIndex() < query.getPartitionMask()) {
-            query = query.toBuilder()
-                    .setPartitionIndex(query.getPartitionIndex() + 1)
-                    .build();
-            readLocalKeys(query);
+    private void onPeerPage(Read read, RowPage page) {
+        peerRead = null;
+        RowBuffer rows = new RowBuffer().load(page.getRows());
+        if (Rows.isWellFormed(rows, groupId)) {
+            read.onRows().accept(rows);
+        } else {
+            end(false);
+        }
+        if (ended) {
             return;
         }
-        NavigableMap<Long, Bucket> buckets = store.index.getBuckets(groupId);
-        for (RowDigest digest : runDigests) {
-            Bucket bucket = buckets.get(digest.getFirstSecond());
-            if (bucket != null && !digest.equals(bucket.getDigest(digest.getFirstSecond()))) {
-                mergedDigests.put(digest.getFirstSecond(), digest);
-            }
+        if (!page.hasNextCursor()) {
+            read.onEnd().run();
+        } else if (store.writer.isBacklogged()) {
+            runAfterCommit(() -> readFromPeer(read.continueAfter(page)));
+        } else {
+            readFromPeer(read.continueAfter(page));
         }
-        runDigests.clear();
-        startNextRun();
     }
 
     private void runAfterCommit(Runnable action) {

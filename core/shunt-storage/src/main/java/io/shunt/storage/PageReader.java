@@ -1,7 +1,5 @@
 package io.shunt.storage;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.Metrics;
@@ -11,7 +9,7 @@ import io.shunt.protocol.wire.RowQuery;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,12 +22,14 @@ import org.jspecify.annotations.Nullable;
 final class PageReader {
     private static final int TARGET_PAGE_BYTES = 256 << 10;
     private static final int MAX_READS_PER_PAGE = 8;
+    /** What a read costs even if it has no blocks. */
+    private static final int READ_OVERHEAD_BYTES = 4 << 10;
     /** Bounds the heap: a page takes memory from the start of its read until the event loop has handled it. */
     private static final int MAX_RUNNING_BYTES = 1 << 20;
     /** Bounds the wait for the disk. Further pages are refused. */
     private static final int MAX_QUEUED_BYTES = 64 << 20;
 
-    private record SegmentRange(Segment segment, int offset, int length) {}
+    private record SegmentRange(Segment segment, int startOffset, int endOffset) {}
 
     private record DiskRead(
             List<SegmentRange> ranges,
@@ -85,27 +85,42 @@ final class PageReader {
         NavigableMap<Long, Bucket> buckets =
                 store.index.getBuckets(groupId).subMap(firstSecond, true, lastSecond, true);
         var filter = new RowFilter(groupId, query, firstSecond);
-        if (!cursor.hasLogPosition() && buckets.values().stream().allMatch(bucket -> bucket.cachedRows != null)) {
+        RowPage cachedPage =
+                cursor.hasLogPosition() || query.getTailBytes() > 0 ? null : readCache(buckets, cursor, filter);
+        if (cachedPage != null) {
             cachePageCounter.increment();
-            onPage.accept(readCache(buckets, cursor, filter));
+            onPage.accept(cachedPage);
         } else if (queuedBytes < MAX_QUEUED_BYTES) {
             diskPageCounter.increment();
-            readSegments(buckets.values(), firstSecond, cursor.getLogPosition(), filter, onPage);
+            long position = cursor.hasLogPosition() || query.getTailBytes() == 0
+                    ? cursor.getLogPosition()
+                    : findTailPosition(filter, query.getTailBytes());
+            DiskRead read = planDiskRead(filter, firstSecond, position, onPage);
+            queuedReads.add(read);
+            queuedBytes += read.byteCount();
+            startReads();
         } else {
             onPage.accept(null);
         }
     }
 
-    private RowPage readCache(NavigableMap<Long, Bucket> buckets, RowCursor cursor, RowFilter filter) {
+    /** Returns null if the page needs a second that is not cached. */
+    private @Nullable RowPage readCache(NavigableMap<Long, Bucket> buckets, RowCursor cursor, RowFilter filter) {
         cachePage.clear();
         RowPage.Builder page = RowPage.newBuilder();
         for (Map.Entry<Long, Bucket> entry : buckets.entrySet()) {
-            int startPosition = entry.getKey() == cursor.getSecond() ? cursor.getCacheOffset() : 0;
-            int nextPosition = requireNonNull(entry.getValue().cachedRows)
-                    .copyMatches(filter, startPosition, cachePage, TARGET_PAGE_BYTES);
+            long second = entry.getKey();
+            RowSet rows = entry.getValue().cachedRows;
+            if (!filter.overlapsSeconds(second, second)) {
+                continue;
+            }
+            if (rows == null) {
+                return null;
+            }
+            int startPosition = second == cursor.getSecond() ? cursor.getCacheOffset() : 0;
+            int nextPosition = rows.copyMatches(filter, startPosition, cachePage, TARGET_PAGE_BYTES);
             if (nextPosition >= 0) {
-                page.setNextCursor(
-                        RowCursor.newBuilder().setSecond(entry.getKey()).setCacheOffset(nextPosition));
+                page.setNextCursor(RowCursor.newBuilder().setSecond(second).setCacheOffset(nextPosition));
                 break;
             }
         }
@@ -113,31 +128,55 @@ final class PageReader {
                 .build();
     }
 
-    /** Reads in log order, so that each block is read once however many of the buckets it serves. */
-    private void readSegments(
-            Collection<Bucket> buckets,
-            long firstSecond,
-            long startPosition,
-            RowFilter filter,
-            Consumer<@Nullable RowPage> onPage) {
+    /** Reads in log order, so that a query reads each block once, in whatever order its rows arrived. */
+    private DiskRead planDiskRead(
+            RowFilter filter, long firstSecond, long position, Consumer<@Nullable RowPage> onPage) {
         List<SegmentRange> ranges = new ArrayList<>();
-        int totalBytes = 0;
-        long start = findNextStart(buckets, startPosition);
-        while (start != Long.MAX_VALUE && totalBytes < TARGET_PAGE_BYTES && ranges.size() < MAX_READS_PER_PAGE) {
-            long end = findEnd(buckets, start);
-            Segment segment = requireNonNull(store.getSegments().get(Segment.getId(start)));
-            ranges.add(new SegmentRange(segment, Segment.getOffset(start), (int) (end - start)));
-            totalBytes += (int) (end - start);
-            start = findNextStart(buckets, end);
-        }
         RowPage.Builder page = RowPage.newBuilder();
-        if (start != Long.MAX_VALUE) {
-            page.setNextCursor(RowCursor.newBuilder().setSecond(firstSecond).setLogPosition(start));
+        int byteCount = READ_OVERHEAD_BYTES;
+        for (Segment segment :
+                store.getSegments().tailMap(Segment.getId(position)).values()) {
+            int offset = segment.id == Segment.getId(position) ? Segment.getOffset(position) : 0;
+            for (ExtentIndex.Extent extent : segment.findExtents(filter)) {
+                int startOffset = Math.max(offset, extent.startOffset);
+                if (startOffset >= extent.endOffset) {
+                    continue;
+                }
+                if (byteCount >= TARGET_PAGE_BYTES || ranges.size() == MAX_READS_PER_PAGE) {
+                    page.setNextCursor(RowCursor.newBuilder()
+                            .setSecond(firstSecond)
+                            .setLogPosition(Segment.toPosition(segment.id, startOffset)));
+                    return new DiskRead(ranges, byteCount, filter, page, onPage);
+                }
+                byteCount += extent.endOffset - startOffset;
+                if (!ranges.isEmpty()
+                        && ranges.getLast().segment().equals(segment)
+                        && ranges.getLast().endOffset() == startOffset) {
+                    startOffset = ranges.removeLast().startOffset();
+                }
+                offset = extent.endOffset;
+                ranges.add(new SegmentRange(segment, startOffset, offset));
+            }
         }
-        var read = new DiskRead(ranges, Math.max(totalBytes, Disk.PAGE_BYTES), filter, page, onPage);
-        queuedReads.add(read);
-        queuedBytes += read.byteCount();
-        startReads();
+        return new DiskRead(ranges, byteCount, filter, page, onPage);
+    }
+
+    /** Returns the position from which the extents of {@code filter} have {@code tailBytes}, or 0 if they have fewer. */
+    private long findTailPosition(RowFilter filter, int tailBytes) {
+        int byteCount = 0;
+        for (Segment segment : store.getSegments().sequencedValues().reversed()) {
+            int offset = segment.length;
+            List<ExtentIndex.Extent> extents = new ArrayList<>(segment.findExtents(filter));
+            extents.sort(Comparator.comparingInt(extent -> -extent.endOffset));
+            for (ExtentIndex.Extent extent : extents) {
+                byteCount += Math.max(0, Math.min(offset, extent.endOffset) - extent.startOffset);
+                offset = Math.min(offset, extent.startOffset);
+                if (byteCount >= tailBytes) {
+                    return Segment.toPosition(segment.id, offset);
+                }
+            }
+        }
+        return 0;
     }
 
     private void startReads() {
@@ -163,30 +202,6 @@ final class PageReader {
         read.onPage().accept(page);
     }
 
-    /** Returns the lowest position at or after {@code position} that is in an extent, or {@code Long.MAX_VALUE}. */
-    private static long findNextStart(Collection<Bucket> buckets, long position) {
-        long start = Long.MAX_VALUE;
-        for (Bucket bucket : buckets) {
-            int index = bucket.findExtent(position);
-            if (index < bucket.getExtentCount()) {
-                start = Math.min(start, Math.max(position, bucket.getExtentStart(index)));
-            }
-        }
-        return start;
-    }
-
-    /** Returns the last end of an extent within one page of {@code start}. No extent is longer than a page. */
-    private static long findEnd(Collection<Bucket> buckets, long start) {
-        long end = start;
-        for (Bucket bucket : buckets) {
-            int index = bucket.findExtent(start + TARGET_PAGE_BYTES);
-            if (index > 0) {
-                end = Math.max(end, bucket.getExtentEnd(index - 1));
-            }
-        }
-        return end;
-    }
-
     /** Runs on the executor's thread. */
     private ByteString readRanges(List<SegmentRange> ranges, RowFilter filter) throws CorruptionException {
         var output = new RowBuffer();
@@ -202,11 +217,13 @@ final class PageReader {
 
     private void readRange(SegmentRange range, RowFilter filter, RowBuffer output) throws IOException {
         Segment segment = range.segment();
-        byte[] data = disk.read(Segment.formatFileName(segment.id), range.offset(), range.length());
-        for (int end = 0; end < range.length(); ) {
+        int length = range.endOffset() - range.startOffset();
+        byte[] data = disk.read(Segment.formatFileName(segment.id), range.startOffset(), length);
+        for (int end = 0; end < length; ) {
             int start = Blocks.findBlock(data, end);
-            if (start != end && (start < 0 || !segment.isKnownGap(range.offset() + end, range.offset() + start))) {
-                throw new IOException("no intact block at offset=" + (range.offset() + end));
+            if (start != end
+                    && (start < 0 || !segment.isKnownGap(range.startOffset() + end, range.startOffset() + start))) {
+                throw new IOException("no intact block at offset=" + (range.startOffset() + end));
             }
             end = start + Blocks.getLength(data, start);
             for (int offset = Blocks.getRowsOffset(data, start); offset < end; offset += Rows.getLength(data, offset)) {

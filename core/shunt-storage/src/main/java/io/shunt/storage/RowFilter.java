@@ -7,12 +7,13 @@ import java.util.Arrays;
 
 /** The predicate of a {@link RowQuery}. Immutable, so any thread may use it. */
 final class RowFilter {
-    private final int groupId;
+    final int groupId;
     private final long fromNanos;
     private final long toNanos;
     private final long partitionMask;
     private final long partitionIndex;
     private final int[] stationIndexes;
+    private final long[] seconds;
 
     /** Also excludes the rows before {@code firstSecond}, which earlier pages have covered. */
     RowFilter(int groupId, RowQuery query, long firstSecond) {
@@ -24,6 +25,16 @@ final class RowFilter {
         this.stationIndexes = new int[query.getStationIndexesCount()];
         Arrays.setAll(stationIndexes, query::getStationIndexes);
         Arrays.sort(stationIndexes);
+        this.seconds = new long[query.getSecondsCount()];
+        Arrays.setAll(seconds, query::getSeconds);
+    }
+
+    /** Returns whether any second from {@code minSecond} to {@code maxSecond} is selected. */
+    boolean overlapsSeconds(long minSecond, long maxSecond) {
+        int index = Arrays.binarySearch(seconds, minSecond);
+        int nextIndex = index < 0 ? -index - 1 : index;
+        return overlaps(SECONDS.toNanos(minSecond), SECONDS.toNanos(maxSecond + 1) - 1)
+                && (seconds.length == 0 || (nextIndex < seconds.length && seconds[nextIndex] <= maxSecond));
     }
 
     /** Returns whether the time range includes any time from {@code minEpochNanos} to {@code maxEpochNanos}. */
@@ -37,6 +48,7 @@ final class RowFilter {
                 && epochNanos < toNanos
                 && Rows.getGroupId(rows, offset) == groupId
                 && (Rows.getKeyLow(rows, offset) & partitionMask) == partitionIndex
+                && (seconds.length == 0 || Arrays.binarySearch(seconds, Rows.toEpochSecond(epochNanos)) >= 0)
                 && (stationIndexes.length == 0
                         || Arrays.binarySearch(stationIndexes, Rows.getStationIndex(rows, offset)) >= 0);
     }

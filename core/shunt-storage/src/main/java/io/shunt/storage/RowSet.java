@@ -9,6 +9,9 @@ import java.util.List;
  */
 final class RowSet {
     private static final int MIN_SLOT_COUNT = 16;
+    /** The objects of a set and its entry in the cache, which outweigh a few rows. */
+    private static final int OVERHEAD_BYTES = 256;
+
     private static final int ZONE_ROW_COUNT = 64;
 
     private final CacheMemory memory;
@@ -38,7 +41,7 @@ final class RowSet {
     }
 
     long getMemoryBytes() {
-        return chunkBytes + (long) Long.BYTES * slots.length + zones.getMemoryBytes();
+        return OVERHEAD_BYTES + chunkBytes + (long) Long.BYTES * slots.length + zones.getMemoryBytes();
     }
 
     /** Copies the row at {@code offset} of {@code rows} and returns true, unless the set has its key. */

@@ -17,6 +17,7 @@ import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.RowCursor;
 import io.shunt.protocol.wire.RowPage;
 import io.shunt.protocol.wire.RowQuery;
+import io.shunt.protocol.wire.ScanDigest;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.StorageMessage;
@@ -169,7 +170,7 @@ public final class ScanReplica implements Component, ScanSource {
             } else if (page == null || !replica.isReady()) {
                 onPage.accept(createEmptyPage(ScanPage.Status.UNAVAILABLE));
             } else {
-                onPage.accept(convertPage(page));
+                onPage.accept(convertPage(page, range.getDigestOnly()));
             }
         });
     }
@@ -262,12 +263,24 @@ public final class ScanReplica implements Component, ScanSource {
         }
     }
 
-    private static ScanPage convertPage(RowPage page) {
+    private static ScanPage convertPage(RowPage page, boolean digestOnly) {
         ScanPage.Builder result = ScanPage.newBuilder().setStatus(ScanPage.Status.COMPLETE);
         byte[] rows = page.getRows().toByteArray();
+        long rowCount = 0;
+        long keyHighSum = 0;
+        long keyLowSum = 0;
         for (int offset = 0; offset < rows.length; offset += Rows.getLength(rows, offset)) {
-            result.addRows(Rows.decode(rows, offset));
+            rowCount++;
+            keyHighSum += Rows.getKeyHigh(rows, offset);
+            keyLowSum += Rows.getKeyLow(rows, offset);
+            if (!digestOnly) {
+                result.addRows(Rows.decode(rows, offset));
+            }
         }
+        result.setDigest(ScanDigest.newBuilder()
+                .setRowCount(rowCount)
+                .setKeyHighSum(keyHighSum)
+                .setKeyLowSum(keyLowSum));
         if (page.hasNextCursor()) {
             result.setStatus(ScanPage.Status.PARTIAL)
                     .setNextCursor(page.getNextCursor().toByteString());

@@ -23,6 +23,8 @@ final class Segment {
     /** Whether bytes other than zeros follow the last intact block. */
     boolean hasTrailingGarbage;
 
+    final ExtentIndex extents = new ExtentIndex();
+    long minEpochSecond = Long.MAX_VALUE;
     long maxEpochSecond = Long.MIN_VALUE;
     long lastUptimeMillis;
     /** The store's uptime at which the newest {@code scanned_at} is the present. */
@@ -36,9 +38,15 @@ final class Segment {
     void extend(Segment tail) {
         length = Math.max(length, tail.length);
         intactBytes += tail.intactBytes;
+        extents.addAll(tail.extents);
+        minEpochSecond = Math.min(minEpochSecond, tail.minEpochSecond);
         maxEpochSecond = Math.max(maxEpochSecond, tail.maxEpochSecond);
         lastUptimeMillis = Math.max(lastUptimeMillis, tail.lastUptimeMillis);
         newestRowUptimeMillis = Math.max(newestRowUptimeMillis, tail.newestRowUptimeMillis);
+    }
+
+    List<ExtentIndex.Extent> findExtents(RowFilter filter) {
+        return filter.overlapsSeconds(minEpochSecond, maxEpochSecond) ? extents.findExtents(filter) : List.of();
     }
 
     boolean lacksCommittedBlocks() {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
+import io.shunt.api.Scan;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.wire.RepairReply;
@@ -248,14 +249,40 @@ class RecoveryTest {
     }
 
     @Test
+    void repairsAFewRowsOfEverySecondWithoutReadingThoseSeconds() {
+        Instant now = cluster.getTime();
+        for (int age = 100; age > 0; age--) {
+            Instant time = now.minusSeconds(age);
+            cluster.store(IntStream.range(0, 500)
+                    .mapToObj(id -> EncodedScan.of(Scan.builder("intake-0", "" + id, time, "P".repeat(700))
+                            .build()))
+                    .toList());
+        }
+        cluster.runFor(Duration.ofMillis(50));
+        List<RowKey> missedKeys = cluster.storeWithout(
+                0,
+                IntStream.rangeClosed(1, 100)
+                        .mapToObj(age -> cluster.createScan(0, now.minusSeconds(age)))
+                        .toList());
+        long loadedBytes = cluster.get(1).disk.getUsedBytes();
+
+        cluster.restartAll();
+
+        assertThat(cluster.getIntakes()).allMatch(intake -> intake.readBytes - loadedBytes < loadedBytes);
+        assertThat(cluster.getIntakes()).allMatch(intake -> intake.getMetric("storage_rows") == 50_100);
+        assertThat(cluster.readKeys(0).containsAll(missedKeys)).isTrue();
+    }
+
+    /** The missed rows are too far from the end of the log for a {@link TailComparison}. */
+    @Test
     void mergesASecondWithMoreRowsThanItsKeySetHolds() {
         Instant time = cluster.getTime();
         Supplier<EncodedScan> scanSource = () -> cluster.createScan(0, time);
+        List<RowKey> missedKeys =
+                cluster.storeWithout(0, Stream.generate(scanSource).limit(20).toList());
         cluster.store(
                 Stream.generate(scanSource).limit(Merge.MAX_LOCAL_KEY_COUNT + 1).toList());
         cluster.runFor(Duration.ofSeconds(1));
-        List<RowKey> missedKeys =
-                cluster.storeWithout(0, Stream.generate(scanSource).limit(20).toList());
 
         Intake intake = cluster.restart(0, cluster.get(0).disk);
         cluster.waitUntilAllReady();
