@@ -25,5 +25,14 @@
       <groupId>io.shunt</groupId>
       <artifactId>shunt-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -49,7 +49,6 @@ public final class PeerStack implements Stack {
                 settings,
                 plan.cpuLimits(),
                 plan.hosts(),
-                plan.clientsPerLoadHost(),
                 plan.auditRowCount(),
                 plan.clockUncertaintyMs());
     }

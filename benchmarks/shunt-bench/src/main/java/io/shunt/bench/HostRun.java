@@ -109,9 +109,8 @@ final class HostRun implements AutoCloseable {
     }
 
     private void startClients(Duration timeout) throws IOException {
-        int loadHostIndex = plan.getLoadHostIndexes().indexOf(hostIndex);
-        if (loadHostIndex >= 0) {
-            load = new LoadGenerator(stack, plan, loadHostIndex, directory);
+        if (plan.hosts().get(hostIndex).sendsLoad()) {
+            load = new LoadGenerator(stack, plan, hostIndex, directory);
             load.publishCatalog(workload, timeout);
         }
     }

@@ -1,15 +1,21 @@
 package io.shunt.bench;
 
+import io.shunt.bench.http.Gateway;
+import io.shunt.bench.http.ReadyCoordinators;
+import io.shunt.client.ShuntClient;
 import io.shunt.launcher.ClusterDirectory;
 import io.shunt.workload.Workload;
 import io.shunt.workload.generator.ScanGenerator;
+import io.shunt.workload.generator.StreamRates;
 import io.shunt.workload.history.RowPredictor;
+import io.shunt.workload.load.Caller;
 import io.shunt.workload.load.ControlDriver;
 import io.shunt.workload.load.LoadDriver;
 import io.shunt.workload.load.Session;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,23 +28,69 @@ import org.jspecify.annotations.Nullable;
 /** The clients of one load host. The first load host also has the client that changes rules and audits the run. */
 final class LoadGenerator implements AutoCloseable {
     /** Real-time threads must leave most processors to the nodes, even when they are always busy. */
-    private static final int MIN_PROCESSORS_PER_REAL_TIME_CLIENT = 3;
+    private static final int MIN_PROCESSORS_PER_REAL_TIME_THREAD = 3;
+    /** One thread sustains several times this rate and this many clients; see journal/load-generator.md. */
+    private static final double SCANS_PER_SECOND_PER_THREAD = 12_000;
+
+    private static final double CLIENTS_PER_THREAD = 100;
 
     private final RunPlan plan;
-    private final int firstShardIndex;
-    private final List<RecordedClient> clients = new ArrayList<>();
-    private final @Nullable RecordedClient controlClient;
+    private final List<ClientThread> threads = new ArrayList<>();
+    private final List<Client> clients = new ArrayList<>();
+    private final List<Gateway> gateways = new ArrayList<>();
+    private final ClientThread controlThread = new ClientThread("control");
+    private final @Nullable ShuntClient controlClient;
     private final List<CompletableFuture<@Nullable Void>> loadCompletions = new ArrayList<>();
     private Supplier<CompletableFuture<@Nullable Void>> finishControl = () -> CompletableFuture.completedFuture(null);
     private long firstVersion;
 
-    LoadGenerator(Stack stack, RunPlan plan, int loadHostIndex, ClusterDirectory directory) throws IOException {
+    private record Client(int index, ClientThread thread, Caller caller) {}
+
+    @FunctionalInterface
+    private interface CallerFactory {
+        Caller createCaller(ClientThread thread) throws IOException;
+    }
+
+    LoadGenerator(Stack stack, RunPlan plan, int hostIndex, ClusterDirectory directory) throws IOException {
         this.plan = plan;
-        firstShardIndex = loadHostIndex * plan.clientsPerLoadHost();
-        for (int index = 0; index < plan.clientsPerLoadHost(); index++) {
-            clients.add(new RecordedClient("load-" + index, stack, directory));
+        Workload workload = plan.parseWorkload();
+        List<Integer> clientHosts = plan.assignClients();
+        int threadCount = chooseThreadCount(workload, Collections.frequency(clientHosts, hostIndex));
+        for (int index = 0; index < threadCount; index++) {
+            threads.add(new ClientThread("load-" + index));
         }
-        controlClient = loadHostIndex == 0 ? new RecordedClient("control", stack, directory) : null;
+        CallerFactory factory = createCallerFactory(workload.clients().clientInterface(), stack, directory);
+        for (int index = 0; index < clientHosts.size(); index++) {
+            if (clientHosts.get(index) == hostIndex) {
+                ClientThread thread = threads.get(clients.size() % threadCount);
+                clients.add(new Client(index, thread, factory.createCaller(thread)));
+            }
+        }
+        controlClient = clientHosts.getFirst() == hostIndex ? controlThread.connectClient(stack, directory) : null;
+    }
+
+    private static int chooseThreadCount(Workload workload, int clientCount) {
+        double peakRate = new StreamRates(workload).getPeakRate()
+                * clientCount
+                / workload.clients().count();
+        int requiredCount = (int) Math.ceil(peakRate / SCANS_PER_SECOND_PER_THREAD + clientCount / CLIENTS_PER_THREAD);
+        return Math.min(clientCount, Math.max(2, requiredCount));
+    }
+
+    private CallerFactory createCallerFactory(
+            Workload.ClientInterface clientInterface, Stack stack, ClusterDirectory directory) throws IOException {
+        return switch (clientInterface) {
+            case JAVA -> thread -> Caller.of(thread.connectClient(stack, directory));
+            case GATEWAY ->
+                thread -> {
+                    gateways.add(new Gateway(thread.connectClient(stack, directory), directory.readToken()));
+                    return gateways.getLast().createCaller(thread.getLoop());
+                };
+            case HTTP -> {
+                var coordinators = new ReadyCoordinators(directory, controlThread.getLoop());
+                yield thread -> coordinators.createCaller(thread.getLoop());
+            }
+        };
     }
 
     /**
@@ -46,19 +98,19 @@ final class LoadGenerator implements AutoCloseable {
      * Returns false if they keep their ordinary priority. See journal/load-generator.md.
      */
     boolean raisePriority() {
-        return clients.size() * MIN_PROCESSORS_PER_REAL_TIME_CLIENT
+        return threads.size() * MIN_PROCESSORS_PER_REAL_TIME_THREAD
                         <= Runtime.getRuntime().availableProcessors()
-                && clients.stream()
-                        .allMatch(client -> CompletableFuture.supplyAsync(
-                                        OperatingSystem::requestRealTimePriority, client.getLoop()::execute)
+                && threads.stream()
+                        .allMatch(thread -> CompletableFuture.supplyAsync(
+                                        OperatingSystem::requestRealTimePriority, thread.getLoop()::execute)
                                 .join());
     }
 
     void publishCatalog(Workload workload, Duration timeout) {
-        RecordedClient control = controlClient;
-        if (control != null) {
-            firstVersion = control.callOnLoop(() ->
-                            ControlDriver.publishCatalog(workload, control.getLoop(), control.getClient(), timeout))
+        ShuntClient client = controlClient;
+        if (client != null) {
+            firstVersion = controlThread
+                    .callOnLoop(() -> ControlDriver.publishCatalog(workload, controlThread.getLoop(), client, timeout))
                     .join();
         }
     }
@@ -67,44 +119,39 @@ final class LoadGenerator implements AutoCloseable {
     void start(ScanGenerator generator, long originNanos, RunFiles files) throws IOException {
         var predictor = new RowPredictor(generator);
         List<LoadDriver> drivers = new ArrayList<>();
-        for (RecordedClient client : clients) {
-            int shardIndex = firstShardIndex + drivers.size();
-            Session session = client.openSession(files.getLoadHistoryFile(shardIndex), predictor, originNanos);
-            drivers.add(new LoadDriver(generator, shardIndex, plan.getShardCount(), session));
-            loadCompletions.add(client.callOnLoop(drivers.getLast()::start));
+        for (Client client : clients) {
+            Session session =
+                    client.thread().openSession(files.getLoadHistoryFile(client.index()), predictor, originNanos);
+            drivers.add(new LoadDriver(generator, client.index(), session, client.caller()));
+            loadCompletions.add(client.thread().callOnLoop(drivers.getLast()::start));
         }
-        RecordedClient control = controlClient;
-        if (control != null) {
-            var driver = new ControlDriver(
-                    generator, control.openSession(files.getControlHistoryFile(), predictor, originNanos));
-            CompletableFuture<Void> changes = control.callOnLoop(() -> driver.start(
-                    firstVersion,
-                    (changeIndex, timeNanos) -> clients.getFirst()
-                            .getLoop()
-                            .execute(() -> drivers.getFirst().sendSweepsAfterChange(changeIndex, timeNanos))));
+        streamAllThreads().forEach(ClientThread::startStallProbe);
+        if (controlClient != null) {
+            Session session = controlThread.openSession(files.getControlHistoryFile(), predictor, originNanos);
+            var driver = new ControlDriver(generator, session, controlClient);
+            CompletableFuture<Void> changes = controlThread.callOnLoop(
+                    () -> driver.start(firstVersion, LoadDriver.createChangeListener(drivers)));
             finishControl =
-                    () -> changes.thenCompose(_ -> control.callOnLoop(() -> driver.audit(plan.auditRowCount())));
+                    () -> changes.thenCompose(_ -> controlThread.callOnLoop(() -> driver.audit(plan.auditRowCount())));
         }
     }
 
     Stream<CompletableFuture<Map<String, Double>>> readCounters() {
-        return clients.stream().map(RecordedClient::readCounters);
+        return threads.stream().flatMap(ClientThread::readCounters);
     }
 
     long getMaxStallNanos() {
-        return Stream.concat(clients.stream(), Stream.ofNullable(controlClient))
-                .mapToLong(RecordedClient::getMaxStallNanos)
+        return streamAllThreads()
+                .mapToLong(ClientThread::getMaxStallNanos)
                 .max()
-                .orElse(0);
+                .orElseThrow();
     }
 
     String describeProgress() {
         return ", %d queries sent, %d failed"
                 .formatted(
-                        clients.stream().mapToLong(RecordedClient::getSentCount).sum(),
-                        clients.stream()
-                                .mapToLong(RecordedClient::getFailedCount)
-                                .sum());
+                        threads.stream().mapToLong(ClientThread::getSentCount).sum(),
+                        threads.stream().mapToLong(ClientThread::getFailedCount).sum());
     }
 
     /** Waits for the last queries and rule changes, audits the cluster, and ends the histories. */
@@ -120,11 +167,14 @@ final class LoadGenerator implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        for (RecordedClient client : clients) {
-            client.close();
+        gateways.forEach(Gateway::close);
+        gateways.clear();
+        for (ClientThread thread : streamAllThreads().toList()) {
+            thread.close();
         }
-        if (controlClient != null) {
-            controlClient.close();
-        }
+    }
+
+    private Stream<ClientThread> streamAllThreads() {
+        return Stream.concat(threads.stream(), Stream.of(controlThread));
     }
 }

@@ -9,14 +9,14 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads the next batch of a source on the common pool while the caller consumes the current one. */
 final class PrefetchingIterator<T> implements Iterator<T> {
-    private static final int BATCH_SIZE = 2_048;
-
     private final Iterator<T> source;
+    private final int batchSize;
     private Iterator<T> batch = Collections.emptyIterator();
     private CompletableFuture<List<T>> nextBatch;
 
-    PrefetchingIterator(Iterator<T> source) {
+    PrefetchingIterator(Iterator<T> source, int batchSize) {
         this.source = source;
+        this.batchSize = batchSize;
         nextBatch = CompletableFuture.supplyAsync(this::readBatch);
     }
 
@@ -39,7 +39,7 @@ final class PrefetchingIterator<T> implements Iterator<T> {
 
     private List<T> readBatch() {
         List<T> items = new ArrayList<>();
-        while (items.size() < BATCH_SIZE && source.hasNext()) {
+        while (items.size() < batchSize && source.hasNext()) {
             items.add(source.next());
         }
         return items;

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
  * Everything about a run on which its hosts must agree, except the start time.
  *
  * @param settings the options that the report lists
- * @param clientsPerLoadHost each client has its own thread and its own shard of the arrival schedule
  * @param auditRowCount about how many stored rows are swept after the run
  * @param clockUncertaintyMs the largest difference between the wall clocks of two hosts
  */
@@ -21,10 +20,9 @@ public record RunPlan(
         Map<String, String> settings,
         CpuLimits cpuLimits,
         List<Host> hosts,
-        int clientsPerLoadHost,
         long auditRowCount,
         long clockUncertaintyMs) {
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
 
     /** A host with its share of the nodes. */
     public record Host(String name, List<String> nodeIds, boolean sendsLoad) {}
@@ -47,7 +45,11 @@ public record RunPlan(
                 .toList();
     }
 
-    int getShardCount() {
-        return getLoadHostIndexes().size() * clientsPerLoadHost;
+    /** Returns the host index of each client. The clients are dealt round-robin to the load hosts. */
+    public List<Integer> assignClients() {
+        List<Integer> loadHosts = getLoadHostIndexes();
+        return IntStream.range(0, parseWorkload().clients().count())
+                .mapToObj(index -> loadHosts.get(index % loadHosts.size()))
+                .toList();
     }
 }

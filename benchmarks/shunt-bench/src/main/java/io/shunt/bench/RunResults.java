@@ -35,7 +35,9 @@ final class RunResults {
      * An outcome violates P6 if it is later than its deadline by this plus the longest stall of a client's thread. The
      * probe underestimates a stall by up to one interval, and the second interval is a margin.
      */
-    private static final Duration DEADLINE_GRACE = Duration.ofNanos(2 * RecordedClient.STALL_PROBE_NANOS);
+    private static final Duration DEADLINE_GRACE = Duration.ofNanos(2 * ClientThread.STALL_PROBE_NANOS);
+    /** The total of all histories. */
+    private static final int PREFETCHED_EVENT_COUNT = 16_384;
 
     private final TreeMap<Integer, HostResult> resultByHost = new TreeMap<>();
     private final Map<Integer, RunFiles> filesByHost = new HashMap<>();
@@ -108,9 +110,9 @@ final class RunResults {
         List<Integer> loadHosts = plan.getLoadHostIndexes();
         List<Path> files =
                 new ArrayList<>(List.of(getFiles(loadHosts.getFirst()).getControlHistoryFile()));
-        for (int shardIndex = 0; shardIndex < plan.getShardCount(); shardIndex++) {
-            files.add(getFiles(loadHosts.get(shardIndex / plan.clientsPerLoadHost()))
-                    .getLoadHistoryFile(shardIndex));
+        List<Integer> clientHosts = plan.assignClients();
+        for (int clientIndex = 0; clientIndex < clientHosts.size(); clientIndex++) {
+            files.add(getFiles(clientHosts.get(clientIndex)).getLoadHistoryFile(clientIndex));
         }
         Duration hostSkew = Duration.ofMillis(plan.clockUncertaintyMs());
         long maxStallNanos = resultByHost.values().stream()
@@ -119,7 +121,7 @@ final class RunResults {
                 .orElse(0);
         // Client 0 is the control client, on the first load host.
         var clocks = new ClientClocks(
-                clientId -> Math.max(0, clientId - 1) / plan.clientsPerLoadHost(),
+                clientId -> clientHosts.get(Math.max(0, clientId - 1)),
                 loadHosts.size() > 1 ? hostSkew : Duration.ZERO);
         var tolerances = new ReportBuilder.Tolerances(
                 clocks, SIGNAL_DELAY.plus(hostSkew), DEADLINE_GRACE.plusNanos(maxStallNanos));
@@ -133,7 +135,8 @@ final class RunResults {
                             readers.getFirst(),
                             readers.stream()
                                     .skip(1)
-                                    .map(PrefetchingIterator::new)
+                                    .map(reader -> new PrefetchingIterator<>(
+                                            reader, Math.ceilDiv(PREFETCHED_EVENT_COUNT, readers.size())))
                                     .toList(),
                             faults,
                             tolerances)

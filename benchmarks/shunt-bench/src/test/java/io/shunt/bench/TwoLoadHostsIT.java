@@ -23,8 +23,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One host with the nodes and two load hosts, which share only the plan and the start time. */
 class TwoLoadHostsIT {
@@ -35,9 +36,11 @@ class TwoLoadHostsIT {
              "cluster": {"intake": 1, "rule": 1, "coordinators": 1, "catalog": 1},
              "scans": {"rate_per_s": 80, "streams": 8},
              "rules": {"count": 100, "hit_rate": 0.2, "change_every_s": 0.7, "rules_per_change": 5},
+             "clients": {"count": 7},
              "queries": [
                {"class": "belt", "type": "screen", "scans_per_query": [1, 3], "deadline_ms": 10000},
-               {"class": "sweep", "type": "sweep", "rate_per_s": 5, "window_ms": 2000, "deadline_ms": 10000}]}
+               {"class": "sweep", "type": "sweep", "rate_per_s": 5, "window_ms": 2000, "selectivity": [0.5, 1],
+                "deadline_ms": 10000}]}
             """;
 
     @FunctionalInterface
@@ -45,13 +48,16 @@ class TwoLoadHostsIT {
         void run(int hostIndex) throws Exception;
     }
 
-    @Test
-    void mergeChecksEveryQueryOfBothHostsOnce(@TempDir Path directory) throws Exception {
-        Workload workload = WorkloadParser.parse(WORKLOAD, Map.of());
+    @ParameterizedTest
+    @ValueSource(strings = {"java", "gateway", "http"})
+    void mergeChecksEveryQueryOfBothHostsOnce(String clientInterface, @TempDir Path directory) throws Exception {
+        Workload workload = WorkloadParser.parse(WORKLOAD, Map.of("clients.interface", clientInterface));
         List<RunPlan.Host> hosts = Placement.BALANCED.assignHosts(workload.cluster(), List.of("a", "b", "c"), 2);
         var plan = new RunPlan(
-                RunPlan.FORMAT_VERSION, WORKLOAD, "adaptive", Map.of(), CpuLimits.THROTTLE, hosts, 2, 1_000, 200);
-        var cluster = ClusterDirectory.create(directory.resolve("cluster"), WorkloadClusters.createSpec(workload));
+                RunPlan.FORMAT_VERSION, workload.json(), "adaptive", Map.of(), CpuLimits.THROTTLE, hosts, 1_000, 200);
+        var cluster = ClusterDirectory.create(
+                directory.resolve("cluster"),
+                WorkloadClusters.createSpec(workload).setTls(true));
         List<Path> outputDirectories = new ArrayList<>();
         for (int index = 0; index < HOST_COUNT; index++) {
             outputDirectories.add(Files.createDirectory(directory.resolve("output-" + index)));
@@ -73,7 +79,8 @@ class TwoLoadHostsIT {
         assertThat(report.classes().values().stream()
                         .mapToLong(Report.ClassSummary::queries)
                         .sum())
-                .isEqualTo(countScheduledQueries(workload, plan.getShardCount()));
+                .isEqualTo(countScheduledQueries(workload, workload.clients().count()));
+        assertThat(report.classes().values()).allMatch(summary -> summary.missed() == 0 && summary.rowsAnswered() > 0);
         assertThatThrownBy(() -> Benchmark.merge(outputDirectories.subList(0, 2)))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("host-2.json");

@@ -21,7 +21,7 @@ import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 
 /** The platform's socket implementation, and the options of every socket. */
-final class Sockets {
+public final class Sockets {
     /** One direct arena with 1 MiB chunks: a process has one I/O thread, and a host can have hundreds of processes. */
     static final ByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(true, 1, 1, 8192, 7, 256, 64, true);
 
@@ -44,7 +44,8 @@ final class Sockets {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
-    static Bootstrap createBootstrap(NettyEventLoop loop, Consumer<Channel> initializer) {
+    /** Returns a bootstrap for connections on {@code loop}, to resolved addresses. */
+    public static Bootstrap createBootstrap(NettyEventLoop loop, Consumer<Channel> initializer) {
         return new Bootstrap()
                 .group(loop.getIoLoop())
                 .channelFactory(() -> Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel())

@@ -11,6 +11,11 @@ import java.util.Map;
  * @param lookback how long after it was first sent a row can still be in the window of a running sweep; the checker
  *     forgets older rows
  * @param deadlineGrace how long after its deadline a query may end, because the recording process can be paused too
+ * @param ordersDeliveries whether a client promises to deliver overlapping queries in order of version, as the Java client does
  */
 public record CheckerSettings(
-        Map<String, Scorer> scorers, ClientClocks clocks, Duration lookback, Duration deadlineGrace) {}
+        Map<String, Scorer> scorers,
+        ClientClocks clocks,
+        Duration lookback,
+        Duration deadlineGrace,
+        boolean ordersDeliveries) {}

@@ -41,7 +41,7 @@ public final class HistoryChecker {
         this.settings = settings;
         clocks = settings.clocks();
         versions = new VersionContents(changes);
-        versionOrder = new VersionOrder(clocks, changes, outages, violations);
+        versionOrder = new VersionOrder(settings, changes, outages, violations);
         oracle = new Oracle(settings.scorers(), versions);
     }
 

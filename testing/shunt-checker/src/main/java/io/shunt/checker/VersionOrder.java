@@ -14,6 +14,7 @@ import java.util.TreeMap;
 /** Checks the order of versions in real time: P2, P3, P4 and P7. */
 final class VersionOrder {
     private final ClientClocks clocks;
+    private final boolean ordersDeliveries;
     private final List<CatalogOutage> outages;
     private final ViolationLog violations;
     private final VersionFloor acknowledged = new VersionFloor();
@@ -21,8 +22,12 @@ final class VersionOrder {
     private final Map<Integer, Long> deliveredVersionByClient = new HashMap<>();
 
     VersionOrder(
-            ClientClocks clocks, List<ChangeRecord> changes, List<CatalogOutage> outages, ViolationLog violations) {
-        this.clocks = clocks;
+            CheckerSettings settings,
+            List<ChangeRecord> changes,
+            List<CatalogOutage> outages,
+            ViolationLog violations) {
+        clocks = settings.clocks();
+        ordersDeliveries = settings.ordersDeliveries();
         this.outages = outages;
         this.violations = violations;
         Set<Long> versions = new HashSet<>();
@@ -60,7 +65,9 @@ final class VersionOrder {
                             .formatted(query, version, floor));
         }
         returned.raise(query.getEnd(), version);
-        deliveredVersionByClient.merge(query.getClientId(), version, Math::max);
+        if (ordersDeliveries) {
+            deliveredVersionByClient.merge(query.getClientId(), version, Math::max);
+        }
     }
 
     /** Checks an answer that claims {@code version} to be the active one; 0 stands for an empty catalog. */

@@ -94,7 +94,8 @@ class BrokenEngineTest {
                 Map.of("risk", StandInScore.forName("risk")),
                 ClientClocks.SINGLE_HOST,
                 Duration.ofHours(1),
-                Duration.ZERO);
+                Duration.ZERO,
+                /* ordersDeliveries= */ true);
         var checker = new HistoryChecker(settings, changes, List.of());
         queries.forEach(query -> query.accept(checker));
         return checker.finish();

@@ -32,6 +32,7 @@ class HistoryCheckerTest {
             new SweepRequest(Instant.EPOCH, Instant.EPOCH.plusSeconds(1), null, null, true, DEADLINE, false);
 
     private final FakeEngine engine = new FakeEngine(FakeEngine.Defect.NONE);
+    private boolean ordersDeliveries = true;
     private final List<ChangeRecord> changes = new ArrayList<>();
     private final List<CatalogOutage> outages = new ArrayList<>();
 
@@ -51,8 +52,10 @@ class HistoryCheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, true", "1, false"})
-    void requiresVersionOrderOfOverlappingQueriesOnlyWithinOneClient(int secondClientId, boolean isViolation) {
+    @CsvSource({"0, true, true", "1, true, false", "0, false, false"})
+    void requiresVersionOrderOfOverlappingQueriesOnlyWithinOneClient(
+            int secondClientId, boolean isJavaClient, boolean isViolation) {
+        ordersDeliveries = isJavaClient;
         QueryResult olderResult = engine.screen(List.of(SCAN));
         publish(createChange("second", "GB"), 10, 90);
         HistoryChecker checker = createChecker(0);
@@ -189,7 +192,8 @@ class HistoryCheckerTest {
                 Map.of("risk", StandInScore.forName("risk")),
                 new ClientClocks(clientId -> clientId / 2, Duration.ofNanos(uncertaintyNanos)),
                 Duration.ofNanos(1_000),
-                Duration.ZERO);
+                Duration.ZERO,
+                ordersDeliveries);
         return new HistoryChecker(settings, changes, outages);
     }
 

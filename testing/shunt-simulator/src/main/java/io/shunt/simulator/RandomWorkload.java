@@ -46,10 +46,11 @@ final class RandomWorkload {
                            "resend_share": 0.05, "resend_after_ms": [0, 800]},
                  "rules": {"count": 60, "hit_rate": 0.3, "change_every_s": [0.2, 2], "rules_per_change": [1, 8]},
                  "cost": {"score_us": %d, "join_us": %d, "heavy_row_share": 0.02, "heavy_row_factor": 15},
+                 "clients": {"count": 2},
                  "queries": [
                   {"class": "belt", "type": "screen", "scans_per_query": [1, %d], "deadline_ms": [200, 500]},
                   {"class": "sweep", "type": "sweep", "rate_per_s": 4, "intake_nodes": [1, 8], "window_ms": [50, 500],
-                   "per_rule_change": 1, "deadline_ms": [300, 500]},
+                   "per_rule_change": 2, "deadline_ms": [300, 500]},
                   {"class": "filtered", "type": "sweep", "rate_per_s": 1, "window_ms": 1000, "lag_ms": [0, 3000],
                    "selectivity": [0, 1], "deadline_ms": [500, 1000]},
                   {"class": "lookback", "type": "sweep", "rate_per_s": 1, "intake_nodes": [1, 2], "window_ms": 15000,

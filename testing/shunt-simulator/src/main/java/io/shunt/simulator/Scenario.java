@@ -15,8 +15,11 @@ import java.util.Map;
  */
 public record Scenario(
         Workload workload, String policy, Map<String, String> tuning, boolean checksInvariants, int partGroupCount) {
-    /** Throws {@link IllegalArgumentException} for an unknown policy or tuning parameter. */
+    /** Throws {@link IllegalArgumentException} for an unknown policy or tuning parameter, and for HTTP callers. */
     public Scenario {
+        if (workload.clients().clientInterface() != Workload.ClientInterface.JAVA) {
+            throw new IllegalArgumentException("clients.interface must be java, because the simulator has no HTTP");
+        }
         tuning = new CoordinatorSettings(policy, tuning).tuning();
     }
 

@@ -9,6 +9,7 @@ import io.shunt.workload.fault.FaultMark;
 import io.shunt.workload.fault.FaultTarget;
 import io.shunt.workload.generator.ScanGenerator;
 import io.shunt.workload.history.RowPredictor;
+import io.shunt.workload.load.Caller;
 import io.shunt.workload.load.ControlDriver;
 import io.shunt.workload.load.LoadDriver;
 import io.shunt.workload.load.Session;
@@ -64,7 +65,7 @@ public final class Simulation {
         long firstVersion = await(
                 ControlDriver.publishCatalog(workload, controlClient.loop(), controlClient.api(), READINESS_TIMEOUT));
         cluster.awaitRuleVersion(READINESS_TIMEOUT);
-        int clientCount = LoadDriver.chooseClientCount(workload, /* loadHostCount= */ 1);
+        int clientCount = workload.clients().count();
         List<SimulatedCluster.Client> clients =
                 Stream.generate(cluster::startClient).limit(clientCount).toList();
         scheduler.runFor(CONNECT_TIME);
@@ -75,24 +76,19 @@ public final class Simulation {
                 Instant.ofEpochMilli(VirtualScheduler.START_EPOCH_MILLIS).plusNanos(scheduler.nanoTime()));
         sampler = new MeasurementSampler(scheduler, cluster.getMachines(), clients, workload, originNanos);
         RowPredictor predictor = new RowPredictor(generator);
-        List<ControlDriver.AcknowledgementListener> listeners = new ArrayList<>();
+        List<LoadDriver> drivers = new ArrayList<>();
         for (int index = 0; index < clientCount; index++) {
             SimulatedCluster.Client client = clients.get(index);
             MemoryHistory history = new MemoryHistory(predictor);
-            LoadDriver driver = new LoadDriver(
-                    generator, index, clientCount, new Session(client.loop(), client.api(), history, originNanos));
+            drivers.add(new LoadDriver(
+                    generator, index, new Session(client.loop(), history, originNanos), Caller.of(client.api())));
             loadHistories.add(history);
-            driverCompletions.add(driver.start());
-            listeners.add((changeIndex, timeNanos) ->
-                    client.loop().execute(() -> driver.sendSweepsAfterChange(changeIndex, timeNanos)));
+            driverCompletions.add(drivers.getLast().start());
         }
         controlHistory = new MemoryHistory(predictor);
         control = new ControlDriver(
-                generator, new Session(controlClient.loop(), controlClient.api(), controlHistory, originNanos));
-        driverCompletions.add(control.start(
-                firstVersion,
-                (changeIndex, timeNanos) ->
-                        listeners.forEach(listener -> listener.onAcknowledged(changeIndex, timeNanos))));
+                generator, new Session(controlClient.loop(), controlHistory, originNanos), controlClient.api());
+        driverCompletions.add(control.start(firstVersion, LoadDriver.createChangeListener(drivers)));
     }
 
     /** Runs {@code scenario} with the faults of its workload. The report lists {@code overrides} as its settings. */

@@ -78,14 +78,24 @@ class SimulationTest {
     @Test
     void connectionStallDelaysOnlyAShareOfTheQueries() {
         String fault = """
-                [{"kind": "connection_stall", "target": {"role": "coordinator"}, "share": 0.002, "delay_ms": 100, "at_s": 0}]
+                [{"kind": "connection_stall", "target": {"role": "catalog"}, "share": 0.03, "delay_ms": 100, "at_s": 0}]
                 """;
-        var latency = simulate("static", Map.of("faults", fault))
+        var latency = simulate("static", Map.of("faults", fault, "cluster.catalog", "1", "cluster.coordinators", "1"))
                 .classes()
                 .get("belt")
                 .latencyMs();
         assertThat(latency.p50()).isLessThan(30);
         assertThat(latency.max()).isGreaterThan(100);
+    }
+
+    @Test
+    void offersTheSameQueriesThroughAnyNumberOfClients() {
+        Report pooled = simulate("adaptive", Map.of("clients.count", "1", "queries[1].per_rule_change", "3"));
+        Report separate = simulate("adaptive", Map.of("clients.count", "50", "queries[1].per_rule_change", "3"));
+        assertThat(separate.violations()).isEmpty();
+        pooled.classes()
+                .forEach((name, summary) ->
+                        assertThat(separate.classes().get(name).queries()).isEqualTo(summary.queries()));
     }
 
     @Test

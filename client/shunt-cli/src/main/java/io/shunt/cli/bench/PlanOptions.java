@@ -3,11 +3,9 @@ package io.shunt.cli.bench;
 import io.shunt.bench.CpuLimits;
 import io.shunt.bench.RunPlan;
 import io.shunt.workload.Workload;
-import io.shunt.workload.load.LoadDriver;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of a run on real processes, on one host or on several. */
@@ -19,21 +17,12 @@ final class PlanOptions {
     private CpuLimits cpuLimits = CpuLimits.THROTTLE;
 
     @Option(
-            names = "--clients",
-            paramLabel = "N",
-            description = "Java clients on each load host. The default follows the scan rate.")
-    private @Nullable Integer clientCount;
-
-    @Option(
             names = "--audit-rows",
             paramLabel = "N",
             description = "Stored rows to sweep after the run, from evenly spaced windows. Default: ${DEFAULT-VALUE}.")
     private long auditRowCount = 10_000;
 
     RunPlan createPlan(Workload workload, WorkloadOptions options, List<RunPlan.Host> hosts, long clockUncertaintyMs) {
-        if (clientCount != null && (clientCount < 1 || clientCount > 1_000)) {
-            throw new IllegalArgumentException("--clients=" + clientCount + ", expected 1 to 1000");
-        }
         if (auditRowCount < 0 || clockUncertaintyMs < 0) {
             throw new IllegalArgumentException("--audit-rows and --clock-uncertainty-ms must be at least 0");
         }
@@ -42,7 +31,6 @@ final class PlanOptions {
         if (hosts.size() > 1) {
             settings.put("hosts", Integer.toString(hosts.size()));
         }
-        int loadHostCount = (int) hosts.stream().filter(RunPlan.Host::sendsLoad).count();
         return new RunPlan(
                 RunPlan.FORMAT_VERSION,
                 workload.json(),
@@ -50,7 +38,6 @@ final class PlanOptions {
                 settings,
                 cpuLimits,
                 hosts,
-                clientCount != null ? clientCount : LoadDriver.chooseClientCount(workload, loadHostCount),
                 auditRowCount,
                 clockUncertaintyMs);
     }

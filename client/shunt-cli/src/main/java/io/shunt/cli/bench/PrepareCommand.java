@@ -10,6 +10,7 @@ import io.shunt.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +80,9 @@ final class PrepareCommand implements Callable<Integer> {
             table.addRow(
                     index,
                     host.name(),
-                    host.sendsLoad() ? plan.clientsPerLoadHost() + " clients" : String.join(" ", host.nodeIds()));
+                    host.sendsLoad()
+                            ? Collections.frequency(plan.assignClients(), index) + " clients"
+                            : String.join(" ", host.nodeIds()));
         }
         requireNonNull(command).commandLine().getOut().append(table.format()).flush();
         return 0;

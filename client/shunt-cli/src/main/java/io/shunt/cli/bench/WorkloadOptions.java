@@ -31,6 +31,12 @@ public final class WorkloadOptions {
     private @Nullable Long seed;
 
     @Option(
+            names = "--clients",
+            paramLabel = "N",
+            description = "Replaces clients.count, the callers in the whole run.")
+    private @Nullable Integer clientCount;
+
+    @Option(
             names = "--set",
             paramLabel = "PATH=VALUE",
             description =
@@ -51,11 +57,18 @@ public final class WorkloadOptions {
             throw new ParameterException(
                     requireNonNull(command).commandLine(), "Missing required option: '--workload=FILE'");
         }
+        return WorkloadParser.parse(file, collectOverrides());
+    }
+
+    private Map<String, String> collectOverrides() {
         Map<String, String> allOverrides = new LinkedHashMap<>(overrides);
         if (seed != null) {
             allOverrides.put("seed", seed.toString());
         }
-        return WorkloadParser.parse(file, allOverrides);
+        if (clientCount != null) {
+            allOverrides.put("clients.count", clientCount.toString());
+        }
+        return allOverrides;
     }
 
     public ClusterSpec createClusterSpec(Workload workload) {
@@ -69,7 +82,7 @@ public final class WorkloadOptions {
 
     /** Returns the overrides and tuning parameters as the report lists them. */
     public Map<String, String> getSettings() {
-        Map<String, String> settings = new TreeMap<>(overrides);
+        Map<String, String> settings = new TreeMap<>(collectOverrides());
         settings.remove("seed");
         tuning.forEach((key, value) -> settings.put("tuning." + key, value));
         return settings;

@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
 /**
  * One shard of the open-loop Poisson arrivals, in order of time, from the start of warm-up to the end of the run. The
  * union of all shards is the same for any shard count. A shard has all the streams of its stations, as a sort
- * controller does, and an equal share of the sweeps. Not thread-safe.
+ * controller does, and each sweep goes to a random shard. Not thread-safe.
  */
 public final class ArrivalSchedule implements Iterator<Query> {
     /** Sends the scans of a workload that has no screen class. */
@@ -48,7 +48,7 @@ public final class ArrivalSchedule implements Iterator<Query> {
         long startNanos = -workload.warmupNanos();
         for (int index = 0; index < workload.queries().size(); index++) {
             if (workload.queries().get(index) instanceof SweepClass sweepClass) {
-                addSweep(index, sweepClass, workload.createRandom("sweep arrivals", index), startNanos, 0);
+                addSweep(index, sweepClass, workload.createRandom("sweep arrivals", index), startNanos);
             } else {
                 screenClassIndexes.add(index);
             }
@@ -146,17 +146,15 @@ public final class ArrivalSchedule implements Iterator<Query> {
                 : (ScreenClass) workload.queries().get(classIndex);
     }
 
-    /** Adds this shard's first sweep from {@code firstOrdinal} on. */
-    private void addSweep(
-            int classIndex, SweepClass sweepClass, RandomGenerator random, long previousNanos, long firstOrdinal) {
+    /** Adds this shard's first sweep after {@code previousNanos}. */
+    private void addSweep(int classIndex, SweepClass sweepClass, RandomGenerator random, long previousNanos) {
         long timeNanos = previousNanos;
-        for (long ordinal = firstOrdinal; timeNanos < workload.durationNanos(); ordinal++) {
+        while (timeNanos < workload.durationNanos()) {
             timeNanos += drawGapNanos(sweepClass.ratePerSecond(), random);
             long sweepSeed = random.nextLong();
-            if (ordinal % shardCount == shardIndex) {
+            if (Math.floorMod(sweepSeed, shardCount) == shardIndex) {
                 Query sweep = createSweep(classIndex, sweepClass, timeNanos, new SplittableRandom(sweepSeed));
-                long nextOrdinal = ordinal + 1;
-                add(sweep, () -> addSweep(classIndex, sweepClass, random, sweep.scheduledNanos(), nextOrdinal));
+                add(sweep, () -> addSweep(classIndex, sweepClass, random, sweep.scheduledNanos()));
                 return;
             }
         }

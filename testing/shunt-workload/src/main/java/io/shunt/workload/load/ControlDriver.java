@@ -1,6 +1,5 @@
 package io.shunt.workload.load;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
@@ -32,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * change at a time, and repeats it under its idempotency key until it is acknowledged. Only the session's loop calls it.
  */
 public final class ControlDriver {
-    private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
     /** How long the cluster has to recover from the last fault. */
     private static final long RECOVERY_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
@@ -49,12 +47,14 @@ public final class ControlDriver {
     private final ScanGenerator generator;
     private final Workload workload;
     private final Session session;
+    private final ShuntClient client;
     private final List<ScheduledChange> changes;
     private long nextQueryId;
 
-    public ControlDriver(ScanGenerator generator, Session session) {
+    public ControlDriver(ScanGenerator generator, Session session, ShuntClient client) {
         this.generator = generator;
         this.session = session;
+        this.client = client;
         workload = generator.getWorkload();
         changes = generator.getChangePlan().getChanges();
     }
@@ -63,7 +63,8 @@ public final class ControlDriver {
     public static CompletableFuture<Long> publishCatalog(
             Workload workload, EventLoop loop, ShuntClient client, Duration timeout) {
         RuleChange change = new RuleChangePlan(workload).getChanges().getFirst().change();
-        return retry(loop, loop.nanoTime() + timeout.toNanos(), () -> client.changeRules(change, ATTEMPT_TIMEOUT));
+        return Futures.retry(
+                loop, loop.nanoTime() + timeout.toNanos(), () -> client.changeRules(change, ATTEMPT_TIMEOUT));
     }
 
     /**
@@ -107,10 +108,8 @@ public final class ControlDriver {
             }
             session.history().accept(new Event.ChangeSent(session.getTimeNanos(), index));
             Futures.listen(
-                    retry(
-                            session.loop(),
-                            endNanos,
-                            () -> session.client().changeRules(scheduled.change(), ATTEMPT_TIMEOUT)),
+                    Futures.retry(
+                            session.loop(), endNanos, () -> client.changeRules(scheduled.change(), ATTEMPT_TIMEOUT)),
                     version -> {
                         long timeNanos = session.getTimeNanos();
                         session.history().accept(new Event.ChangeAcknowledged(timeNanos, index, version));
@@ -137,7 +136,7 @@ public final class ControlDriver {
                 .setGetRules(GetRules.getDefaultInstance())
                 .build();
         Futures.listen(
-                retryAudit(() -> session.client().callCatalog(request, ATTEMPT_TIMEOUT)),
+                retryAudit(() -> client.callCatalog(request, ATTEMPT_TIMEOUT)),
                 response -> {
                     RuleSet rules = CatalogCodec.decodeRuleSet(response);
                     session.history().accept(new Event.RulesRead(session.getTimeNanos(), startNanos, rules));
@@ -185,7 +184,7 @@ public final class ControlDriver {
         session.history().accept(new Event.QuerySent(session.getTimeNanos(), queryId, sweep));
         var recorded = new CompletableFuture<QueryResult>();
         Futures.listen(
-                session.client().sweep(sweep.createRequest(generator)),
+                client.sweep(sweep.createRequest(generator)),
                 result -> {
                     session.history().accept(new Event.QueryAnswered(session.getTimeNanos(), queryId, result, false));
                     recorded.complete(result);
@@ -200,26 +199,6 @@ public final class ControlDriver {
     }
 
     private <T> CompletableFuture<T> retryAudit(Supplier<CompletableFuture<T>> attempt) {
-        return retry(session.loop(), session.loop().nanoTime() + RECOVERY_TIMEOUT_NANOS, attempt);
-    }
-
-    /** Repeats {@code attempt} after each transient failure, until the loop's time is {@code endNanos}. */
-    private static <T> CompletableFuture<T> retry(
-            EventLoop loop, long endNanos, Supplier<CompletableFuture<T>> attempt) {
-        var outcome = new CompletableFuture<T>();
-        runAttempt(loop, endNanos, attempt, outcome);
-        return outcome;
-    }
-
-    private static <T> void runAttempt(
-            EventLoop loop, long endNanos, Supplier<CompletableFuture<T>> attempt, CompletableFuture<T> outcome) {
-        Futures.listen(attempt.get(), outcome::complete, failure -> {
-            boolean isTransient = failure.getCode().getHttpStatus() >= ErrorCode.OVERLOADED.getHttpStatus();
-            if (isTransient && loop.nanoTime() < endNanos) {
-                loop.schedule(RETRY_DELAY_NANOS, () -> runAttempt(loop, endNanos, attempt, outcome));
-            } else {
-                outcome.completeExceptionally(failure);
-            }
-        });
+        return Futures.retry(session.loop(), session.loop().nanoTime() + RECOVERY_TIMEOUT_NANOS, attempt);
     }
 }

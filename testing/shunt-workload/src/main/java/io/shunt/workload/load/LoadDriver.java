@@ -4,46 +4,39 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ShuntException;
 import io.shunt.client.ScreenResult;
-import io.shunt.client.ShuntClient;
-import io.shunt.workload.Workload;
 import io.shunt.workload.generator.ArrivalSchedule;
 import io.shunt.workload.generator.Query;
 import io.shunt.workload.generator.ScanGenerator;
-import io.shunt.workload.generator.StreamRates;
 import io.shunt.workload.history.Event;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Sends one shard of the arrival schedule, without waiting for answers. Only the session's loop calls it. */
+/** Sends one client's shard of the arrival schedule, without waiting for answers. Only the session's loop calls it. */
 public final class LoadDriver {
     /** How long after the last deadline the driver waits for outstanding store confirmations. */
     private static final long DRAIN_TIMEOUT_NANOS = SECONDS.toNanos(5);
     /** A driver that is behind its schedule yields after this many queries, so that the loop still reads answers. */
     private static final int MAX_QUERIES_PER_TASK = 256;
 
-    /** One client sustains several times this rate; see journal/load-generator.md. */
-    private static final double SCANS_PER_SECOND_PER_CLIENT = 12_000;
-
     private final ScanGenerator generator;
     private final Session session;
+    private final Caller caller;
     private final ArrivalSchedule schedule;
     private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
     private long nextQueryId;
     private long pendingCount;
     private boolean isDraining;
 
-    public LoadDriver(ScanGenerator generator, int shardIndex, int shardCount, Session session) {
+    public LoadDriver(ScanGenerator generator, int clientIndex, Session session, Caller caller) {
         this.generator = generator;
         this.session = session;
-        schedule = new ArrivalSchedule(generator, shardIndex, shardCount);
-    }
-
-    /** Returns enough clients for the workload's peak rate, and at least two, so that P4 is checked across clients. */
-    public static int chooseClientCount(Workload workload, int loadHostCount) {
-        double peakRate = new StreamRates(workload).getPeakRate() / loadHostCount;
-        return (int) Math.clamp(Math.ceil(peakRate / SCANS_PER_SECOND_PER_CLIENT), 2, 64);
+        this.caller = caller;
+        schedule = new ArrivalSchedule(
+                generator, clientIndex, generator.getWorkload().clients().count());
     }
 
     /** Starts sending. The future completes once the run is over and its queries have ended; no event follows that. */
@@ -52,10 +45,21 @@ public final class LoadDriver {
         return completion;
     }
 
-    /** Sends the {@code per_rule_change} sweeps of a change that was acknowledged at {@code timeNanos}. */
-    public void sendSweepsAfterChange(int changeIndex, long timeNanos) {
-        if (!isDraining && timeNanos < generator.getWorkload().durationNanos()) {
-            schedule.createSweepsAfterChange(changeIndex, timeNanos).forEach(this::sendQuery);
+    /** Returns a listener that sends each {@code per_rule_change} sweep through a random one of {@code drivers}. Any thread may call it. */
+    public static ControlDriver.AcknowledgementListener createChangeListener(List<LoadDriver> drivers) {
+        return (changeIndex, timeNanos) -> {
+            LoadDriver first = drivers.getFirst();
+            RandomGenerator random = first.generator.getWorkload().createRandom("clients after change", changeIndex);
+            for (Query sweep : first.schedule.createSweepsAfterChange(changeIndex, timeNanos)) {
+                LoadDriver driver = drivers.get(random.nextInt(drivers.size()));
+                driver.session.loop().execute(() -> driver.sendQueryIfRunning(sweep));
+            }
+        };
+    }
+
+    private void sendQueryIfRunning(Query query) {
+        if (!isDraining && query.scheduledNanos() < generator.getWorkload().durationNanos()) {
+            sendQuery(query);
         }
     }
 
@@ -83,7 +87,6 @@ public final class LoadDriver {
     private void sendQuery(Query query) {
         long queryId = nextQueryId++;
         long startNanos = session.originNanos() + query.scheduledNanos();
-        ShuntClient client = session.client();
         Consumer<ShuntException> onFailure = failure -> finishQuery(
                 new Event.QueryFailed(session.getTimeNanos(), queryId, failure.getCode(), failure.getMessage()));
         pendingCount++;
@@ -91,18 +94,18 @@ public final class LoadDriver {
         switch (query) {
             case Query.Sweep sweep ->
                 Futures.listen(
-                        client.sweep(sweep.createRequest(generator), startNanos),
+                        caller.sweep(sweep.createRequest(generator), startNanos),
                         result -> finishQuery(new Event.QueryAnswered(session.getTimeNanos(), queryId, result, false)),
                         onFailure);
             case Query.Screen store
             when store.classIndex() == Query.NO_CLASS ->
                 Futures.listen(
-                        client.store(store.createScans(generator), Duration.ofNanos(store.deadlineNanos())),
+                        caller.store(store.createScans(generator), Duration.ofNanos(store.deadlineNanos())),
                         _ -> finishQuery(new Event.StoreConfirmed(session.getTimeNanos(), queryId)),
                         onFailure);
             case Query.Screen screen ->
                 Futures.listen(
-                        client.screen(screen.createRequest(generator), startNanos),
+                        caller.screen(screen.createRequest(generator), startNanos),
                         result -> onScreenResult(queryId, result),
                         onFailure);
         }

@@ -184,7 +184,8 @@ public final class ReportBuilder {
                         Map.of(Conditions.DEFAULT_SCORER, ScanGenerator.SCORER),
                         tolerances.clocks(),
                         Duration.ofNanos(lookbackNanos),
-                        tolerances.deadlineGrace()),
+                        tolerances.deadlineGrace(),
+                        workload.clients().clientInterface() == Workload.ClientInterface.JAVA),
                 control.getChanges(),
                 CatalogOutages.find(workload, faults, tolerances.signalDelay().toNanos()));
     }

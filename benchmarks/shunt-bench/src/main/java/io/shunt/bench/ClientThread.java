@@ -25,48 +25,56 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Java client on an event loop of its own, which its driver shares. A second thread decodes result rows and writes the
- * history, so that the loop only sends and receives.
+ * An event loop that several clients and their drivers share. A second thread decodes result rows and writes their
+ * histories, so that the loop only sends and receives.
  */
-final class RecordedClient implements AutoCloseable {
+final class ClientThread implements AutoCloseable {
     private static final int MAX_QUEUED_EVENT_COUNT = 1 << 19;
     /** The writer polls, because waking it for each event would cost more than writing the event. */
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(20);
 
     static final long STALL_PROBE_NANOS = MILLISECONDS.toNanos(50);
 
+    private record QueuedEvent(HistoryWriter writer, Event event) {}
+
     private final NettyEventLoop loop;
-    private final Stack.Connection connection;
-    private final ShuntClient client;
-    private final BlockingQueue<Event> events = new ArrayBlockingQueue<>(MAX_QUEUED_EVENT_COUNT);
+    private final Metrics loopMetrics = new Metrics();
+    private final List<Metrics> registries = new ArrayList<>(List.of(loopMetrics));
+    private final List<Stack.Connection> connections = new ArrayList<>();
+    private final List<HistoryWriter> writers = new ArrayList<>();
+    private final BlockingQueue<QueuedEvent> events = new ArrayBlockingQueue<>(MAX_QUEUED_EVENT_COUNT);
     private final LongAdder sentCount = new LongAdder();
     private final LongAdder failedCount = new LongAdder();
-    private @Nullable FutureTask<Path> writerTask;
+    private final FutureTask<@Nullable Void> writerTask = new FutureTask<>(this::writeHistories);
     private volatile long maxStallNanos;
     private volatile boolean isClosed;
     private volatile boolean hasOverflowed;
 
-    RecordedClient(String name, Stack stack, ClusterDirectory directory) throws IOException {
+    ClientThread(String name) {
+        loop = new NettyEventLoop(name, loopMetrics);
+        Thread.ofPlatform().name(name + "-history").daemon().start(writerTask);
+    }
+
+    /** Starts a Java client, which shares only this thread with the others. */
+    ShuntClient connectClient(Stack stack, ClusterDirectory directory) throws IOException {
         var metrics = new Metrics();
-        loop = new NettyEventLoop(name, metrics);
-        connection = stack.connect(loop, metrics, directory);
-        client = new ShuntClient(connection.engine());
+        registries.add(metrics);
+        connections.add(stack.connect(loop, metrics, directory));
+        return new ShuntClient(connections.getLast().engine());
     }
 
     NettyEventLoop getLoop() {
         return loop;
     }
 
-    ShuntClient getClient() {
-        return client;
-    }
-
-    CompletableFuture<Map<String, Double>> readCounters() {
-        return CompletableFuture.supplyAsync(
-                () -> Measurements.selectClientCounters(client.getMetrics().takeSnapshot()), loop::execute);
+    Stream<CompletableFuture<Map<String, Double>>> readCounters() {
+        return registries.stream()
+                .map(metrics -> CompletableFuture.supplyAsync(
+                        () -> Measurements.selectClientCounters(metrics.takeSnapshot()), loop::execute));
     }
 
     long getSentCount() {
@@ -77,16 +85,18 @@ final class RecordedClient implements AutoCloseable {
         return failedCount.sum();
     }
 
-    /** Starts the history in {@code file}. {@code originNanos} is a value of {@link System#nanoTime}. */
+    /** Starts a history in {@code file}. {@code originNanos} is a value of {@link System#nanoTime}. */
     Session openSession(Path file, RowPredictor predictor, long originNanos) throws IOException {
         var writer = new HistoryWriter(Files.newOutputStream(file), predictor);
-        writerTask = new FutureTask<>(() -> {
-            writeHistory(writer);
-            return file;
-        });
-        Thread.ofPlatform().name("history-writer").daemon().start(writerTask);
+        writers.add(writer);
+        return new Session(
+                loop,
+                event -> enqueueEvent(new QueuedEvent(writer, event)),
+                NettyEventLoop.convertSystemTime(originNanos));
+    }
+
+    void startStallProbe() {
         loop.execute(this::probeStall);
-        return new Session(loop, client, this::enqueueEvent, NettyEventLoop.convertSystemTime(originNanos));
     }
 
     /** Calls {@code action} on the loop, and returns its outcome. */
@@ -110,29 +120,31 @@ final class RecordedClient implements AutoCloseable {
         });
     }
 
-    private void enqueueEvent(Event event) {
+    private void enqueueEvent(QueuedEvent event) {
         if (!isClosed && !events.offer(event)) {
             hasOverflowed = true;
         }
     }
 
-    private void writeHistory(HistoryWriter writer) throws IOException, InterruptedException {
-        try (writer) {
-            List<Event> batch = new ArrayList<>();
-            while (!isClosed || !events.isEmpty()) {
-                Thread.sleep(WRITE_INTERVAL);
-                events.drainTo(batch);
-                for (Event event : batch) {
-                    writer.accept(event);
-                    sentCount.add(event instanceof Event.QuerySent ? 1 : 0);
-                    failedCount.add(event instanceof Event.QueryFailed ? 1 : 0);
-                }
-                batch.clear();
+    private @Nullable Void writeHistories() throws IOException, InterruptedException {
+        List<QueuedEvent> batch = new ArrayList<>();
+        while (!isClosed || !events.isEmpty()) {
+            Thread.sleep(WRITE_INTERVAL);
+            events.drainTo(batch);
+            for (QueuedEvent queued : batch) {
+                queued.writer().accept(queued.event());
+                sentCount.add(queued.event() instanceof Event.QuerySent ? 1 : 0);
+                failedCount.add(queued.event() instanceof Event.QueryFailed ? 1 : 0);
             }
+            batch.clear();
         }
+        for (HistoryWriter writer : writers) {
+            writer.close();
+        }
+        return null;
     }
 
-    /** Ends the history, and fails if it is incomplete. */
+    /** Ends the histories, and fails if one is incomplete. */
     @Override
     public void close() throws IOException {
         if (isClosed) {
@@ -140,12 +152,10 @@ final class RecordedClient implements AutoCloseable {
         }
         // On the loop, so that no event is being added while the writer ends.
         CompletableFuture.runAsync(() -> isClosed = true, loop::execute).join();
-        connection.close().run();
+        connections.forEach(connection -> connection.close().run());
         loop.close();
         try {
-            if (writerTask != null) {
-                writerTask.get();
-            }
+            writerTask.get();
         } catch (ExecutionException | InterruptedException e) {
             throw new IOException("the history was not written: " + e.getMessage(), e);
         }

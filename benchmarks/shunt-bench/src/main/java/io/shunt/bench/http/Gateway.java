@@ -1,0 +1,37 @@
+package io.shunt.bench.http;
+
+import io.shunt.client.ShuntClient;
+import io.shunt.http.GatewayBackend;
+import io.shunt.http.HttpServer;
+import io.shunt.transport.NettyEventLoop;
+import io.shunt.workload.load.Caller;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+
+/** What {@code shunt gateway} runs, for one caller and inside the load generator. */
+public final class Gateway implements AutoCloseable {
+    private final HttpServer server;
+    private final String token;
+
+    public Gateway(ShuntClient client, String token) throws IOException {
+        this.token = token;
+        server = HttpServer.start(createAddress(0), null, new GatewayBackend(client, token), client.getMetrics());
+    }
+
+    /** Returns a caller that sends each request once, because the gateway's client fails over. */
+    public Caller createCaller(NettyEventLoop loop) {
+        List<HttpEndpoint> route = List.of(new HttpEndpoint(loop, createAddress(server.getPort()), null, token));
+        return new HttpCaller(loop, () -> route);
+    }
+
+    @Override
+    public void close() {
+        server.close();
+    }
+
+    private static InetSocketAddress createAddress(int port) {
+        return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    }
+}
