@@ -40,7 +40,6 @@
     <dependency>
       <groupId>io.shunt</groupId>
       <artifactId>shunt-testkit</artifactId>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

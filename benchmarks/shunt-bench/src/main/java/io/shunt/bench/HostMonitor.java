@@ -7,6 +7,7 @@ import io.shunt.workload.Node;
 import io.shunt.workload.Workload;
 import io.shunt.workload.fault.FaultMark;
 import io.shunt.workload.report.Measurements;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -89,7 +90,7 @@ final class HostMonitor {
     }
 
     /** Call it after the faults have ended, because it waits for the counters of paused nodes. */
-    Measurements createMeasurements(List<FaultMark> faults, List<String> warnings) {
+    Measurements createMeasurements(List<FaultMark> faults, List<String> warnings) throws IOException {
         Map<Long, Map<String, Double>> counterSamples = new TreeMap<>();
         counterReadings.forEach((timeNanos, futures) -> {
             Map<String, Double> sums = new TreeMap<>();
@@ -117,6 +118,7 @@ final class HostMonitor {
                 peakRssMibByRole,
                 load != null ? last.ownCpuSeconds() - first.ownCpuSeconds() : 0,
                 last.stealSeconds() - first.stealSeconds(),
+                nodes.readSlowRequests(),
                 faults,
                 warnings);
     }
@@ -124,7 +126,9 @@ final class HostMonitor {
     private List<CompletableFuture<Map<String, Double>>> readCounters(Duration timeout) {
         return Stream.concat(
                         nodes.getNodes().stream()
-                                .map(node -> nodes.getMeter(node).readCounters(timeout)),
+                                .map(node -> nodes.getMeter(node)
+                                        .readCounters(timeout)
+                                        .thenApply(counters -> Measurements.addRoleCounter(node.role(), counters))),
                         load == null ? Stream.empty() : load.readCounters())
                 .toList();
     }

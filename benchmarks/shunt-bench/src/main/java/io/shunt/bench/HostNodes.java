@@ -7,6 +7,7 @@ import io.shunt.launcher.FaultControl;
 import io.shunt.launcher.LaunchOptions;
 import io.shunt.launcher.LocalCluster;
 import io.shunt.node.fault.FaultSettings;
+import io.shunt.node.fault.SlowRequest;
 import io.shunt.workload.Fault;
 import io.shunt.workload.Node;
 import io.shunt.workload.Role;
@@ -14,6 +15,7 @@ import io.shunt.workload.Workload;
 import io.shunt.workload.fault.FaultTarget;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,6 +81,14 @@ final class HostNodes implements FaultTarget, AutoCloseable {
 
     NodeMeter getMeter(Node node) {
         return getProcess(node).getMeter();
+    }
+
+    List<SlowRequest> readSlowRequests() throws IOException {
+        List<SlowRequest> requests = new ArrayList<>();
+        for (String nodeId : getNodeIds()) {
+            requests.addAll(control.readSlowRequests(nodeId));
+        }
+        return requests;
     }
 
     void start() throws IOException {

@@ -90,7 +90,7 @@ final class RunResults {
                         "host " + index + " left no result, so CPU time, counters and the work ratio lack its nodes")
                 .toList();
         return measurements
-                .merge(new Measurements(Map.of(), Map.of(), List.of(), Map.of(), 0, 0, List.of(), warnings))
+                .merge(new Measurements(Map.of(), Map.of(), List.of(), Map.of(), 0, 0, List.of(), List.of(), warnings))
                 .completeReport(checked);
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shunt.api.ShuntException;
 import io.shunt.cli.bench.BenchCommand;
+import io.shunt.cli.bench.CapacityCommand;
 import io.shunt.cli.bench.ReportCommand;
 import io.shunt.cli.cluster.CatalogCommand;
 import io.shunt.cli.cluster.ClusterCommand;
@@ -54,6 +55,7 @@ public final class ShuntCommand {
             TokenCommand.class,
             CatalogCommand.class,
             BenchCommand.class,
+            CapacityCommand.class,
             ReportCommand.class,
             SimulateCommand.class,
             CommandLine.HelpCommand.class);

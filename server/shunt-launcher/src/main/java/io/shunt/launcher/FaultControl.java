@@ -3,9 +3,12 @@ package io.shunt.launcher;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shunt.node.fault.FaultSettings;
+import io.shunt.node.fault.SlowRequest;
 import io.shunt.node.server.FaultChannel;
+import io.shunt.node.server.SlowRequestLog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -38,6 +41,10 @@ public final class FaultControl {
         });
         metrics.orTimeout(timeout.toNanos(), NANOSECONDS).whenComplete((_, _) -> reader.interrupt());
         return metrics;
+    }
+
+    public List<SlowRequest> readSlowRequests(String nodeId) throws IOException {
+        return new SlowRequestLog(directory.getFaultFile(nodeId)).readRequests();
     }
 
     private FaultChannel getChannel(String nodeId) {

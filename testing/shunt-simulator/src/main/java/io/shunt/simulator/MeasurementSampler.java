@@ -2,6 +2,7 @@ package io.shunt.simulator;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.node.fault.SlowRequest;
 import io.shunt.testkit.VirtualScheduler;
 import io.shunt.workload.Node;
 import io.shunt.workload.Workload;
@@ -48,12 +49,19 @@ final class MeasurementSampler {
     }
 
     Measurements createMeasurements(List<FaultMark> faults) {
-        return new Measurements(counterSamples, cpuSecondsByRole, rackCores, Map.of(), 0, 0, faults, List.of());
+        List<SlowRequest> slowRequests = List.of();
+        return new Measurements(
+                counterSamples, cpuSecondsByRole, rackCores, Map.of(), 0, 0, slowRequests, faults, List.of());
     }
 
     private void sampleCounters(long timeNanos) {
         Map<String, Double> totals = new TreeMap<>();
-        machines.forEach(machine -> machine.addCounters(totals));
+        for (Machine machine : machines) {
+            Map<String, Double> counters = new TreeMap<>();
+            machine.addCounters(counters);
+            Measurements.addRoleCounter(machine.getNode().role(), counters)
+                    .forEach((name, value) -> totals.merge(name, value, Double::sum));
+        }
         clients.forEach(client -> Measurements.selectClientCounters(
                         client.api().getMetrics().takeSnapshot())
                 .forEach((name, value) -> totals.merge(name, value, Double::sum)));

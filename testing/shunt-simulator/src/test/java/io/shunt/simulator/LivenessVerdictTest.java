@@ -22,7 +22,7 @@ class LivenessVerdictTest {
     })
     void excusesOnlyListedLookbackMissesInOverload(
             String queryClass, String code, double joinLoad, long missCount, int excusedCount, int failureCount) {
-        var miss = new Report.Miss(12.5, queryClass, 2_000, 2_000, 0, "", code, "", List.of());
+        var miss = Report.Miss.createUntraced(12.5, queryClass, 2_000, 2_000, 0, "", code, "", "");
 
         LivenessVerdict verdict = LivenessVerdict.judgeMisses(missCount, List.of(miss), _ -> joinLoad);
 
@@ -33,8 +33,8 @@ class LivenessVerdictTest {
     @ParameterizedTest
     @CsvSource({"12.9, 2", "13.1, 1"})
     void excusesAnotherLookbackMissOnlyDuringAnInfeasibleOne(double atS, int excusedCount) {
-        var infeasible = new Report.Miss(12, "lookback", 1_000, 1_000, 0, "", "OVERLOADED", "", List.of());
-        var other = new Report.Miss(atS, "lookback", 1_000, 1_000, 0, "", "OVERLOADED", "", List.of());
+        var infeasible = Report.Miss.createUntraced(12, "lookback", 1_000, 1_000, 0, "", "OVERLOADED", "", "");
+        var other = Report.Miss.createUntraced(atS, "lookback", 1_000, 1_000, 0, "", "OVERLOADED", "", "");
 
         LivenessVerdict verdict =
                 LivenessVerdict.judgeMisses(2, List.of(infeasible, other), miss -> miss.equals(infeasible) ? 1.1 : 0.8);

@@ -2,7 +2,11 @@ package io.shunt.bench.page;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.Comparator;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** How figures are written in tables and charts. */
@@ -11,6 +15,14 @@ public final class Formats {
 
     public static String formatShare(double share) {
         return formatNumber(share * 100) + "%";
+    }
+
+    /** Lists the entries in descending order of their values. */
+    public static <T extends Number> String formatRanking(Map<String, T> values, Function<T, String> formatValue) {
+        return values.entrySet().stream()
+                .sorted(Comparator.comparingDouble(entry -> -entry.getValue().doubleValue()))
+                .map(entry -> entry.getKey() + " " + formatValue.apply(entry.getValue()))
+                .collect(Collectors.joining(", "));
     }
 
     public static String formatRatio(@Nullable Double ratio) {

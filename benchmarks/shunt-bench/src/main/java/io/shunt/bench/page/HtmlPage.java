@@ -99,7 +99,7 @@ public final class HtmlPage {
         html.append("<details>");
         appendElement("summary", label + ": " + run.misses().size() + " listed misses");
         appendTable(
-                List.of("At s", "Class", "Deadline ms", "Latency ms", "Input", "Code", "Message", "Faults"),
+                List.of("At s", "Class", "Deadline ms", "Latency ms", "Input", "Cause", "Code", "Message", "Faults"),
                 run.misses().stream()
                         .map(miss -> List.of(
                                 String.format(Locale.ROOT, "%.3f", miss.atS()),
@@ -107,6 +107,7 @@ public final class HtmlPage {
                                 formatNumber(miss.deadlineMs()),
                                 formatNumber(miss.latencyMs()),
                                 miss.input(),
+                                miss.attribution().describe(),
                                 miss.code(),
                                 miss.message(),
                                 String.join("; ", miss.faults())))

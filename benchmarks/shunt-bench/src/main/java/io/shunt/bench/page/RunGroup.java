@@ -5,6 +5,7 @@ import static io.shunt.bench.page.Formats.formatRatio;
 import static io.shunt.bench.page.Formats.formatShare;
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.workload.report.PooledMisses;
 import io.shunt.workload.report.Report;
 import io.shunt.workload.report.Report.ClassSummary;
 import io.shunt.workload.report.Report.WindowSummary;
@@ -79,9 +80,10 @@ public record RunGroup(List<Report> runs) {
     }
 
     double getMissRate(String queryClass) {
-        return computeMissRate(runs.stream()
-                .map(run -> getClassSummary(run, WHOLE_RUN, queryClass))
-                .toList());
+        return PooledMisses.pool(runs.stream()
+                        .map(run -> getClassSummary(run, WHOLE_RUN, queryClass))
+                        .toList())
+                .getMissRate();
     }
 
     private String formatSettings(Predicate<String> filter) {
@@ -108,15 +110,15 @@ public record RunGroup(List<Report> runs) {
         double burnedSeconds = windows.stream()
                 .mapToDouble(window -> requireNonNull(window.workRatio()) * window.offeredCpuS())
                 .sum();
+        PooledMisses misses = PooledMisses.pool(summaries);
         return List.of(
                 span,
                 queryClass,
                 getPolicy(),
                 Integer.toString(runs.size()),
-                Long.toString(
-                        summaries.stream().mapToLong(ClassSummary::queries).sum()),
-                Long.toString(summaries.stream().mapToLong(ClassSummary::missed).sum()),
-                formatShare(computeMissRate(summaries)),
+                Long.toString(misses.queryCount()),
+                Long.toString(misses.missCount()),
+                formatShare(misses.getMissRate()),
                 formatShare(getClassSummary(worstRun, span, queryClass).missRate()) + " (seed " + worstRun.seed() + ")",
                 formatShare(summaries.stream()
                         .mapToDouble(ClassSummary::worstSecondMissRate)
@@ -130,12 +132,6 @@ public record RunGroup(List<Report> runs) {
                 Long.toString(runs.stream()
                         .mapToLong(run -> run.checked().violations())
                         .sum()));
-    }
-
-    private static double computeMissRate(List<ClassSummary> summaries) {
-        return (double) summaries.stream().mapToLong(ClassSummary::missed).sum()
-                / (double) Math.max(
-                        1, summaries.stream().mapToLong(ClassSummary::queries).sum());
     }
 
     private static ClassSummary getClassSummary(Report run, String span, String queryClass) {

@@ -66,7 +66,7 @@ class HtmlPageTest {
         var latency = new Report.Percentiles(5, 20, 40, 60);
         double missRate = (double) missCount / queryCount;
         var summary = new Report.ClassSummary(
-                queryCount, missCount, missCount, 0, 0, missRate, missRate, 0, 0, latency, Map.of());
+                queryCount, missCount, missCount, 0, 0, missRate, missRate, 0, 0, latency, Map.of(), 0, Map.of());
         var series = new Report.ClassSeries(
                 List.of(queryCount), List.of(missCount), List.of(5.0), List.of(20.0), List.of(60.0));
         return new Report(
@@ -88,12 +88,14 @@ class HtmlPageTest {
                 latency,
                 latency,
                 new Report.Cpu(4, 3, 2, 2, 1, 0, Map.of()),
+                Map.of(),
+                Map.of(),
                 new Report.Load(scanRate, 0, 0, 0),
                 new Report.Checked(0, 0, 0, 0, null, 0, 0, 0),
                 Map.of(),
                 Map.of(),
                 List.of(),
-                List.of(new Report.Miss(0, "belt", 1, 1, 0, "", "OVERLOADED", "<b>", List.of())),
+                List.of(Report.Miss.createUntraced(0, "belt", 1, 1, 0, "", "OVERLOADED", "<b>", "")),
                 List.of(new FaultMark(0, 0, "<b>", 0, 1, false, List.of("<b>"))),
                 new Report.Series(Map.of("belt", series), List.of(List.of(0.0))));
     }

@@ -2,15 +2,11 @@ package io.shunt.cli.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import io.shunt.bench.RunPlan;
 import io.shunt.bench.Stack;
-import io.shunt.workload.Node;
-import io.shunt.workload.Workload;
 import io.shunt.workload.report.Json;
 import io.shunt.workload.report.Report;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -60,18 +56,13 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         var commandLine = requireNonNull(command).commandLine();
-        Workload workload = workloadOptions.parseWorkload();
+
         if (reportFile == null) {
             throw new ParameterException(commandLine, "Missing required option: '--report=FILE'");
         }
         ReportOutput.prepareFile(reportFile);
-        List<String> nodeIds =
-                workload.cluster().getNodes().stream().map(Node::id).toList();
-        RunPlan plan = planOptions.createPlan(
-                workload, workloadOptions, List.of(new RunPlan.Host("localhost", nodeIds, true)), 0);
-        Report report = machineOptions
-                .createBenchmark(stack, commandLine.getErr())
-                .runAlone(stack.adaptPlan(plan), workloadOptions.createClusterSpec(workload), keptDirectory);
+        Report report = planOptions.runLocally(
+                stack, workloadOptions, machineOptions.createBenchmark(stack, commandLine.getErr()), keptDirectory);
         Json.write(reportFile, report);
         return ReportOutput.printSummary(report, commandLine);
     }

@@ -1,11 +1,18 @@
 package io.shunt.cli.bench;
 
+import io.shunt.bench.Benchmark;
 import io.shunt.bench.CpuLimits;
 import io.shunt.bench.RunPlan;
+import io.shunt.bench.Stack;
+import io.shunt.workload.Node;
 import io.shunt.workload.Workload;
+import io.shunt.workload.report.Report;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of a run on real processes, on one host or on several. */
@@ -21,6 +28,16 @@ final class PlanOptions {
             paramLabel = "N",
             description = "Stored rows to sweep after the run, from evenly spaced windows. Default: ${DEFAULT-VALUE}.")
     private long auditRowCount = 10_000;
+
+    /** Runs the workload with all its nodes and clients on this host. */
+    Report runLocally(Stack stack, WorkloadOptions options, Benchmark benchmark, @Nullable Path keptDirectory)
+            throws IOException, InterruptedException {
+        Workload workload = options.parseWorkload();
+        List<String> nodeIds =
+                workload.cluster().getNodes().stream().map(Node::id).toList();
+        RunPlan plan = createPlan(workload, options, List.of(new RunPlan.Host("localhost", nodeIds, true)), 0);
+        return benchmark.runAlone(stack.adaptPlan(plan), options.createClusterSpec(workload), keptDirectory);
+    }
 
     RunPlan createPlan(Workload workload, WorkloadOptions options, List<RunPlan.Host> hosts, long clockUncertaintyMs) {
         if (auditRowCount < 0 || clockUncertaintyMs < 0) {

@@ -1,9 +1,11 @@
 package io.shunt.cli.bench;
 
 import static io.shunt.bench.page.Formats.formatNumber;
+import static io.shunt.bench.page.Formats.formatRanking;
 import static io.shunt.bench.page.Formats.formatRatio;
 import static io.shunt.bench.page.Formats.formatShare;
 
+import io.shunt.bench.page.Formats;
 import io.shunt.cli.TextTable;
 import io.shunt.workload.report.Report;
 import java.io.IOException;
@@ -13,12 +15,16 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
 /** The output of a command that produces the report of one run. */
 public final class ReportOutput {
     private static final int MAX_PRINTED_VIOLATION_COUNT = 10;
+    private static final double MIN_PRINTED_PACKET_SHARE = 0.02;
 
     private ReportOutput() {}
 
@@ -41,13 +47,14 @@ public final class ReportOutput {
                 "CLASS",
                 "QUERIES",
                 "MISSED",
+                "FLOOR",
                 "RATE",
                 "WORST SECOND",
                 "P50 MS",
                 "P99 MS",
                 "P99.9 MS",
                 "WORK RATIO",
-                "ERRORS");
+                "CAUSES");
         addRows(table, "run", report.classes(), report.workRatio());
         report.windows().forEach((name, window) -> {
             if (window.forS() > 0) {
@@ -73,6 +80,7 @@ public final class ReportOutput {
                     cpu.standIn(),
                     cpu.loadGenerator(),
                     cpu.steal());
+            describeOverhead(report).forEach(output::println);
         }
         Report.Checked checked = report.checked();
         output.printf(
@@ -85,11 +93,35 @@ public final class ReportOutput {
                 checked.violations());
         output.flush();
         PrintWriter errors = commandLine.getErr();
-        report.warnings().forEach(warning -> errors.println("warning: " + TextTable.escapeText(warning)));
+        printWarnings(report, commandLine);
         report.violations().stream()
                 .limit(MAX_PRINTED_VIOLATION_COUNT)
                 .forEach(violation -> errors.println("violation: " + TextTable.escapeText(violation)));
         return report.violations().isEmpty() ? 0 : 1;
+    }
+
+    static void printWarnings(Report report, CommandLine commandLine) {
+        report.warnings().forEach(warning -> commandLine.getErr().println("warning: " + TextTable.escapeText(warning)));
+    }
+
+    /** Returns one line on the engine's CPU time and one on the packets. */
+    public static Stream<String> describeOverhead(Report report) {
+        Map<String, Double> rates = new TreeMap<>(report.packetsPerS());
+        double totalRate =
+                rates.values().stream().mapToDouble(Double::doubleValue).sum();
+        rates.values().removeIf(rate -> rate < MIN_PRINTED_PACKET_SHARE * totalRate);
+        String roles = report.engineCpuShare().entrySet().stream()
+                .map(role -> String.format(
+                        Locale.ROOT,
+                        "%s %.0f%% of %.2f",
+                        role.getKey(),
+                        100 * role.getValue(),
+                        report.cpuS().byRole().getOrDefault(role.getKey(), 0.0) / report.durationS()))
+                .collect(Collectors.joining(", "));
+        return Stream.of(
+                        "engine's share of busy cores: " + roles,
+                        formatNumber(totalRate) + " packets/s: " + formatRanking(rates, Formats::formatNumber))
+                .map(TextTable::escapeText);
     }
 
     private static void addRows(
@@ -99,12 +131,13 @@ public final class ReportOutput {
                 name,
                 summary.queries(),
                 summary.missed(),
+                summary.floorMissed(),
                 formatShare(summary.missRate()),
                 formatShare(summary.worstSecondMissRate()),
                 formatNumber(summary.latencyMs().p50()),
                 formatNumber(summary.latencyMs().p99()),
                 formatNumber(summary.latencyMs().p999()),
                 formatRatio(workRatio),
-                summary.errors().isEmpty() ? "" : summary.errors()));
+                formatRanking(summary.causes(), String::valueOf)));
     }
 }

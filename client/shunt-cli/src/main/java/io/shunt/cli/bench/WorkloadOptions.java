@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.shunt.coordinator.CoordinatorSettings;
 import io.shunt.node.config.ClusterSpec;
+import io.shunt.simulator.Scenario;
 import io.shunt.workload.Workload;
 import io.shunt.workload.WorkloadClusters;
 import io.shunt.workload.WorkloadParser;
@@ -74,6 +75,22 @@ public final class WorkloadOptions {
     public ClusterSpec createClusterSpec(Workload workload) {
         var settings = new CoordinatorSettings(policy, tuning);
         return WorkloadClusters.createSpec(workload).setPolicy(settings.policy(), settings.tuning());
+    }
+
+    Scenario createScenario() throws IOException {
+        return new Scenario(parseWorkload(), policy, tuning, /* checksInvariants= */ false);
+    }
+
+    WorkloadOptions withSeedAndRate(long newSeed, long scansPerSecond) {
+        var copy = new WorkloadOptions();
+        copy.command = command;
+        copy.file = file;
+        copy.policy = policy;
+        copy.tuning = tuning;
+        copy.seed = newSeed;
+        copy.overrides = collectOverrides();
+        copy.overrides.put("scans.rate_per_s", Long.toString(scansPerSecond));
+        return copy;
     }
 
     public String getPolicy() {

@@ -2,7 +2,9 @@ package io.shunt.cli.simulate;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.bench.page.Formats;
 import io.shunt.cli.TextTable;
+import io.shunt.workload.report.PooledMisses;
 import io.shunt.workload.report.Report;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -29,12 +31,14 @@ final class PooledTable {
                 "CLASS",
                 "QUERIES",
                 "MISSED",
+                "FLOOR",
                 "MISS %",
                 "WORST RUN %",
                 "WORST SECOND %",
                 "P50 MS",
                 "P99 MS",
-                "WORK RATIO");
+                "WORK RATIO",
+                "CAUSES");
         reportsByLabel.forEach((label, reports) -> {
             addRows(
                     table,
@@ -69,22 +73,21 @@ final class PooledTable {
             List<Report.ClassSummary> runs = spans.stream()
                     .map(span -> requireNonNull(span.classes().get(queryClass)))
                     .toList();
-            long queryCount =
-                    runs.stream().mapToLong(Report.ClassSummary::queries).sum();
-            long missCount =
-                    runs.stream().mapToLong(Report.ClassSummary::missed).sum();
+            PooledMisses misses = PooledMisses.pool(runs);
             table.addRow(
                     isFirstRow ? label : "",
                     isFirstRow ? window : "",
                     queryClass,
-                    queryCount,
-                    missCount,
-                    formatNumber(100.0 * missCount / Math.max(1, queryCount), 4),
+                    misses.queryCount(),
+                    misses.missCount(),
+                    misses.floorMissCount(),
+                    formatNumber(100 * misses.getMissRate(), 4),
                     formatMax(runs, run -> 100 * run.missRate(), 4),
                     formatMax(runs, run -> 100 * run.worstSecondMissRate(), 2),
                     formatMax(runs, run -> run.latencyMs().p50(), 1),
                     formatMax(runs, run -> run.latencyMs().p99(), 1),
-                    isFirstRow && !Double.isNaN(workRatio) ? formatNumber(workRatio, 3) : "");
+                    isFirstRow && !Double.isNaN(workRatio) ? formatNumber(workRatio, 3) : "",
+                    Formats.formatRanking(misses.causes(), String::valueOf));
             isFirstRow = false;
         }
     }

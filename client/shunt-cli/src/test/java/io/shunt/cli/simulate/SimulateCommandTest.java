@@ -9,7 +9,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
@@ -57,6 +60,28 @@ class SimulateCommandTest {
         // Two classes, two policies and two rates.
         assertThat(plot.getElementsByTagName("polyline").getLength()).isEqualTo(4);
         assertThat(plot.getElementsByTagName("circle").getLength()).isEqualTo(8);
+    }
+
+    @Test
+    void capacityBracketsTheHighestRateBelowTheLimitOfTheJoinWorkers() {
+        String command = SHORT_RUN.replaceFirst("simulate", "capacity --simulate")
+                + "--set cost.join_us=10000 --set cluster.cpu_limit={\"rule\":0.5,\"mixed\":0.5} --precision 10 --max-miss ";
+
+        List<String> lines = run(command + "belt=1,sweep=1 --runs 2")
+                .output()
+                .lines()
+                .map(String::strip)
+                .toList();
+
+        Map<Boolean, List<Integer>> ratesByHasPassed = lines.subList(0, lines.size() - 1).stream()
+                .collect(Collectors.partitioningBy(
+                        line -> line.contains(" pass "),
+                        Collectors.mapping(line -> Integer.valueOf(line.split(" ", 2)[0]), Collectors.toList())));
+        int highestRate = Collections.max(ratesByHasPassed.get(true));
+        assertThat(lines.getLast()).isEqualTo("highest rate: " + highestRate + " scans/s");
+        assertThat(highestRate).isBetween(20, 200);
+        assertThat(Collections.min(ratesByHasPassed.get(false))).isBetween(highestRate + 1, highestRate * 11 / 10);
+        assertThat(run(command + "bolt=1").errors()).contains("bolt", "[belt, sweep]");
     }
 
     @Test

@@ -70,6 +70,10 @@ final class ServerResources extends ThreadResources {
         if (TraceExporter.isConfigured()) {
             observers.add(register(new TraceExporter(context, createExecutor("trace-export"))));
         }
+        if (options.faultFile() != null) {
+            observers.add(new SlowRequestLog(options.faultFile())
+                    .createObserver(context.nodeId(), createExecutor("slow-requests")));
+        }
         if (config.decisionLogMib() == 0) {
             return observers;
         }

@@ -22,6 +22,7 @@ final class ClassStatistics {
     private final Durations latencies = new Durations(3);
     private final Map<String, Long> countByError = new TreeMap<>();
     private long lateCount;
+    private long floorMissCount;
     private long offeredRowCount;
     private long answeredRowCount;
 
@@ -53,6 +54,10 @@ final class ClassStatistics {
         }
     }
 
+    void addFloorMiss() {
+        floorMissCount++;
+    }
+
     Report.ClassSummary createSummary() {
         long queryCount =
                 seconds.stream().mapToLong(second -> second.queryCount).sum();
@@ -72,7 +77,9 @@ final class ClassStatistics {
                 offeredRowCount,
                 answeredRowCount,
                 latencies.getPercentiles(),
-                countByError);
+                countByError,
+                floorMissCount,
+                Map.of());
     }
 
     Report.ClassSeries createSeries() {

@@ -1,5 +1,7 @@
 package io.shunt.workload.report;
 
+import io.shunt.node.fault.SlowRequest;
+import io.shunt.workload.Role;
 import io.shunt.workload.Workload;
 import io.shunt.workload.fault.FaultMark;
 import java.util.LinkedHashMap;
@@ -11,6 +13,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,9 +35,12 @@ public record Measurements(
         Map<String, Double> peakRssMibByRole,
         double loadGeneratorCpuSeconds,
         double stealSeconds,
+        List<SlowRequest> slowRequests,
         List<FaultMark> faults,
         List<String> warnings) {
     private static final String STAND_IN_COUNTER = "stand_in_cpu_nanos_total";
+
+    private static final Pattern PACKET_COUNTER = Pattern.compile(".*transport_packets_total\\{purpose=\"(.*)\"}");
 
     /** Below 1, because a process that is killed while it is paused loses its latest counts. */
     private static final double MIN_PAID_COST_SHARE = 0.9;
@@ -60,6 +67,18 @@ public record Measurements(
                 .collect(Collectors.toMap(metric -> "load_" + metric.getKey(), Map.Entry::getValue));
     }
 
+    /** Returns the {@code counters} of one node, with its stand-in CPU time once more under its role. */
+    public static Map<String, Double> addRoleCounter(Role role, Map<String, Double> counters) {
+        return mergeMaps(
+                counters,
+                Map.of(getRoleCounterName(role.getLabel()), counters.getOrDefault(STAND_IN_COUNTER, 0.0)),
+                Double::sum);
+    }
+
+    private static String getRoleCounterName(String role) {
+        return STAND_IN_COUNTER + "{role=\"" + role + "\"}";
+    }
+
     /** Combines the measurements of two hosts. */
     public Measurements merge(Measurements other) {
         return new Measurements(
@@ -69,6 +88,8 @@ public record Measurements(
                 mergeMaps(peakRssMibByRole, other.peakRssMibByRole, Math::max),
                 loadGeneratorCpuSeconds + other.loadGeneratorCpuSeconds,
                 stealSeconds + other.stealSeconds,
+                Stream.concat(slowRequests.stream(), other.slowRequests.stream())
+                        .toList(),
                 List.copyOf(Stream.concat(faults.stream(), other.faults.stream())
                         .collect(Collectors.toMap(FaultMark::episodeId, mark -> mark, FaultMark::merge, TreeMap::new))
                         .values()),
@@ -81,11 +102,12 @@ public record Measurements(
         double cpuSeconds = cpuSecondsByRole.values().stream()
                 .mapToDouble(Double::doubleValue)
                 .sum();
+        var misses = new MissList(report.misses(), slowRequests, faults);
         Map<String, Report.WindowSummary> windows = new LinkedHashMap<>(report.windows());
         windows.replaceAll((_, window) -> new Report.WindowSummary(
                 window.atS(),
                 window.forS(),
-                window.classes(),
+                misses.addCauses(window.classes(), window.atS(), window.forS()),
                 window.offeredCpuS(),
                 computeWorkRatio(window.atS(), window.forS(), window.offeredCpuS())));
         Report.Load load = report.load();
@@ -104,7 +126,7 @@ public record Measurements(
                 Stream.of(report.warnings(), warnings, warnings.isEmpty() ? List.<String>of() : unpaidCost)
                         .flatMap(List::stream)
                         .toList(),
-                report.classes(),
+                misses.addCauses(report.classes(), 0, report.durationS()),
                 windows,
                 computeWorkRatio(0, report.durationS(), report.cpuS().offered()),
                 report.replans(),
@@ -120,6 +142,8 @@ public record Measurements(
                         loadGeneratorCpuSeconds,
                         stealSeconds,
                         cpuSecondsByRole),
+                computeEngineCpuShares(counters),
+                computePacketRates(counters, report.durationS()),
                 new Report.Load(
                         load.configuredRatePerS(),
                         load.scans(),
@@ -129,7 +153,7 @@ public record Measurements(
                 peakRssMibByRole,
                 counters,
                 report.ruleChanges(),
-                report.misses().stream().map(this::addFaults).toList(),
+                misses.selectListedMisses(),
                 faults,
                 new Report.Series(report.series().classes(), rackCores));
     }
@@ -146,21 +170,23 @@ public record Measurements(
                         report.cpuS().answered()));
     }
 
-    private Report.Miss addFaults(Report.Miss miss) {
-        return new Report.Miss(
-                miss.atS(),
-                miss.queryClass(),
-                miss.deadlineMs(),
-                miss.latencyMs(),
-                miss.sendLagMs(),
-                miss.input(),
-                miss.code(),
-                miss.message(),
-                faults.stream()
-                        .filter(mark ->
-                                mark.startS() <= miss.atS() + miss.latencyMs() / 1e3 && miss.atS() <= mark.endS())
-                        .map(FaultMark::describe)
-                        .toList());
+    private Map<String, Double> computeEngineCpuShares(Map<String, Double> counters) {
+        Map<String, Double> shares = new TreeMap<>(cpuSecondsByRole);
+        shares.values().removeIf(cpuSeconds -> cpuSeconds == 0);
+        shares.replaceAll(
+                (role, cpuSeconds) -> 1 - counters.getOrDefault(getRoleCounterName(role), 0.0) / 1e9 / cpuSeconds);
+        return shares;
+    }
+
+    private static Map<String, Double> computePacketRates(Map<String, Double> counters, double durationSeconds) {
+        Map<String, Double> rates = new TreeMap<>();
+        counters.forEach((name, count) -> {
+            Matcher matcher = PACKET_COUNTER.matcher(name);
+            if (matcher.matches()) {
+                rates.merge(matcher.group(1), count / durationSeconds, Double::sum);
+            }
+        });
+        return rates;
     }
 
     private @Nullable Double computeWorkRatio(double atSeconds, double forSeconds, double offeredCpuSeconds) {

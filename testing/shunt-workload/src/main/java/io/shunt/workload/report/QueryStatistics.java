@@ -1,18 +1,18 @@
 package io.shunt.workload.report;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
 import io.shunt.api.Verdict;
+import io.shunt.node.fault.SlowRequest;
+import io.shunt.protocol.ScanCodec;
 import io.shunt.workload.Workload;
 import io.shunt.workload.generator.Query;
 import io.shunt.workload.generator.ScanGenerator;
 import io.shunt.workload.history.Event;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -23,14 +23,11 @@ import org.jspecify.annotations.Nullable;
 /** Accumulates everything that the report says about the queries after warm-up. */
 final class QueryStatistics {
     private static final long PROMPT_ERROR_NANOS = MILLISECONDS.toNanos(20);
-    private static final int MAX_LISTED_MISS_COUNT = 500;
-    /** Keeps one storm from filling the list of misses. */
-    private static final int MAX_LISTED_MISSES_PER_CLASS_AND_SECOND = 10;
 
     private final ScanGenerator generator;
     private final Workload workload;
     private final RecentScans recentScans;
-    private final Map<List<Long>, Integer> listedCountByClassAndSecond = new HashMap<>();
+    private final MissFloor floor;
 
     final SpanStatistics run;
     final Map<String, SpanStatistics> windows = new LinkedHashMap<>();
@@ -50,6 +47,7 @@ final class QueryStatistics {
         this.generator = generator;
         workload = generator.getWorkload();
         recentScans = new RecentScans(generator, lookbackNanos);
+        floor = new MissFloor(workload, lookbackNanos);
         run = new SpanStatistics(workload, 0, workload.durationNanos());
         workload.reportWindows()
                 .forEach(window -> windows.put(
@@ -99,6 +97,14 @@ final class QueryStatistics {
         }
     }
 
+    /** Ends the history. */
+    void finish() {
+        for (Query query : floor.findMisses()) {
+            run.addFloorMiss(query);
+            windows.values().forEach(window -> window.addFloorMiss(query));
+        }
+    }
+
     /** Returns whether the query offers rows to the stand-ins within the measured span. */
     private boolean isMeasured(Query query) {
         return query.scheduledNanos() >= 0
@@ -114,19 +120,18 @@ final class QueryStatistics {
         var outcome = new Outcome(query, endNanos - query.scheduledNanos(), error, costs.getCount(), costs.getSum());
         run.add(outcome);
         windows.values().forEach(window -> window.add(outcome));
-        if (!outcome.isMiss() || query.classIndex() == Query.NO_CLASS) {
+        if (query.classIndex() == Query.NO_CLASS) {
+            return;
+        }
+        floor.add(outcome);
+        if (!outcome.isMiss()) {
             return;
         }
         missCount++;
         if (error != null && outcome.latencyNanos() <= query.deadlineNanos() + PROMPT_ERROR_NANOS) {
             promptErrorCount++;
         }
-        List<Long> classAndSecond = List.of((long) query.classIndex(), NANOSECONDS.toSeconds(query.scheduledNanos()));
-        if (misses.size() < MAX_LISTED_MISS_COUNT
-                && listedCountByClassAndSecond.merge(classAndSecond, 1, Integer::sum)
-                        <= MAX_LISTED_MISSES_PER_CLASS_AND_SECOND) {
-            misses.add(describeMiss(sent, outcome, message));
-        }
+        misses.add(describeMiss(sent, outcome, message));
     }
 
     private Report.Miss describeMiss(Event.QuerySent sent, Outcome outcome, String message) {
@@ -136,7 +141,12 @@ final class QueryStatistics {
             case Query.Screen screen -> generator.getStations().get(generator.getStationIndex(screen.firstScanId()));
             case Query.Sweep sweep -> sweep.stationIndexes().cardinality() + " stations";
         };
-        return new Report.Miss(
+        String subject = switch (query) {
+            case Query.Screen screen ->
+                SlowRequest.getScreenSubject(ScanCodec.encode(generator.createScan(screen.firstScanId())));
+            case Query.Sweep sweep -> SlowRequest.getSweepSubject(generator.toInstant(sweep.toNanos()));
+        };
+        return Report.Miss.createUntraced(
                 startSeconds,
                 workload.queries().get(query.classIndex()).name(),
                 Durations.toMillis(query.deadlineNanos()),
@@ -150,6 +160,6 @@ final class QueryStatistics {
                         outcome.costFactorSum()),
                 outcome.error() == null ? "LATE" : outcome.error().name(),
                 message,
-                List.of());
+                subject);
     }
 }

@@ -3,6 +3,7 @@ package io.shunt.workload.report;
 import io.shunt.workload.fault.FaultMark;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,8 @@ public record Report(
         Percentiles ruleAckMs,
         Percentiles sendLagMs,
         Cpu cpuS,
+        Map<String, Double> engineCpuShare,
+        Map<String, Double> packetsPerS,
         Load load,
         Checked checked,
         Map<String, Double> peakRssMib,
@@ -58,7 +61,26 @@ public record Report(
             long rowsOffered,
             long rowsAnswered,
             Percentiles latencyMs,
-            Map<String, Long> errors) {}
+            Map<String, Long> errors,
+            long floorMissed,
+            Map<String, Long> causes) {
+        ClassSummary withCauses(Map<String, Long> newCauses) {
+            return new ClassSummary(
+                    queries,
+                    missed,
+                    refused,
+                    timedOut,
+                    late,
+                    missRate,
+                    worstSecondMissRate,
+                    rowsOffered,
+                    rowsAnswered,
+                    latencyMs,
+                    errors,
+                    floorMissed,
+                    newCauses);
+        }
+    }
 
     public record WindowSummary(
             double atS,
@@ -101,7 +123,12 @@ public record Report(
     /** {@code ackMs} is null if the change was never acknowledged. */
     public record Change(double atS, int rules, @Nullable Double ackMs) {}
 
-    /** {@code faults} describes the episodes that overlap the query. */
+    /**
+     * A missed query.
+     *
+     * @param subject as in {@link io.shunt.node.fault.SlowRequest}
+     * @param faults describes the episodes that overlap the query
+     */
     public record Miss(
             double atS,
             String queryClass,
@@ -111,7 +138,67 @@ public record Report(
             String input,
             String code,
             String message,
-            List<String> faults) {}
+            String subject,
+            Attribution attribution,
+            List<String> faults) {
+        /** Describes a miss as its client saw it. */
+        public static Miss createUntraced(
+                double atS,
+                String queryClass,
+                double deadlineMs,
+                double latencyMs,
+                double sendLagMs,
+                String input,
+                String code,
+                String message,
+                String subject) {
+            var attribution = new Attribution(MissCause.UNTRACED.getLabel(), Map.of(), null, null);
+            return new Miss(
+                    atS,
+                    queryClass,
+                    deadlineMs,
+                    latencyMs,
+                    sendLagMs,
+                    input,
+                    code,
+                    message,
+                    subject,
+                    attribution,
+                    List.of());
+        }
+
+        Miss withExplanation(Attribution newAttribution, List<String> newFaults) {
+            return new Miss(
+                    atS,
+                    queryClass,
+                    deadlineMs,
+                    latencyMs,
+                    sendLagMs,
+                    input,
+                    code,
+                    message,
+                    subject,
+                    newAttribution,
+                    newFaults);
+        }
+    }
+
+    /** {@code timeMs} divides the time until the deadline among the causes. */
+    public record Attribution(
+            String cause,
+            Map<String, Double> timeMs,
+            @Nullable String coordinator,
+            @Nullable String awaitedNode) {
+        public String describe() {
+            return cause
+                    + timeMs.entrySet().stream()
+                            .filter(time -> time.getValue() >= 1)
+                            .map(time -> time.getKey() + " " + Math.round(time.getValue()) + " ms")
+                            .collect(Collectors.joining(", ", " (", ")"))
+                    + (coordinator == null ? "" : " on " + coordinator)
+                    + (awaitedNode == null ? "" : " awaiting " + awaitedNode);
+        }
+    }
 
     /** One value for each second of the run. {@code rackCores} has the busy cores of each rack. */
     public record Series(Map<String, ClassSeries> classes, List<List<Double>> rackCores) {}

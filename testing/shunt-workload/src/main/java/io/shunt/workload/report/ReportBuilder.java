@@ -72,12 +72,14 @@ public final class ReportBuilder {
         HistoryChecker checker = createChecker(tolerances, lookbackNanos);
         HistoryChecker auditChecker = createChecker(tolerances, Workload.FOREVER_NANOS);
         new HistoryReplay(generator, control, checker, auditChecker, statistics).replay(controlEvents, loadHistories);
+        statistics.finish();
         loadCheck = checker.finish();
         auditCheck = auditChecker.finish();
     }
 
     /**
-     * Returns the report of what the clients saw, which {@link Measurements#completeReport} completes.
+     * Returns the report of what the clients saw, which {@link Measurements#completeReport} completes. Until
+     * then, it lists every miss.
      *
      * @param settings the options of the run besides its policy, such as tuning parameters
      */
@@ -114,6 +116,8 @@ public final class ReportBuilder {
                 acknowledgements.getPercentiles(),
                 statistics.sendLags.getPercentiles(),
                 new Report.Cpu(0, 0, run.offeredCpuS(), statistics.run.getAnsweredCpuSeconds(), 0, 0, Map.of()),
+                Map.of(),
+                Map.of(),
                 new Report.Load(
                         workload.scans().ratePerSecond(),
                         statistics.scanCount,

@@ -32,7 +32,7 @@ final class SpanStatistics {
 
     void add(Outcome outcome) {
         long scheduledNanos = outcome.query().scheduledNanos();
-        if (startNanos <= scheduledNanos && scheduledNanos < endNanos) {
+        if (contains(outcome.query())) {
             if (outcome.query().classIndex() != Query.NO_CLASS) {
                 classes.get(outcome.query().classIndex()).add(outcome);
             }
@@ -43,6 +43,16 @@ final class SpanStatistics {
                 && scheduledNanos + outcome.latencyNanos() < endNanos - SAMPLING_MARGIN_NANOS) {
             answeredCostFactorSum += outcome.costFactorSum();
         }
+    }
+
+    void addFloorMiss(Query query) {
+        if (contains(query)) {
+            classes.get(query.classIndex()).addFloorMiss();
+        }
+    }
+
+    private boolean contains(Query query) {
+        return startNanos <= query.scheduledNanos() && query.scheduledNanos() < endNanos;
     }
 
     /** Returns the stand-in cost of the results that were certainly computed within this span. */

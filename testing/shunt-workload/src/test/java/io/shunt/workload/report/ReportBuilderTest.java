@@ -81,7 +81,15 @@ class ReportBuilderTest {
         Map<Long, Map<String, Double>> samples =
                 Map.of(0L, createSample(1), 10 * SECOND, createSample(1.5), 20 * SECOND, createSample(3.25));
         var host = new Measurements(
-                samples, Map.of("rule", 2.0), List.of(List.of(0.5)), Map.of(), 0, 0, List.of(fault), List.of());
+                samples,
+                Map.of("rule", 2.0),
+                List.of(List.of(0.5)),
+                Map.of(),
+                0,
+                0,
+                List.of(),
+                List.of(fault),
+                List.of());
 
         Report report = host.merge(host).completeReport(buildReport(List.of()));
 
@@ -138,7 +146,15 @@ class ReportBuilderTest {
     void findsStandInsThatBurnedLessThanTheAnsweredRowsCost() {
         answerScreen(2_000, 10, true);
         var host = new Measurements(
-                Map.of(20 * SECOND, createSample(0.8)), Map.of(), List.of(), Map.of(), 0, 0, List.of(), List.of());
+                Map.of(20 * SECOND, createSample(0.8)),
+                Map.of(),
+                List.of(),
+                Map.of(),
+                0,
+                0,
+                List.of(),
+                List.of(),
+                List.of());
 
         Report report = host.completeReport(buildReport(List.of()));
 
