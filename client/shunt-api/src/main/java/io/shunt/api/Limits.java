@@ -23,11 +23,26 @@ public final class Limits {
 
     public static final int MAX_UNCONFIRMED_DELETION_PERCENT = 10;
 
+    private static final int MAX_UNCONFIRMED_OMISSION_COUNT = 100;
+    private static final int MIN_MASS_OMISSION_COUNT = 10;
+
     private Limits() {}
 
     /** Returns whether deleting {@code deletedCount} of {@code ruleCount} rules needs confirmation. */
     public static boolean isMassDeletion(int deletedCount, int ruleCount) {
-        return ruleCount >= MIN_PROTECTED_RULE_COUNT
-                && deletedCount * 100L > (long) ruleCount * MAX_UNCONFIRMED_DELETION_PERCENT;
+        return ruleCount >= MIN_PROTECTED_RULE_COUNT && exceedsDeletionShare(deletedCount, ruleCount);
+    }
+
+    /**
+     * Returns whether a replacement of the catalog that omits {@code omittedCount} of its {@code ruleCount} rules needs
+     * confirmation. This is stricter than {@link #isMassDeletion}, because an omission is easier to overlook.
+     */
+    public static boolean isMassOmission(int omittedCount, int ruleCount) {
+        return omittedCount > MAX_UNCONFIRMED_OMISSION_COUNT
+                || (omittedCount >= MIN_MASS_OMISSION_COUNT && exceedsDeletionShare(omittedCount, ruleCount));
+    }
+
+    private static boolean exceedsDeletionShare(int deletedCount, int ruleCount) {
+        return deletedCount * 100L > (long) ruleCount * MAX_UNCONFIRMED_DELETION_PERCENT;
     }
 }

@@ -11,6 +11,7 @@ import io.shunt.client.ShuntClient;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.GetHistory;
+import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.protocol.wire.VersionList;
 import java.io.IOException;
 import java.time.Duration;
@@ -72,6 +73,15 @@ final class Catalog implements AutoCloseable {
                         GetHistory.newBuilder().setBeforeVersion(beforeVersion).setLimit(limit))
                 .build();
         return await(client.callCatalog(request, TIMEOUT)).getHistory();
+    }
+
+    /** Returns the newest version up to {@code version} that changed a rule, and so has the same rules. */
+    long findLastChange(long version) {
+        return getHistory(version + 1, MAX_HISTORY_PAGE_SIZE).getVersionsList().stream()
+                .filter(info -> info.getAddedCount() + info.getModifiedCount() + info.getDeletedCount() > 0)
+                .mapToLong(VersionInfo::getVersion)
+                .findFirst()
+                .orElse(version);
     }
 
     long changeRules(RuleChange change) {

@@ -6,10 +6,7 @@ import io.shunt.api.Rule;
 import io.shunt.api.RuleSet;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
-import io.shunt.protocol.wire.VersionInfo;
-import io.shunt.protocol.wire.VersionList;
 import io.shunt.rules.RuleDiff;
-import io.shunt.rules.RuleField;
 import io.shunt.rules.format.RuleFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,8 +24,6 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "import", description = "Replaces the catalog with a CSV, xlsx or JSON file, as one version.")
 final class ImportCommand implements Callable<Integer> {
-    private static final int MAX_LISTED_VERSION_COUNT = 5;
-
     @Spec
     private CommandSpec spec;
 
@@ -44,7 +39,7 @@ final class ImportCommand implements Callable<Integer> {
     @Option(
             names = "--base-version",
             paramLabel = "N",
-            description = "Refuses the import unless this is the active version.")
+            description = "States that the file has every change up to this version, which must be the active one.")
     private @Nullable Long baseVersion;
 
     @Option(names = "--overwrite", description = "Confirms that the import undoes newer changes by other authors.")
@@ -62,7 +57,7 @@ final class ImportCommand implements Callable<Integer> {
                         ErrorCode.VERSION_CONFLICT,
                         "--base-version=%d, but the active version is %d".formatted(baseVersion, active.version()));
             } else if (baseVersion == null && active.version() > 1 && !diff.isEmpty()) {
-                checkNewerVersions(catalog, active, file, diff);
+                checkConflicts(catalog, active, file, diff);
             }
             if (appearsTruncated(file, diff)) {
                 publisher.requireConfirmation(
@@ -79,25 +74,15 @@ final class ImportCommand implements Callable<Integer> {
     }
 
     /** Refuses to undo another author's newer version, and warns about undoing the caller's own. */
-    private void checkNewerVersions(Catalog catalog, RuleSet active, RuleFile file, RuleDiff diff) {
-        VersionList history = catalog.getHistory(active.version() + 1, Catalog.MAX_HISTORY_PAGE_SIZE);
-        List<VersionInfo> newerVersions = NewerVersions.find(catalog, history.getVersionsList(), file, diff);
-        if (newerVersions.isEmpty()) {
+    private void checkConflicts(Catalog catalog, RuleSet active, RuleFile file, RuleDiff diff) {
+        List<ImportConflict> conflicts = ImportConflict.findAll(catalog, active, file, diff);
+        if (conflicts.isEmpty()) {
             return;
         }
-        String message = TextTable.escapeText(newerVersions.stream()
-                .limit(MAX_LISTED_VERSION_COUNT)
-                .map(info -> "version %d by %s%s"
-                        .formatted(
-                                info.getVersion(),
-                                info.getAuthor(),
-                                info.getComment().isEmpty() ? "" : " (" + RuleField.quote(info.getComment()) + ")"))
-                .collect(Collectors.joining(
-                        ", ",
-                        "the file predates, and would undo, ",
-                        newerVersions.size() > MAX_LISTED_VERSION_COUNT ? ", ..." : "")));
-        if (overwrites
-                || newerVersions.stream().allMatch(info -> info.getAuthor().equals(history.getCaller()))) {
+        String message = "the import overwrites changes that the file may predate: "
+                + TextTable.escapeText(
+                        conflicts.stream().map(ImportConflict::describe).collect(Collectors.joining("; ")));
+        if (overwrites || conflicts.stream().allMatch(ImportConflict::isOwn)) {
             spec.commandLine()
                     .getErr()
                     .append("shunt: warning: " + message + "\n")
@@ -105,9 +90,7 @@ final class ImportCommand implements Callable<Integer> {
         } else {
             publisher.refuse(
                     ErrorCode.VERSION_CONFLICT,
-                    message
-                            + "; merge those changes (shunt rules diff %d), or confirm with --overwrite"
-                                    .formatted(newerVersions.getLast().getVersion() - 1));
+                    message + "; edit a new export, or review with --dry-run and confirm with --overwrite");
         }
     }
 

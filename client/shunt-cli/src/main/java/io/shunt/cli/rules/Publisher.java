@@ -52,7 +52,7 @@ final class Publisher {
         int ruleCount =
                 active.rules().size() + diff.added().size() - diff.deleted().size();
         if (ruleCount == 0
-                || Limits.isMassDeletion(diff.deleted().size(), active.rules().size())) {
+                || Limits.isMassOmission(diff.deleted().size(), active.rules().size())) {
             requireConfirmation("the change deletes %d of %d rules and leaves %d"
                     .formatted(diff.deleted().size(), active.rules().size(), ruleCount));
         }

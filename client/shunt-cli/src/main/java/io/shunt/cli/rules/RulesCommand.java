@@ -52,10 +52,14 @@ public final class RulesCommand {
         RuleSet ruleSet;
         try (Catalog catalog = new Catalog(connection)) {
             ruleSet = catalog.getRules(version);
+            if (format == Format.CSV) {
+                // An import that changes nothing then leaves the export identical.
+                ruleSet = new RuleSet(catalog.findLastChange(ruleSet.version()), ruleSet.rules());
+            }
         }
         PrintStream output = System.out;
         if (format == Format.CSV) {
-            RuleCsv.write(ruleSet.rules(), output);
+            RuleCsv.write(ruleSet, output);
         } else {
             try (JsonGenerator json = JsonOutput.createGenerator(output)) {
                 RuleJson.writeRuleSet(json, ruleSet);

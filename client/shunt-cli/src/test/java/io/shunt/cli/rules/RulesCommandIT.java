@@ -63,7 +63,10 @@ class RulesCommandIT {
                     export.redirectError(ProcessBuilder.Redirect.INHERIT).start();
             String text = new String(process.getInputStream().readAllBytes(), UTF_8);
             assertThat(process.waitFor()).isZero();
-            assertThat(text).contains("Müller 100").doesNotContain(",=1+1");
+            assertThat(text)
+                    .contains("Müller 100")
+                    .containsPattern("version(=|\":)\\d")
+                    .doesNotContain(",=1+1");
             assertThat(assertSucceeds(importText(text))).contains("0 added, 0 modified, 0 deleted");
         }
     }
@@ -92,8 +95,7 @@ class RulesCommandIT {
 
     @Test
     void refusesToUndoAnotherAuthorsNewerChange() throws IOException {
-        String token = assertSucceeds(CLUSTER.run("token", "create", "alice", "--role", "analyst"));
-        String tokenFile = Files.writeString(directory.resolve("token"), token).toString();
+        String tokenFile = createAnalystToken("alice");
         String aliceRow = "alice-1,block,Horn Traders,,\n";
         assertSucceeds(importText(CATALOG + aliceRow, "--token-file", tokenFile, "--comment", "new listing"));
 
@@ -101,6 +103,46 @@ class RulesCommandIT {
         assertFails(importText(CATALOG + myRow), "version " + (baseVersion + 1) + " by alice (\"new listing\")");
         assertThat(importText(CATALOG + aliceRow + myRow).errors()).isEmpty();
         assertThat(getRules().rules()).hasSize(203);
+    }
+
+    @Test
+    void refusesToOverwriteAnotherAuthorsChangeToTheSameFieldUnlessTheExportHasIt() throws IOException {
+        String tokenFile = createAnalystToken("bob");
+        String stale = addBaseVersion(CATALOG, baseVersion);
+        assertSucceeds(importText(stale.replace("Müller 100", "Müller 100|Bob's alias"), "--token-file", tokenFile));
+
+        for (String file : List.of(stale, CATALOG)) {
+            assertFails(
+                    importText(file.replace("Müller 100", "Müller 100|My alias")),
+                    "by bob (\"import of rules.txt\") changed \"r100\"");
+        }
+        CommandResult result =
+                importText(addBaseVersion(CATALOG, baseVersion + 1).replace("Müller 100", "My alias"));
+        assertThat(assertSucceeds(result)).contains("1 modified");
+        assertThat(result.errors()).isEmpty();
+    }
+
+    @Test
+    void refusesToUndoAnotherAuthorsDeletionAfterManyVersions() throws IOException {
+        String withoutRule = CATALOG.replace("r100,block,Müller 100,,list entry\n", "");
+        assertSucceeds(
+                importText(addBaseVersion(withoutRule, baseVersion), "--token-file", createAnalystToken("carol")));
+        for (int count = 0; count < 12; count++) {
+            assertSucceeds(importText(withoutRule.replace("=1+1", "edit " + count)));
+        }
+
+        assertFails(
+                importText(addBaseVersion(CATALOG, baseVersion).replace("=1+1", "edit 11")), "carol changed \"r100\"");
+    }
+
+    @Test
+    void requiresConfirmationIfFileOmitsManyRulesOfALargeOrSmallCatalog() throws IOException {
+        assertSucceeds(importText(createCatalog(2_000), "--overwrite", "--allow-mass-delete"));
+        assertFails(importText(createCatalog(1_899)), "deletes 101 of 2000 rules");
+        assertSucceeds(importText(createCatalog(1_900)));
+        assertSucceeds(importText(createCatalog(80), "--allow-mass-delete"));
+        assertFails(importText(createCatalog(70)), "deletes 10 of 80 rules");
+        assertSucceeds(importText(createCatalog(71)));
     }
 
     @Test
@@ -168,6 +210,22 @@ class RulesCommandIT {
         assertFails(CLUSTER.run("decisions", "LOG-2"), "no record of parcel=LOG-2");
         String parcel = "@" + directory.resolve("rules.txt");
         assertFails(CLUSTER.run("decisions", parcel), "no record of parcel=" + parcel);
+    }
+
+    private static String createCatalog(int ruleCount) {
+        return IntStream.range(0, ruleCount)
+                .mapToObj(index -> "n" + index + ",block,Name " + index + ",,\n")
+                .collect(Collectors.joining("", HEADER, ""));
+    }
+
+    private static String addBaseVersion(String csv, long version) {
+        return csv.replaceFirst("\n", ",base_version=" + version + "\n");
+    }
+
+    /** Returns the path of the token's file. */
+    private String createAnalystToken(String name) throws IOException {
+        String token = assertSucceeds(CLUSTER.run("token", "create", name, "--role", "analyst"));
+        return Files.writeString(directory.resolve(name), token).toString();
     }
 
     private CommandResult importText(String content, String... options) throws IOException {

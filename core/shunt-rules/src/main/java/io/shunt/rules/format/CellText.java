@@ -2,11 +2,9 @@ package io.shunt.rules.format;
 
 import io.shunt.rules.RuleField;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** Converts between a field's value and the text of a spreadsheet cell. */
 final class CellText {
@@ -42,10 +40,7 @@ final class CellText {
         return switch (field.getType()) {
             case INTEGER -> values.getFirst();
             case TEXT -> escapeFormula(RuleField.strip(values.getFirst()));
-            case LIST ->
-                escapeFormula(values.stream()
-                        .map(item -> RuleField.strip(item).replace("\\", "\\\\").replace("|", "\\|"))
-                        .collect(Collectors.joining("|")));
+            case LIST -> escapeFormula(ListCell.format(field, values));
         };
     }
 
@@ -65,26 +60,6 @@ final class CellText {
             return formula.matches() ? RuleField.strip(formula.group(1)) : text;
         }
         return isEscaped(text) ? text.substring(1) : text;
-    }
-
-    /** Splits at each {@code |} that no backslash escapes, and drops empty items. */
-    static List<String> parseItems(RuleField field, String text) {
-        List<String> items = new ArrayList<>();
-        StringBuilder item = new StringBuilder();
-        for (int index = 0; index <= text.length(); index++) {
-            if (index == text.length() || text.charAt(index) == '|') {
-                items.add(RuleField.strip(item.toString()));
-                item.setLength(0);
-            } else {
-                boolean isEscape = text.startsWith("\\|", index) || text.startsWith("\\\\", index);
-                item.append(text.charAt(isEscape ? ++index : index));
-            }
-        }
-        items.removeIf(String::isEmpty);
-        if (items.isEmpty()) {
-            throw field.createError(text, "has no item");
-        }
-        return items;
     }
 
     /**

@@ -43,10 +43,15 @@ final class RuleCollector {
             }
             rules.add(rule);
         } catch (ShuntException e) {
-            errors.add(formatError(position, e.getMessage()));
-            if (errors.size() == MAX_ERROR_COUNT) {
-                throw createError(position, "stopped after " + MAX_ERROR_COUNT + " errors");
-            }
+            addError(position, e.getMessage());
+        }
+    }
+
+    /** Records an error. Throws if there are too many. */
+    void addError(long position, String problem) {
+        errors.add(formatError(position, problem));
+        if (errors.size() == MAX_ERROR_COUNT) {
+            throw createError(position, "stopped after " + MAX_ERROR_COUNT + " errors");
         }
     }
 

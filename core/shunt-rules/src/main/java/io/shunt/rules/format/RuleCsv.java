@@ -7,10 +7,12 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.shunt.api.Rule;
+import io.shunt.api.RuleSet;
 import io.shunt.rules.RuleField;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The CSV form of rules. */
 public final class RuleCsv {
@@ -18,21 +20,24 @@ public final class RuleCsv {
 
     private RuleCsv() {}
 
-    /** Writes UTF-8 with a header row, and leaves {@code output} open. */
-    public static void write(List<Rule> rules, OutputStream output) throws IOException {
+    /** Writes UTF-8 with a header row that records the version, and leaves {@code output} open. */
+    public static void write(RuleSet ruleSet, OutputStream output) throws IOException {
         CsvWriter writer = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(output);
-        writer.writeRecord(RuleField.ALL.stream().map(RuleField::toString).toList());
-        for (Rule rule : rules) {
+        writer.writeRecord(Stream.concat(
+                        RuleField.ALL.stream().map(RuleField::toString),
+                        Stream.of(RuleTable.BASE_VERSION_PREFIX + ruleSet.version()))
+                .toList());
+        for (Rule rule : ruleSet.rules()) {
             CsvWriter.CsvWriterRecord row = writer.writeRecord();
             for (RuleField field : RuleField.ALL) {
                 row.writeField(CellText.format(field, field.getValues(rule)));
             }
-            row.endRecord();
+            row.writeField("").endRecord();
         }
         writer.flush();
     }
 
-    static List<Rule> read(String text, List<String> scorerNames) {
+    static RuleFile read(String text, List<String> scorerNames) {
         RuleCollector collector = new RuleCollector(scorerNames, "line");
         String separator = detectSeparator(text, collector);
         RuleTable table = new RuleTable(collector, /* commaGroupsDigits= */ separator.equals(","));
@@ -45,9 +50,10 @@ public final class RuleCsv {
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .ofCsvRecord(text);
         long nextLineNumber = 1;
+        int rowIndex = 0;
         try {
             for (CsvRecord row : reader) {
-                table.addRow(row.getStartingLineNumber(), row.getFields());
+                table.addRow(row.getStartingLineNumber(), rowIndex++, row.getFields());
                 nextLineNumber = row.getStartingLineNumber() + 1;
                 for (String cell : row.getFields()) {
                     nextLineNumber += RuleFile.countLineBreaks(cell);
@@ -57,7 +63,7 @@ public final class RuleCsv {
             Throwable cause = e.getCause() == null ? e : e.getCause();
             throw collector.createError(nextLineNumber, "malformed or truncated CSV: " + cause.getMessage());
         }
-        return collector.getRules();
+        return new RuleFile(collector.getRules(), table.getBaseVersion(), !text.endsWith("\n") && !text.endsWith("\r"));
     }
 
     /** Returns the separator with which one of the first lines is a header. */

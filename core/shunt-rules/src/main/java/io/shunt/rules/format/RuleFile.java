@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The validated content of a CSV, xlsx or JSON file.
  *
  * @param rules in file order
- * @param version the version that a JSON file was exported from
+ * @param version the version that the file was exported from, if it records one
  * @param lacksFinalLineBreak whether the file is CSV and its last row is unterminated, as in a truncated file
  */
 public record RuleFile(List<Rule> rules, @Nullable Long version, boolean lacksFinalLineBreak) {
@@ -50,7 +50,7 @@ public record RuleFile(List<Rule> rules, @Nullable Long version, boolean lacksFi
         int signature =
                 content.length < Integer.BYTES ? 0 : ByteBuffer.wrap(content).getInt();
         if (signature == 0x504B0304) {
-            return new RuleFile(RuleWorkbook.read(content, scorerNames), null, false);
+            return RuleWorkbook.read(content, scorerNames);
         }
         if (signature == 0xD0CF11E0) {
             throw ShuntException.invalidArgument(
@@ -63,7 +63,7 @@ public record RuleFile(List<Rule> rules, @Nullable Long version, boolean lacksFi
         if (JSON_START.matcher(text).lookingAt()) {
             return JsonInput.readDocument(new ByteArrayInputStream(content), input -> readJson(input, scorerNames));
         }
-        return new RuleFile(RuleCsv.read(text, scorerNames), null, !text.endsWith("\n") && !text.endsWith("\r"));
+        return RuleCsv.read(text, scorerNames);
     }
 
     private static String decodeUtf8(byte[] content) {

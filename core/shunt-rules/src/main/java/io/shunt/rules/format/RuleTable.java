@@ -6,6 +6,9 @@ import io.shunt.rules.RuleField;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.poi.ss.util.CellAddress;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the rows of a CSV file or a worksheet into rules. It skips empty rows, and title rows above the header. */
@@ -16,11 +19,18 @@ final class RuleTable {
     static final String HEADER_NOT_FOUND = "found no header row, expected the columns id, action and at least one of "
             + RuleField.ALL.stream().filter(RuleField::isCondition).toList();
 
+    /** Starts the header of an empty column, which records an export's version through any edit in a spreadsheet. */
+    static final String BASE_VERSION_PREFIX = "base_version=";
+
+    private static final Pattern BASE_VERSION_HEADER = Pattern.compile(BASE_VERSION_PREFIX + "(\\d{1,18})");
+
     private final RuleCollector collector;
     private final boolean commaGroupsDigits;
 
     /** Up to the last named column, with null for a column that has no header. Empty until the header is found. */
     private final List<@Nullable RuleField> columns = new ArrayList<>();
+
+    private @Nullable Long baseVersion;
 
     RuleTable(RuleCollector collector, boolean commaGroupsDigits) {
         this.collector = collector;
@@ -35,12 +45,27 @@ final class RuleTable {
         return columns.size();
     }
 
-    void addRow(long position, List<String> cells) {
+    @Nullable
+    RuleField getField(int columnIndex) {
+        return columnIndex < columns.size() ? columns.get(columnIndex) : null;
+    }
+
+    @Nullable
+    Long getBaseVersion() {
+        return baseVersion;
+    }
+
+    static String formatAddress(int rowIndex, int columnIndex) {
+        return "cell " + new CellAddress(rowIndex, columnIndex).formatAsString();
+    }
+
+    /** Errors name {@code position}. It exceeds a spreadsheet's row number after a CSV cell with a line break. */
+    void addRow(long position, int rowIndex, List<String> cells) {
         if (cells.stream().allMatch(cell -> RuleField.strip(cell).isEmpty())) {
             return;
         }
         if (!columns.isEmpty()) {
-            collector.add(position, () -> parseRule(cells));
+            collector.add(position, () -> parseRule(rowIndex, cells));
         } else if (isHeader(cells)) {
             parseHeader(position, cells);
         } else if (cells.stream().map(RuleField::strip).anyMatch(cell -> cell.matches("(?i)block|inspect"))) {
@@ -52,7 +77,10 @@ final class RuleTable {
     private void parseHeader(long position, List<String> cells) {
         for (String cell : cells) {
             RuleField field = findField(cell);
-            if (field == null && !RuleField.strip(cell).isEmpty()) {
+            Matcher versionHeader = BASE_VERSION_HEADER.matcher(normalizeHeader(cell));
+            if (versionHeader.matches() && baseVersion == null) {
+                baseVersion = Long.parseLong(versionHeader.group(1));
+            } else if (field == null && !RuleField.strip(cell).isEmpty()) {
                 throw collector.createError(
                         position,
                         "unknown header %s in column %d, expected one of %s"
@@ -73,37 +101,47 @@ final class RuleTable {
         }
     }
 
-    private Rule parseRule(List<String> cells) {
+    private Rule parseRule(int rowIndex, List<String> cells) {
         if (cells.size() < columns.size()) {
             throw ShuntException.invalidArgument("short row with %d fields, expected %d; the file may be truncated"
                     .formatted(cells.size(), columns.size()));
         }
         RuleBuilder builder = new RuleBuilder();
         for (int index = 0; index < cells.size(); index++) {
-            String text = CellText.parseText(cells.get(index));
-            if (text.isEmpty()) {
-                continue;
-            }
-            RuleField field = index < columns.size() ? columns.get(index) : null;
-            if (field == null) {
-                throw ShuntException.invalidArgument(
-                        "column %d has the value %s but no header".formatted(index + 1, RuleField.quote(text)));
-            }
-            switch (field.getType()) {
-                case TEXT -> builder.setText(field, text);
-                case INTEGER -> builder.setInteger(field, CellText.parseInteger(field, text, commaGroupsDigits));
-                case LIST -> builder.setItems(field, CellText.parseItems(field, text));
-            }
-            if (CellText.isDamagedHsPrefix(field, cells.get(index))) {
-                throw field.createError(
-                        text, "suggests a lost leading zero and trailing zero; format the column as text");
+            try {
+                parseCell(index, cells.get(index), builder);
+            } catch (ShuntException e) {
+                throw ShuntException.invalidArgument(e.getMessage() + " (" + formatAddress(rowIndex, index) + ")");
             }
         }
         return builder.build();
     }
 
+    private void parseCell(int columnIndex, String cell, RuleBuilder builder) {
+        String text = CellText.parseText(cell);
+        if (text.isEmpty()) {
+            return;
+        }
+        RuleField field = getField(columnIndex);
+        if (field == null) {
+            throw ShuntException.invalidArgument("column %d has the value %s but no header that names a field"
+                    .formatted(columnIndex + 1, RuleField.quote(text)));
+        }
+        switch (field.getType()) {
+            case TEXT -> builder.setText(field, text);
+            case INTEGER -> builder.setInteger(field, CellText.parseInteger(field, text, commaGroupsDigits));
+            case LIST -> builder.setItems(field, ListCell.parse(field, text));
+        }
+        if (CellText.isDamagedHsPrefix(field, cell)) {
+            throw field.createError(text, "suggests a lost leading zero and trailing zero; format the column as text");
+        }
+    }
+
     private static @Nullable RuleField findField(String header) {
-        return RuleField.findByName(
-                RuleField.strip(header).toLowerCase(Locale.ROOT).replaceAll("[\\s\\h-]+", "_"));
+        return RuleField.findByName(normalizeHeader(header));
+    }
+
+    private static String normalizeHeader(String header) {
+        return RuleField.strip(header).toLowerCase(Locale.ROOT).replaceAll("[\\s\\h-]+", "_");
     }
 }

@@ -1,120 +1,161 @@
 package io.shunt.rules.format;
 
-import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
 import io.shunt.rules.RuleField;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
+import io.shunt.rules.format.Worksheet.Cell;
+import io.shunt.rules.format.Worksheet.InvalidCell;
+import io.shunt.rules.format.Worksheet.NumberCell;
+import io.shunt.rules.format.Worksheet.TextCell;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
-import org.dhatim.fastexcel.reader.Cell;
-import org.dhatim.fastexcel.reader.CellType;
-import org.dhatim.fastexcel.reader.ReadableWorkbook;
-import org.dhatim.fastexcel.reader.ReadingOptions;
-import org.dhatim.fastexcel.reader.Row;
-import org.dhatim.fastexcel.reader.Sheet;
-import org.dhatim.fastexcel.reader.SheetVisibility;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.regex.Pattern;
+import org.apache.poi.ss.usermodel.DataFormatter;
+import org.apache.poi.ss.usermodel.DateUtil;
+import org.apache.poi.ss.util.CellRangeAddress;
+import org.jspecify.annotations.Nullable;
 
-/** Reads rules from the one visible worksheet of an xlsx file that has a header row. */
+/** Reads rules from the one visible worksheet of an xlsx file that has a header row. A cell means what it displays. */
 final class RuleWorkbook {
     /** Spreadsheets show 15 significant digits; further ones are binary rounding noise. */
     private static final MathContext DISPLAY_PRECISION = new MathContext(15);
 
-    /** The library's message for a part that the file does not declare. */
-    private static final String MISSING_PART_MESSAGE = "null not found";
+    /** A number without a unit, such as a percent sign or a currency. */
+    private static final Pattern PLAIN_NUMBER = Pattern.compile("[\\d\\h,.-]*(E[+-]?\\d+)?");
 
-    private RuleWorkbook() {}
+    private final DataFormatter formatter = new DataFormatter(Locale.US);
+    private final RuleCollector collector;
+    private final RuleTable table;
 
-    static List<Rule> read(byte[] content, List<String> scorerNames) {
-        ReadingOptions options = new ReadingOptions(/* withCellFormat= */ true, /* cellInErrorIfParseError= */ false);
-        try (ReadableWorkbook workbook = new ReadableWorkbook(new ByteArrayInputStream(content), options)) {
-            return readSheet(selectSheet(workbook), scorerNames);
-        } catch (ShuntException e) {
-            throw e;
-        } catch (IOException | RuntimeException e) {
-            // The library reports damaged parts with unchecked exceptions of many types.
-            String cause = MISSING_PART_MESSAGE.equals(e.getMessage())
-                    ? "it lacks its workbook or styles part; save it again from a spreadsheet program"
-                    : e.getMessage();
-            throw ShuntException.invalidArgument("malformed or truncated xlsx file: " + cause);
-        }
+    private RuleWorkbook(List<String> scorerNames) {
+        collector = new RuleCollector(scorerNames, "row");
+        table = new RuleTable(collector, /* commaGroupsDigits= */ false);
     }
 
-    private static Sheet selectSheet(ReadableWorkbook workbook) throws IOException {
-        List<Sheet> ruleSheets = new ArrayList<>();
-        for (Sheet sheet : workbook.getSheets().toList()) {
-            try (Stream<Row> rows = sheet.openStream()) {
-                if (sheet.getVisibility() == SheetVisibility.VISIBLE
-                        && rows.limit(RuleTable.MAX_HEADER_ROW).anyMatch(row -> RuleTable.isHeader(getCells(row, 0)))) {
-                    ruleSheets.add(sheet);
-                }
-            }
-        }
+    static RuleFile read(byte[] content, List<String> scorerNames) {
+        List<Worksheet> ruleSheets = WorksheetParser.parse(content).stream()
+                .filter(sheet -> findHeaderIndex(sheet) >= 0)
+                .toList();
         if (ruleSheets.size() > 1) {
             throw ShuntException.invalidArgument(
                     "sheets %s all have a header row, expected one; hide or merge the others"
                             .formatted(ruleSheets.stream()
-                                    .map(sheet -> RuleField.quote(sheet.getName()))
+                                    .map(sheet -> RuleField.quote(sheet.name()))
                                     .toList()));
         }
         if (ruleSheets.isEmpty()) {
             throw ShuntException.invalidArgument(RuleTable.HEADER_NOT_FOUND);
         }
-        return ruleSheets.getFirst();
+        return new RuleWorkbook(scorerNames).readSheet(ruleSheets.getFirst());
     }
 
-    private static List<Rule> readSheet(Sheet sheet, List<String> scorerNames) throws IOException {
-        RuleCollector collector = new RuleCollector(scorerNames, "row");
-        RuleTable table = new RuleTable(collector, /* commaGroupsDigits= */ false);
-        try (Stream<Row> rows = sheet.openStream()) {
-            rows.forEach(row -> {
-                for (Cell cell : row) {
-                    if (cell != null && table.getColumnCount() > 0 && lacksValue(cell)) {
-                        throw collector.createError(
-                                row.getRowNum(),
-                                "cell " + cell.getAddress() + " has an error or an unevaluated formula");
-                    }
-                }
-                table.addRow(row.getRowNum(), getCells(row, table.getColumnCount()));
-            });
-        }
-        return collector.getRules();
+    static String describeDate(String text) {
+        return "is the date or time " + RuleField.quote(text) + "; format the column as text and type the value again";
     }
 
-    private static boolean lacksValue(Cell cell) {
-        return cell.getType() == CellType.ERROR
-                || (cell.getFormula() != null
-                        && (cell.getValue() == null || cell.getText().matches("#[A-Z/0]+[!?A]")));
+    /** Returns the index of the header row, or -1. */
+    private static int findHeaderIndex(Worksheet sheet) {
+        return sheet.rows().entrySet().stream()
+                .limit(RuleTable.MAX_HEADER_ROW)
+                .filter(row -> RuleTable.isHeader(row.getValue().values().stream()
+                        .map(cell -> cell instanceof TextCell(String text) ? text : "")
+                        .toList()))
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(-1);
     }
 
-    /** A worksheet omits trailing empty cells, so this pads the row to {@code minCount}. */
-    private static List<String> getCells(Row row, int minCount) {
-        List<String> cells = new ArrayList<>();
-        for (int index = 0; index < Math.max(minCount, row.getCellCount()); index++) {
-            cells.add(row.hasCell(index) ? getText(row.getCell(index)) : "");
-        }
-        return cells;
+    private RuleFile readSheet(Worksheet sheet) {
+        int headerIndex = findHeaderIndex(sheet);
+        sheet.mergedRanges().stream()
+                .filter(range -> range.getFirstRow() > headerIndex)
+                .forEach(range -> fillMergedRange(sheet, range));
+        sheet.rows().forEach(this::addRow);
+        return new RuleFile(collector.getRules(), table.getBaseVersion(), /* lacksFinalLineBreak= */ false);
     }
 
-    private static String getText(Cell cell) {
-        if (!(cell.getValue() instanceof BigDecimal number)) {
-            return cell.getText();
+    /** Gives each row of {@code range} the value that the merged cell displays, which is that of its first cell. */
+    private void fillMergedRange(Worksheet sheet, CellRangeAddress range) {
+        Cell cell = sheet.rows()
+                .getOrDefault(range.getFirstRow(), Collections.emptyNavigableMap())
+                .get(range.getFirstColumn());
+        if (cell != null && range.getFirstColumn() != range.getLastColumn()) {
+            throw collector.createError(
+                    range.getFirstRow() + 1L,
+                    "the merged cell " + range.formatAsString() + " spans several columns; unmerge it");
         }
-        BigDecimal rounded = number.round(DISPLAY_PRECISION).stripTrailingZeros();
-        if (Math.abs(rounded.scale()) > DISPLAY_PRECISION.getPrecision() + 4) {
-            return rounded.toString();
+        for (NavigableMap<Integer, Cell> row : sheet.rows()
+                .subMap(range.getFirstRow(), true, range.getLastRow(), true)
+                .values()) {
+            row.subMap(range.getFirstColumn(), true, range.getLastColumn(), true)
+                    .clear();
+            if (cell != null) {
+                row.put(range.getFirstColumn(), cell);
+            }
         }
-        // The formats "0000" and "0000.00" show the zeros that the stored number lacks, as in 0507.10.
-        String format = cell.getDataFormatString();
-        if (format != null && format.matches("0+(\\.0+)?") && rounded.signum() >= 0) {
-            int fractionLength = format.contains(".") ? format.length() - format.indexOf('.') - 1 : 0;
-            String text =
-                    rounded.setScale(Math.max(rounded.scale(), fractionLength)).toPlainString();
-            return "0".repeat(Math.max(0, format.length() - text.length())) + text;
+    }
+
+    private void addRow(int rowIndex, NavigableMap<Integer, Cell> cells) {
+        // A worksheet omits empty cells, so it has no short rows.
+        int cellCount = Math.max(table.getColumnCount(), cells.isEmpty() ? 0 : cells.lastKey() + 1);
+        List<String> texts = new ArrayList<>(Collections.nCopies(cellCount, ""));
+        for (Map.Entry<Integer, Cell> entry : cells.entrySet()) {
+            int columnIndex = entry.getKey();
+            try {
+                texts.set(columnIndex, formatCell(entry.getValue(), table.getField(columnIndex)));
+            } catch (ShuntException e) {
+                collector.addError(
+                        rowIndex + 1L, RuleTable.formatAddress(rowIndex, columnIndex) + " " + e.getMessage());
+                return;
+            }
         }
-        return rounded.toPlainString();
+        table.addRow(rowIndex + 1L, rowIndex, texts);
+    }
+
+    private String formatCell(Cell cell, @Nullable RuleField field) {
+        return switch (cell) {
+            case TextCell(String text) -> text;
+            case NumberCell number -> field == null ? Double.toString(number.value()) : formatNumber(number, field);
+            case InvalidCell _ when table.getColumnCount() == 0 -> "";
+            case InvalidCell(String problem) -> throw ShuntException.invalidArgument(problem);
+        };
+    }
+
+    private String formatNumber(NumberCell cell, RuleField field) {
+        if (!Double.isFinite(cell.value())) {
+            throw ShuntException.invalidArgument("has the number " + cell.value());
+        }
+        String displayed = formatter.formatRawCellContents(cell.value(), cell.formatIndex(), cell.format());
+        if (field == RuleField.NOTE) {
+            return displayed;
+        }
+        if (DateUtil.isADateFormat(cell.formatIndex(), cell.format())) {
+            throw ShuntException.invalidArgument(describeDate(displayed));
+        }
+        String stored = new BigDecimal(cell.value(), DISPLAY_PRECISION)
+                .stripTrailingZeros()
+                .toPlainString();
+        // A format can add what the stored number lacks, as in 0507.10 and 96%, but it can also round.
+        boolean displaysAllDigits = extractDigits(displayed).startsWith(extractDigits(stored));
+        if (PLAIN_NUMBER.matcher(displayed).matches()) {
+            boolean isCode = field.getType() != RuleField.Type.INTEGER && !displayed.contains("E");
+            return isCode && displaysAllDigits ? displayed.replace(",", "") : stored;
+        }
+        if (!displaysAllDigits) {
+            throw ShuntException.invalidArgument(
+                    "displays %s but holds %s; format the column as text and type the value again"
+                            .formatted(RuleField.quote(displayed), stored));
+        }
+        return displayed;
+    }
+
+    /** Returns the digits of {@code number} from the first that is not 0. */
+    private static String extractDigits(String number) {
+        return number.replaceAll("^[^1-9]+|\\D", "");
     }
 }

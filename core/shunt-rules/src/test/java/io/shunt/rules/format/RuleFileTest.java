@@ -91,6 +91,62 @@ class RuleFileTest {
         assertRejected(content.replace('/', '\n').getBytes(UTF_8), expectedMessage);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"0507\n9601", "0507\r\n9601\r\n", "0507, 9601", "0507;9601", "0507 |\n9601", "0507\t9601"})
+    void splitsCodesAtCertainSeparators(String cell) {
+        assertThat(parse(createCsv("hs_prefix", cell)).getFirst().conditions().hsPrefix())
+                .containsExactly("0507", "9601");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '=', textBlock = """
+            keyword = ivory, rhino horn
+            keyword = ivory;rhino horn
+            keyword = ivory / rhino horn
+            keyword = 象牙、犀角
+            keyword = ivory~rhino horn
+            keyword = 8.71235E+12
+            party = Acme Ltd~Norte SA
+            party = Acme Ltd; Norte SA
+            party = #N/A
+            party = #NAME?
+            party = 11-Jul
+            hs_prefix = 0507 9601
+            hs_prefix = 0507.10 9601
+            """)
+    void rejectsAmbiguousCellButImportsItsExport(String field, String text) throws IOException {
+        assertThatThrownBy(() -> parse(createCsv(field, text.replace("~", "\r\n"))))
+                .hasMessageStartingWith("line 2: " + field + "=")
+                .hasMessageEndingWith("(cell C2)");
+
+        List<Rule> rules = parse("[{\"id\": \"a\", \"action\": \"block\", \"%s\": \"%s\"}]"
+                .formatted(field, text.replace("~", "\\r\\n"))
+                .getBytes(UTF_8));
+        assertThat(parse(exportCsv(rules))).isEqualTo(rules);
+    }
+
+    @Test
+    void keepsCommasWithinNamesAndRejectsThemWithinCodes() {
+        assertThat(parse(createCsv("party", "Acme Co., Ltd."))
+                        .getFirst()
+                        .conditions()
+                        .party())
+                .containsExactly("Acme Co., Ltd.");
+        assertThat(parse(createCsv("keyword", "2,4-D")).getFirst().conditions().keyword())
+                .containsExactly("2,4-D");
+        assertRejected(createCsv("hs_prefix", "9601,10"), "may be one item or several");
+        assertRejected(createCsv("un_number", "3,480"), "may be one item or several");
+    }
+
+    @Test
+    void readsVersionOfExportWithAppendedRow() throws IOException {
+        String row = "added,block,Acme" + ",".repeat(RuleField.ALL.size() - 3) + "\n";
+        RuleFile file = RuleFile.parse((new String(exportCsv(List.of(IVORY)), UTF_8) + row).getBytes(UTF_8), SCORERS);
+
+        assertThat(file.version()).isEqualTo(1);
+        assertThat(file.rules()).extracting(Rule::id).containsExactly("ivory", "added");
+    }
+
     @Test
     void rejectsOtherEncodings() {
         String content = "id,action,party\r\na,block,x\r\nb,block,Müller\r\n";
@@ -108,7 +164,8 @@ class RuleFileTest {
     void rejectsWorkbookWithInvalidCell() throws IOException {
         assertRejected(createWorkbook(sheet -> sheet.value(3, 3, "UK")), "row 4: rule \"ivory\": origin=\"UK\"");
         assertRejected(
-                createWorkbook(sheet -> sheet.formula(3, 4, "1+1")), "row 4: cell E4 has an error or an unevaluated");
+                createWorkbook(sheet -> sheet.formula(3, 4, "1+1")),
+                "row 4: cell E4 has a formula whose stored result is missing");
         assertRejected(
                 createWorkbook(sheet -> writeHeader(sheet.getWorkbook().newWorksheet("More"))),
                 "all have a header row");
@@ -126,14 +183,15 @@ class RuleFileTest {
     }
 
     @Test
-    void namesTheMissingStylesPartOfAWorkbook() throws IOException {
+    void rejectsArchiveWithoutWorkbook() throws IOException {
         var output = new ByteArrayOutputStream();
         try (var zip = new ZipOutputStream(output)) {
             zip.putNextEntry(new ZipEntry("[Content_Types].xml"));
             zip.write("<Types/>".getBytes(UTF_8));
         }
 
-        assertThatThrownBy(() -> parse(output.toByteArray())).hasMessageContaining("lacks its workbook or styles part");
+        assertThatThrownBy(() -> parse(output.toByteArray()))
+                .hasMessageContaining("unsupported workbook; save it as xlsx");
     }
 
     @Test
@@ -175,6 +233,10 @@ class RuleFileTest {
         }
     }
 
+    private static byte[] createCsv(String field, String cell) {
+        return "id,action,%s\na,block,\"%s\"\n".formatted(field, cell).getBytes(UTF_8);
+    }
+
     private static byte[] createWorkbook(Consumer<Worksheet> editor) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try (Workbook workbook = new Workbook(output, "test", "1.0")) {
@@ -200,7 +262,7 @@ class RuleFileTest {
 
     private static byte[] exportCsv(List<Rule> rules) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        RuleCsv.write(rules, output);
+        RuleCsv.write(new RuleSet(1, rules), output);
         return output.toByteArray();
     }
 

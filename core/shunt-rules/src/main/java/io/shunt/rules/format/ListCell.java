@@ -1,0 +1,117 @@
+package io.shunt.rules.format;
+
+import io.shunt.rules.RuleField;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * Converts between the items of a list and the text of one cell. People separate items in many ways, and two items that are
+ * read as one match nothing. A cell is therefore split where the meaning is certain, and refused where it is not. A backslash
+ * makes the next character literal, unless that is a letter or digit.
+ */
+final class ListCell {
+    private static final Pattern ESCAPE = Pattern.compile("\\\\([^\\p{L}\\p{N}])");
+    private static final Pattern BAR = Pattern.compile("\\|");
+
+    /** Matches one character of what a spreadsheet saves for an error, a long number or a presumed date such as 7-11. */
+    private static final Pattern CONVERTED_VALUE =
+            Pattern.compile("^#(?=N/A$|[A-Z/0]+[!?]$)|:(?<=^Err:)(?=\\d{3}$)|\\+(?<=\\dE\\+)(?=\\d\\d$)"
+                    + "|-(?<=^\\d{1,2}-)(?=MONTH$)|-(?<=^MONTH-)(?=\\d\\d$)"
+                            .replace("MONTH", "(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)"));
+
+    /** A comma between digits can be a decimal or thousands separator, and {@code 0507 9601} one code or two. */
+    private static final Syntax CODES = new Syntax(
+            Pattern.compile("[|\\v\\t;；、]|(?<!\\d)[,，]|[,，](?!\\d)"),
+            Pattern.compile("[,，]|[\\h/-](?<=\\d{4}.|\\d\\.\\d\\d.)(?=[\\h/-]*\\d{4})"));
+
+    /** A comma between digits is part of a name, as in {@code 2,4-D}. A line break can also wrap one phrase. */
+    private static final Syntax KEYWORDS =
+            new Syntax(BAR, Pattern.compile("[\\v\\t;；؛，、،]|(?<!\\d),|,(?!\\d)|(?<=\\h)/(?=\\h)"));
+
+    /** Commas are common within names, as in {@code Acme Co., Ltd.} and {@code FAMILY, Given}. */
+    private static final Syntax NAMES = new Syntax(BAR, Pattern.compile("[\\v\\t;；؛、]"));
+
+    /** Each pattern matches single characters: those that end an item, and those that may or may not. */
+    private record Syntax(Pattern separator, Pattern ambiguousSeparator) {}
+
+    private ListCell() {}
+
+    /** Returns the text from which {@link #parse} recovers {@code items}. */
+    static String format(RuleField field, List<String> items) {
+        return items.stream()
+                .map(item -> escapeItem(getSyntax(field), RuleField.strip(item)))
+                .collect(Collectors.joining("|"));
+    }
+
+    private static String escapeItem(Syntax syntax, String item) {
+        BitSet escapedIndexes = new BitSet();
+        for (Pattern pattern : List.of(syntax.separator(), syntax.ambiguousSeparator(), CONVERTED_VALUE)) {
+            for (Matcher matcher = pattern.matcher(item); matcher.find(); ) {
+                escapedIndexes.set(matcher.start());
+            }
+        }
+        StringBuilder text = new StringBuilder();
+        for (int index = 0; index < item.length(); index++) {
+            char character = item.charAt(index);
+            text.append(character == '\\' || escapedIndexes.get(index) ? "\\" : "")
+                    .append(character);
+        }
+        return text.toString();
+    }
+
+    /** Returns the items that are not empty. */
+    static List<String> parse(RuleField field, String text) {
+        Syntax syntax = getSyntax(field);
+        // The patterns search a text of equal length, in which nothing escaped can match.
+        String masked = ESCAPE.matcher(text)
+                .replaceAll(escape -> "_".repeat(escape.group().length()));
+        List<String> items = new ArrayList<>();
+        int start = 0;
+        for (String maskedItem : syntax.separator().split(masked, -1)) {
+            int end = start + maskedItem.length();
+            String item =
+                    RuleField.strip(ESCAPE.matcher(text.substring(start, end)).replaceAll("$1"));
+            start = end + 1;
+            if (!item.isEmpty()) {
+                checkItem(field, item, RuleField.strip(maskedItem));
+                items.add(item);
+            }
+        }
+        if (items.isEmpty()) {
+            throw field.createError(text, "has no item");
+        }
+        return items;
+    }
+
+    private static void checkItem(RuleField field, String item, String maskedItem) {
+        Matcher separator = getSyntax(field).ambiguousSeparator().matcher(maskedItem);
+        if (separator.find()) {
+            throw field.createError(
+                    item,
+                    "may be one item or several; write | between items, or remove the %s or put a backslash before it"
+                            .formatted(
+                                    separator.group().matches("\\v")
+                                            ? "line break"
+                                            : RuleField.quote(separator.group())));
+        }
+        Matcher converted = CONVERTED_VALUE.matcher(maskedItem);
+        if (converted.find()) {
+            throw field.createError(
+                    item,
+                    "looks like a spreadsheet's error, date or rounded number; if it is meant, put a backslash before the "
+                            + RuleField.quote(converted.group()));
+        }
+    }
+
+    private static Syntax getSyntax(RuleField field) {
+        return switch (field) {
+            case HS_PREFIX, ORIGIN, DESTINATION, UN_NUMBER, MISSING -> CODES;
+            case KEYWORD -> KEYWORDS;
+            default -> NAMES;
+        };
+    }
+}
