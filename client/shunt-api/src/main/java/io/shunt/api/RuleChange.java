@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param replaceAll whether every rule that {@code upsert} does not name is deleted
  * @param baseVersion if present, the change is refused unless this is the newest version
  * @param idempotencyKey if present, a repeat of the change returns its original version
- * @param allowMassDelete confirms the deletion of over 10% of a catalog of 100 rules or more
+ * @param allowMassDelete confirms what {@link Limits#isMassDeletion}, or with {@code replaceAll} what {@link Limits#isMassOmission}, refuses
  */
 public record RuleChange(
         List<Rule> upsert,

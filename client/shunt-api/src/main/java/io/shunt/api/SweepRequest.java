@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Screens the stored scans with {@code from <= scannedAt < to}.
  *
- * @param stations null for all stations
+ * @param stations null for all stations; an empty list is invalid
  * @param where filters the input; conditions on scores are not allowed
  * @param includeAll whether the result lists clear rows too
  * @param includeScans whether each listed row carries its scan

@@ -36,6 +36,10 @@ final class Requests {
 
     static Request encodeSweep(SweepRequest request) {
         validateDeadline(request.deadline());
+        if (request.stations() != null && request.stations().isEmpty()) {
+            throw ShuntException.invalidArgument(
+                    "stations is empty, expected at least one; omit it to sweep all stations");
+        }
         SweepQuery.Builder sweep = SweepQuery.newBuilder()
                 .setFrom(ScanCodec.encodeTime(request.from()))
                 .setTo(ScanCodec.encodeTime(request.to()))

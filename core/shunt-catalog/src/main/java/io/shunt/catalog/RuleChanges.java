@@ -77,7 +77,7 @@ final class RuleChanges {
                     "base_version=%d, but the newest version is %d".formatted(options.getBaseVersion(), head));
         }
         changes.delete(requested.getDeletedIdsList(), options.getReplaceAll());
-        changes.checkResult(head, options.getAllowMassDelete());
+        changes.checkResult(head, options);
 
         RuleDelta delta = changes.delta.build();
         ByteString encodedDelta = delta.toByteString();
@@ -143,25 +143,27 @@ final class RuleChanges {
                 });
     }
 
-    private void checkResult(long baseVersion, boolean allowMassDelete) {
+    private void checkResult(long baseVersion, ChangeRules options) {
         checkRuleCount(getRuleCount());
         if (byteCount > MAX_CATALOG_BYTES) {
             throw new ShuntException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "the rules would take %d bytes, expected at most %d".formatted(byteCount, MAX_CATALOG_BYTES));
         }
-        if (allowMassDelete) {
+        if (options.getAllowMassDelete()) {
             return;
         }
         if (baseVersion == 0 && getRuleCount() == 0) {
             throw ShuntException.invalidArgument("the first version has no rules, and would clear every parcel");
         }
         int deletedCount = delta.getDeletedIdsCount();
-        if (Limits.isMassDeletion(deletedCount, baseRuleCount)) {
+        if (options.getReplaceAll()
+                ? getRuleCount() == 0 || Limits.isMassOmission(deletedCount, baseRuleCount)
+                : Limits.isMassDeletion(deletedCount, baseRuleCount)) {
             throw new ShuntException(
                     ErrorCode.CONFIRMATION_REQUIRED,
-                    "the change deletes %d of %d rules, which is over %d%%; confirm it with allow_mass_delete"
-                            .formatted(deletedCount, baseRuleCount, Limits.MAX_UNCONFIRMED_DELETION_PERCENT));
+                    "the change deletes %d of %d rules; confirm it with allow_mass_delete"
+                            .formatted(deletedCount, baseRuleCount));
         }
     }
 

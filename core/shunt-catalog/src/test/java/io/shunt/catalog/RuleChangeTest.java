@@ -221,9 +221,21 @@ class RuleChangeTest {
 
         cluster.assertRefused(massDeletion, ErrorCode.CONFIRMATION_REQUIRED, "deletes 11 of 100 rules");
         cluster.callSuccessfully(editOptions(massDeletion, options -> options.setAllowMassDelete(true)));
-        cluster.callSuccessfully(createImport(1));
+        cluster.change(List.of(), createRules("rule", 88).stream().map(Rule::id).toList());
         cluster.callSuccessfully(createImport(100));
         assertThat(cluster.callSuccessfully(createImport(90)).getVersion()).isEqualTo(5);
+    }
+
+    @Test
+    void replacementThatOmitsManyOrAllRulesNeedsConfirmation() {
+        cluster.change(createRules("rule", 5), List.of());
+        cluster.assertRefused(createImport(0), ErrorCode.CONFIRMATION_REQUIRED, "deletes 5 of 5 rules");
+        cluster.callSuccessfully(createImport(80));
+        cluster.assertRefused(createImport(70), ErrorCode.CONFIRMATION_REQUIRED, "deletes 10 of 80 rules");
+        cluster.callSuccessfully(createImport(71));
+        cluster.callSuccessfully(createImport(2_000));
+        cluster.assertRefused(createImport(1_899), ErrorCode.CONFIRMATION_REQUIRED, "deletes 101 of 2000 rules");
+        cluster.callSuccessfully(createImport(1_900));
     }
 
     @Test

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Records every verdict of a screen, and every verdict of a sweep that is not clear.
  *
  * <p>The event loop encodes a small screen at once, and appends any other query to the batch. One batch at a time is
- * completed and written in the background. A record that cannot be queued or written is counted in
+ * completed, written and synced in the background. A record that cannot be queued or written is counted in
  * {@code decision_log_dropped_total} and reported by a {@code gap} record, and so is a run that ended without {@link #close}.
  */
 public final class DecisionLog implements QueryObserver {
@@ -86,9 +86,10 @@ public final class DecisionLog implements QueryObserver {
         files = new LogFiles(
                 directory,
                 maxBytes,
-                () -> RecordEncoder.encodeEvent("header", System.currentTimeMillis(), json -> {
+                previousFileSize -> RecordEncoder.encodeEvent("header", System.currentTimeMillis(), json -> {
                     json.writeNumberProperty("format", RecordEncoder.FORMAT);
                     json.writeStringProperty("coordinator", context.nodeId());
+                    json.writeNumberProperty("previous_file_bytes", previousFileSize);
                 }));
         long nowMillis = loop.wallTimeMillis();
         runInBackground(() -> writeStart(directory, nowMillis), () -> {});
@@ -234,6 +235,7 @@ public final class DecisionLog implements QueryObserver {
             }
         }
         reportDrops(nowMillis);
+        files.sync();
     }
 
     private int writeRecords(EncodedEntry records) throws IOException {

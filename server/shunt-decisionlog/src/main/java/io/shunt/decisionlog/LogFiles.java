@@ -11,7 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +23,13 @@ final class LogFiles implements Closeable {
 
     private final Path directory;
     private final long maxBytes;
-    private final Supplier<byte[]> header;
+    private final LongFunction<byte[]> header;
     private @Nullable BulkFileWriter writer;
+    private LineChecksums checksums = new LineChecksums();
+    private long previousFileSize;
 
-    /** {@code header} supplies the first line of each file. */
-    LogFiles(Path directory, long maxBytes, Supplier<byte[]> header) {
+    /** {@code header} returns the first line of a file, given the previous file's size or 0. */
+    LogFiles(Path directory, long maxBytes, LongFunction<byte[]> header) {
         this.directory = directory;
         this.maxBytes = maxBytes;
         this.header = header;
@@ -40,6 +42,11 @@ final class LogFiles implements Closeable {
                     .sorted()
                     .toList();
         }
+    }
+
+    static long parseSequenceNumber(Path file) {
+        String name = file.getFileName().toString();
+        return Long.parseLong(name, PREFIX.length(), name.length() - SUFFIX.length(), 10);
     }
 
     /** Returns the last complete or partial line of the newest file, or null if there is no file. */
@@ -57,19 +64,31 @@ final class LogFiles implements Closeable {
 
     /** Appends all of {@code lines}, or throws and appends none. */
     void append(ByteBuffer lines) throws IOException {
-        if (writer != null && writer.getChannel().size() + lines.remaining() > maxBytes / FILES_PER_LOG) {
+        if (writer != null
+                && writer.getChannel().size() + LineChecksums.computeMaxSize(lines) > maxBytes / FILES_PER_LOG) {
             close();
         }
-        if (writer == null) {
-            writer = createFile();
+        write(writer == null ? createFile() : writer, lines);
+    }
+
+    /** Makes the appended lines survive a power loss. */
+    void sync() throws IOException {
+        if (writer != null) {
+            writer.getChannel().force(false);
         }
-        long validSize = writer.getChannel().size();
+    }
+
+    private void write(BulkFileWriter target, ByteBuffer lines) throws IOException {
+        long validSize = target.getChannel().size();
+        LineChecksums extended = new LineChecksums(checksums);
         try {
-            byte[] prefix = validSize == 0 ? header.get() : new byte[0];
-            writer.write(ByteBuffer.wrap(prefix), validSize);
-            writer.write(lines, validSize + prefix.length);
+            if (validSize == 0) {
+                target.write(extended.addChecksums(ByteBuffer.wrap(header.apply(previousFileSize))), 0);
+            }
+            target.write(extended.addChecksums(lines), target.getChannel().size());
+            checksums = extended;
         } catch (IOException e) {
-            writer.getChannel().truncate(validSize);
+            target.getChannel().truncate(validSize);
             throw e;
         }
     }
@@ -77,6 +96,7 @@ final class LogFiles implements Closeable {
     private BulkFileWriter createFile() throws IOException {
         Files.createDirectories(directory);
         List<Path> files = list(directory);
+        previousFileSize = files.isEmpty() ? 0 : Files.size(files.getLast());
         long totalBytes = maxBytes / FILES_PER_LOG;
         for (Path file : files.reversed()) {
             totalBytes += Files.size(file);
@@ -84,14 +104,11 @@ final class LogFiles implements Closeable {
                 Files.delete(file);
             }
         }
-        long sequence = 0;
-        if (!files.isEmpty()) {
-            String name = files.getLast().getFileName().toString();
-            sequence = Long.parseLong(name, PREFIX.length(), name.length() - SUFFIX.length(), 10) + 1;
-        }
-        String digits = Long.toString(sequence);
-        return new BulkFileWriter(
+        String digits = Long.toString(files.isEmpty() ? 0 : parseSequenceNumber(files.getLast()) + 1);
+        checksums = new LineChecksums();
+        writer = new BulkFileWriter(
                 directory.resolve(PREFIX + "0".repeat(10 - digits.length()) + digits + SUFFIX), CREATE_NEW);
+        return writer;
     }
 
     /** Syncs and closes the current file. The next append starts another. */

@@ -26,7 +26,8 @@ import tools.jackson.core.JsonGenerator;
  * the scan's own UTF-8, and uses a generator only for text that needs escapes. Not thread-safe.
  */
 final class RecordEncoder {
-    static final int FORMAT = 1;
+    /** Format 1 has no checksums. */
+    static final int FORMAT = 2;
 
     private static final byte[] SCREEN = encode("{\"type\":\"screen\",\"at\":");
     private static final byte[] SWEEP = encode("{\"type\":\"sweep\",\"at\":");

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -135,6 +136,7 @@ class DecisionLogTest {
                         .sum())
                 .isBetween(24_000L, 32_000L);
         assertThat(search("P0").decisions()).isEmpty();
+        assertThat(search("P0").warnings()).singleElement().asString().contains("records before 20", "were deleted");
         assertThat(search("P299").decisions()).hasSize(1);
     }
 
@@ -193,6 +195,83 @@ class DecisionLogTest {
         openLog(MAX_BYTES);
         settle();
         assertThat(search("P").warnings()).hasSize(2).last().asString().contains("crashed");
+    }
+
+    @Test
+    void reportsEachDamagedByteAndNeverReturnsAnAlteredRecord() throws IOException {
+        Path file = writeRun(3);
+        List<DecisionRecord> original = search("P1").decisions();
+        byte[] content = Files.readAllBytes(file);
+        for (int index = 0; index < content.length; index++) {
+            byte[] damaged = content.clone();
+            damaged[index] ^= 1;
+            Files.write(file, damaged);
+
+            assertThat(search("P1").warnings()).as("index=%d", index).isNotEmpty();
+            assertThat(search("P1").decisions()).isSubsetOf(original);
+        }
+    }
+
+    @Test
+    void reportsZeroedPageAndReadsPastIt() throws IOException {
+        Path file = writeRun(50);
+        byte[] content = Files.readAllBytes(file);
+        Arrays.fill(content, 0, 4_096, (byte) 0);
+        Files.write(file, content);
+
+        assertThat(search("P1").warnings()).first().asString().contains(file + ":1: the line is damaged");
+        assertThat(search("P49").decisions()).hasSize(1);
+    }
+
+    @Test
+    void reportsMissingLineAndTruncatedFileAndMissingFile() throws IOException {
+        List<Path> files = List.of(writeRun(3), writeRun(3), writeRun(3), writeRun(3), writeRun(3));
+        assertThat(search("P1").warnings()).isEmpty();
+        Files.writeString(files.get(0), Files.readString(files.get(0)).replaceFirst(".*\"P1\".*\n", ""));
+        Files.write(files.get(1), Files.readAllLines(files.get(1)).subList(0, 2));
+        Files.delete(files.get(3));
+
+        assertThat(search("P1").warnings())
+                .satisfiesExactly(
+                        warning -> assertThat(warning).contains(files.get(0) + ":4: the line is damaged, or"),
+                        warning -> assertThat(warning).contains(files.get(1) + ":1: the previous file has"),
+                        warning -> assertThat(warning).contains(files.get(2) + ":1: the previous file has"),
+                        warning -> assertThat(warning).contains(files.get(4) + ":1: the previous file is missing"));
+    }
+
+    @Test
+    void readsFormat1AndReportsItsZeroedBytes() throws IOException {
+        String content = """
+                {"type":"header","at":"2027-01-08T09:39:30.311Z","format":1,"coordinator":"coordinator-0"}
+                {"type":"start","at":"2027-01-08T09:39:30.300Z"}
+                {"type":"screen","at":"2027-01-08T09:39:34.219Z","query_id":"0d889de09f9ecdb4","rule_version":1,"verdict":"block","rule_ids":["ivory"],"scores":{"risk":291},"scan":{"station":"intake-0","scanned_at":"2027-01-08T09:39:32Z","id":"1","parcel":"P1","hs_code":"0507"}}
+                {"type":"stop","at":"2027-01-08T09:39:35.717Z"}
+                """;
+        Path file = Files.writeString(Files.createDirectory(directory).resolve("decisions-0000000000.jsonl"), content);
+        writeRun(2);
+        assertThat(search("P1").decisions()).hasSize(2);
+        assertThat(search("P1").warnings()).isEmpty();
+
+        Files.writeString(file, content.replace("P1", "\0\0"));
+        assertThat(search("P1").warnings()).singleElement().asString().contains(":3: the line is damaged");
+    }
+
+    @Test
+    void reportsDirectoryWithoutLogFiles() throws IOException {
+        Files.createDirectory(directory);
+
+        assertThat(search("P").warnings()).containsExactly(directory + ": has no decision log file");
+    }
+
+    /** Logs the parcels P0, P1 and so on from a start to a clean stop, and returns their file. */
+    private Path writeRun(int recordCount) throws IOException {
+        DecisionLog log = openLog(MAX_BYTES);
+        for (int index = 0; index < recordCount; index++) {
+            log.onQueryEnded(new Query(false, createScan("P" + index), BLOCKED, 1));
+        }
+        log.close(() -> {});
+        settle();
+        return LogFiles.list(directory).getLast();
     }
 
     private DecisionLog openLog(long maxBytes) {

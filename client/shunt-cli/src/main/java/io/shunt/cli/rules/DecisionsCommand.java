@@ -39,7 +39,7 @@ public final class DecisionsCommand implements Callable<Integer> {
     @Option(
             names = "--log",
             paramLabel = "DIRECTORY",
-            description = "A coordinator's log directory, or a copy. Repeatable. Default: those in --dir.")
+            description = "A coordinator's data or log directory, or a copy. Repeatable. Default: those in --dir.")
     private List<Path> logDirectories = new ArrayList<>();
 
     @Option(
@@ -56,7 +56,8 @@ public final class DecisionsCommand implements Callable<Integer> {
         errors.flush();
         if (search.decisions().isEmpty()) {
             throw new IllegalArgumentException(
-                    "the decision log has no record of parcel=" + TextTable.escapeText(parcel));
+                    "the decision log has no record of parcel=" + TextTable.escapeText(parcel)
+                            + (search.warnings().isEmpty() ? "" : ", but the log is incomplete"));
         }
         search.decisions().forEach(this::printDecision);
         if (reproduces) {
@@ -67,7 +68,11 @@ public final class DecisionsCommand implements Callable<Integer> {
 
     private List<Path> findLogDirectories() throws IOException {
         if (!logDirectories.isEmpty()) {
-            return logDirectories;
+            return logDirectories.stream()
+                    .map(path -> Files.isDirectory(path.resolve(DecisionLog.DIRECTORY_NAME))
+                            ? path.resolve(DecisionLog.DIRECTORY_NAME)
+                            : path)
+                    .toList();
         }
         if (connection.getDirectory() == null) {
             throw new IllegalArgumentException("name the decision log with --dir or --log");

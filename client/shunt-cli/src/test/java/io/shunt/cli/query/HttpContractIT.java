@@ -139,6 +139,7 @@ class HttpContractIT {
             outcomes.add(api.post("/v1/scans", "{\"scans\": [" + valid + ", " + invalid + "]}"));
         }
         Stream.of(
+                        "\"stations\": []",
                         "\"stations\": [\"intake-9\"]",
                         "\"where\": {\"min_score\": 1}",
                         "\"where\": {\"origin\": \"ZZ\"}",

@@ -3,7 +3,9 @@ package io.shunt.cli.query;
 import static io.shunt.cli.query.ApiCaller.JSON;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shunt.api.SweepRequest;
 import io.shunt.cli.TestCluster;
 import io.shunt.cli.TestCluster.CommandResult;
 import io.shunt.node.config.ClusterSpec;
@@ -68,6 +70,19 @@ class QueryCommandsIT {
     }
 
     @Test
+    void refusesASweepOfNoStations() {
+        Instant now = Instant.now();
+        SweepRequest request = new SweepRequest(now, now, List.of(), null, true, TestCluster.TIMEOUT, false);
+
+        assertThatThrownBy(CLUSTER.getClient().sweep(request)::join).hasMessageContaining("stations is empty");
+        for (String stations : List.of("", ",")) {
+            assertThat(CLUSTER.run("sweep", "--from", "5m", "--station", stations)
+                            .errors())
+                    .contains("INVALID_ARGUMENT");
+        }
+    }
+
+    @Test
     void printsUtf8InAnyLocaleAndFailsIfItCannotPrint(@TempDir Path directory) throws Exception {
         Path file = Files.writeString(directory.resolve("scans.json"), formatScan("intake-1", "Müller", ""));
         ProcessBuilder screen = TestCluster.createCommandProcess(
@@ -113,6 +128,8 @@ class QueryCommandsIT {
             String body = "{\"scans\": [" + formatScan("intake-1", "G", "ivory") + "]}";
             api.withToken("other").post("/v1/screen", body).assertError(401, "UNAUTHENTICATED");
             api.get("/v1/rules").assertSuccess();
+            api.post("/v1/sweep", "{\"from\": \"%s\", \"to\": \"%<s\", \"stations\": []}".formatted(Instant.now()))
+                    .assertError(400, "INVALID_ARGUMENT");
             TestCluster.waitUntilAsserted(() -> api.get("/health/ready").assertSuccess());
 
             for (String coordinatorId : List.of("coordinator-0", "coordinator-1")) {

@@ -6,9 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
-import io.shunt.api.QueryResult;
-import io.shunt.api.Scan;
-import io.shunt.api.ScreenRequest;
 import io.shunt.cli.TestCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,20 +18,25 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.JsonNode;
 
-/** A real coordinator that exports its traces to a collector in this process. */
+/** A real coordinator that exports its traces to a collector in this process, and two whose settings are unsupported. */
 class TraceExportIT {
     private static final BlockingQueue<String> EXPORTS = new LinkedBlockingQueue<>();
     private static final HttpServer COLLECTOR = startCollector();
 
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(
-            TestCluster.createSmallSpec(),
-            TestCluster.createLaunchOptions(_ -> List.of(
+            TestCluster.createSmallSpec().setNodeCounts(1, 1, 0, 3, 1),
+            TestCluster.createLaunchOptions(member -> List.of(
                     "env",
                     "OTEL_EXPORTER_OTLP_ENDPOINT=http://127.0.0.1:"
                             + COLLECTOR.getAddress().getPort(),
                     "OTEL_TRACES_SAMPLER_ARG=1",
+                    "OTEL_PROPAGATORS=tracecontext,b3",
+                    "OTEL_METRICS_EXPORTER=prometheus",
+                    "OTEL_EXPORTER_OTLP_PROTOCOL=" + (member.id().equals("coordinator-1") ? "grpc" : "http/protobuf"),
+                    "OTEL_TRACES_SAMPLER=" + (member.id().equals("coordinator-2") ? "xray" : "traceidratio"),
                     "OTEL_BSP_SCHEDULE_DELAY=100")));
 
     @AfterAll
@@ -43,24 +45,36 @@ class TraceExportIT {
     }
 
     @Test
-    void exportsAQueryWithASpanForEachAttempt() throws InterruptedException {
+    void exportsAQueryWithASpanForEachAttempt() throws InterruptedException, IOException {
         TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
-        Scan scan = Scan.builder("intake-0", "1", Instant.now(), "P").build();
 
-        QueryResult result = CLUSTER.getClient()
-                .screen(new ScreenRequest(List.of(scan), TestCluster.TIMEOUT, true))
-                .join()
-                .result();
+        JsonNode result = ApiCaller.create(CLUSTER, "coordinator-0")
+                .post("/v1/screen", createScreen())
+                .assertSuccess();
 
         // Protobuf holds strings verbatim. The query's span ends after those of its attempts.
         StringBuilder exported = new StringBuilder();
-        while (exported.indexOf(result.queryId()) < 0) {
+        while (exported.indexOf(result.get("query_id").asString()) < 0) {
             exported.append(requireNonNull(
                     EXPORTS.poll(TestCluster.TIMEOUT.toSeconds(), SECONDS), "no span of the query was exported"));
         }
         assertThat(exported).contains("coordinator-0", "plan revision");
         assertThat(exported.toString().split("shunt\\.outcome", -1))
-                .hasSize(result.explanation().attempts().size() + 1);
+                .hasSize(result.at("/explain/attempts").size() + 1);
+    }
+
+    @Test
+    void servesDespiteUnsupportedSettings() throws IOException {
+        TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
+
+        for (String nodeId : List.of("coordinator-1", "coordinator-2")) {
+            ApiCaller.create(CLUSTER, nodeId).post("/v1/screen", createScreen()).assertSuccess();
+        }
+    }
+
+    private static String createScreen() {
+        return """
+                {"explain": true, "scans": [{"station": "intake-0", "id": "1", "scanned_at": "%s", "parcel": "P"}]}""".formatted(Instant.now());
     }
 
     private static HttpServer startCollector() {

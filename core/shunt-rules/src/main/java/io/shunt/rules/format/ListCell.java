@@ -17,11 +17,12 @@ final class ListCell {
     private static final Pattern ESCAPE = Pattern.compile("\\\\([^\\p{L}\\p{N}])");
     private static final Pattern BAR = Pattern.compile("\\|");
 
-    /** Matches one character of what a spreadsheet saves for an error, a long number or a presumed date such as 7-11. */
+    /** What a spreadsheet saves for an error, a long number or a presumed date such as 7-11. */
     private static final Pattern CONVERTED_VALUE =
-            Pattern.compile("^#(?=N/A$|[A-Z/0]+[!?]$)|:(?<=^Err:)(?=\\d{3}$)|\\+(?<=\\dE\\+)(?=\\d\\d$)"
-                    + "|-(?<=^\\d{1,2}-)(?=MONTH$)|-(?<=^MONTH-)(?=\\d\\d$)"
-                            .replace("MONTH", "(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)"));
+            Pattern.compile("#N/A|#[A-Z/0]+[!?]|Err:\\d{3}|\\d([.,]\\d+)?E\\+\\d\\d|\\d\\d?-MONTH|MONTH-\\d\\d"
+                    .replace("MONTH", "(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)"));
+
+    private static final Pattern CONVERSION_MARK = Pattern.compile("[#:+-]");
 
     /** A comma between digits can be a decimal or thousands separator, and {@code 0507 9601} one code or two. */
     private static final Syntax CODES = new Syntax(
@@ -49,7 +50,8 @@ final class ListCell {
 
     private static String escapeItem(Syntax syntax, String item) {
         BitSet escapedIndexes = new BitSet();
-        for (Pattern pattern : List.of(syntax.separator(), syntax.ambiguousSeparator(), CONVERTED_VALUE)) {
+        Pattern marks = isConvertedValue(item) ? CONVERSION_MARK : BAR;
+        for (Pattern pattern : List.of(syntax.separator(), syntax.ambiguousSeparator(), marks)) {
             for (Matcher matcher = pattern.matcher(item); matcher.find(); ) {
                 escapedIndexes.set(matcher.start());
             }
@@ -67,14 +69,17 @@ final class ListCell {
     static List<String> parse(RuleField field, String text) {
         Syntax syntax = getSyntax(field);
         // The patterns search a text of equal length, in which nothing escaped can match.
-        String masked = ESCAPE.matcher(text)
-                .replaceAll(escape -> "_".repeat(escape.group().length()));
+        boolean hasEscapes = text.contains("\\");
+        String masked = hasEscapes
+                ? ESCAPE.matcher(text)
+                        .replaceAll(escape -> "_".repeat(escape.group().length()))
+                : text;
         List<String> items = new ArrayList<>();
         int start = 0;
         for (String maskedItem : syntax.separator().split(masked, -1)) {
             int end = start + maskedItem.length();
-            String item =
-                    RuleField.strip(ESCAPE.matcher(text.substring(start, end)).replaceAll("$1"));
+            String item = RuleField.strip(
+                    hasEscapes ? ESCAPE.matcher(text.substring(start, end)).replaceAll("$1") : maskedItem);
             start = end + 1;
             if (!item.isEmpty()) {
                 checkItem(field, item, RuleField.strip(maskedItem));
@@ -98,13 +103,17 @@ final class ListCell {
                                             ? "line break"
                                             : RuleField.quote(separator.group())));
         }
-        Matcher converted = CONVERTED_VALUE.matcher(maskedItem);
-        if (converted.find()) {
+        if (isConvertedValue(maskedItem)) {
             throw field.createError(
                     item,
-                    "looks like a spreadsheet's error, date or rounded number; if it is meant, put a backslash before the "
-                            + RuleField.quote(converted.group()));
+                    "looks like a spreadsheet's error, date or rounded number; if it is meant, write "
+                            + escapeItem(getSyntax(field), item));
         }
+    }
+
+    private static boolean isConvertedValue(String item) {
+        return CONVERSION_MARK.matcher(item).find()
+                && CONVERTED_VALUE.matcher(item).matches();
     }
 
     private static Syntax getSyntax(RuleField field) {

@@ -130,6 +130,9 @@ final class RuleWorkbook {
         if (!Double.isFinite(cell.value())) {
             throw ShuntException.invalidArgument("has the number " + cell.value());
         }
+        if (cell.formatIndex() == 0 && cell.value() == (long) cell.value()) {
+            return Long.toString((long) cell.value());
+        }
         String displayed = formatter.formatRawCellContents(cell.value(), cell.formatIndex(), cell.format());
         if (field == RuleField.NOTE) {
             return displayed;

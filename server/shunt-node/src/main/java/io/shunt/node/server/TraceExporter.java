@@ -12,6 +12,8 @@ import io.opentelemetry.context.Context;
 import io.opentelemetry.sdk.OpenTelemetrySdk;
 import io.opentelemetry.sdk.autoconfigure.AutoConfiguredOpenTelemetrySdk;
 import io.opentelemetry.sdk.resources.Resource;
+import io.opentelemetry.sdk.trace.SdkTracerProvider;
+import io.opentelemetry.sdk.trace.samplers.Sampler;
 import io.shunt.api.Explanation;
 import io.shunt.coordinator.EndedQuery;
 import io.shunt.coordinator.QueryObserver;
@@ -22,12 +24,15 @@ import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.QueryTrace;
 import java.util.HexFormat;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Exports a sample of the queries as OpenTelemetry traces, with a span for each attempt and an event for each plan
  * revision. The standard {@code OTEL_*} variables configure it.
  */
 final class TraceExporter implements QueryObserver, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TraceExporter.class);
     private static final int MAX_PENDING_QUERY_COUNT = 256;
 
     private final OpenTelemetrySdk sdk;
@@ -39,23 +44,45 @@ final class TraceExporter implements QueryObserver, AutoCloseable {
     TraceExporter(NodeContext context, BackgroundExecutor background) {
         this.context = context;
         this.background = background;
-        this.sdk = AutoConfiguredOpenTelemetrySdk.builder()
+        this.sdk = createSdk(context.nodeId());
+        this.tracer = sdk.getTracer("io.shunt");
+    }
+
+    /** Returns an SDK that samples nothing if the environment is invalid, because screening must not depend on tracing. */
+    private static OpenTelemetrySdk createSdk(String nodeId) {
+        try {
+            return configureSdk(nodeId);
+        } catch (RuntimeException e) {
+            LOG.error("Traces are not exported, because an OTEL_* variable is invalid or unsupported", e);
+            return OpenTelemetrySdk.builder()
+                    .setTracerProvider(SdkTracerProvider.builder()
+                            .setSampler(Sampler.alwaysOff())
+                            .build())
+                    .build();
+        }
+    }
+
+    private static OpenTelemetrySdk configureSdk(String nodeId) {
+        return AutoConfiguredOpenTelemetrySdk.builder()
                 .addPropertiesSupplier(() -> Map.of(
                         "otel.service.name", "shunt",
                         "otel.exporter.otlp.protocol", "http/protobuf",
-                        "otel.metrics.exporter", "none",
-                        "otel.logs.exporter", "none",
                         "otel.traces.sampler", "parentbased_traceidratio",
                         "otel.traces.sampler.arg", "0.001"))
+                // A host's variables are often meant for all its programs. These do not apply: only root traces are
+                // exported.
+                .addPropertiesCustomizer(_ -> Map.of(
+                        "otel.propagators", "none",
+                        "otel.metrics.exporter", "none",
+                        "otel.logs.exporter", "none"))
                 .addResourceCustomizer((resource, _) -> Resource.create(
                         resource.getAttributes().toBuilder()
-                                .put("service.instance.id", context.nodeId())
+                                .put("service.instance.id", nodeId)
                                 .build(),
                         resource.getSchemaUrl()))
                 .disableShutdownHook()
                 .build()
                 .getOpenTelemetrySdk();
-        this.tracer = sdk.getTracer("io.shunt");
     }
 
     /** Returns whether the environment names a collector. */

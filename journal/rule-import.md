@@ -1,0 +1,35 @@
+# Importing spreadsheets without changing their meaning
+
+## Reading xlsx
+
+fastexcel-reader kept `_x000D_`, appended phonetic runs to names, and gave no merged ranges. The first could be repaired
+afterwards; the phonetic runs are already joined when the library returns a string.
+
+| Option | Result |
+| --- | --- |
+| POI's object model | Not tried: it holds every cell as an XML tree, and a catalog has up to 500,000 rows |
+| POI's streaming sheet handler | By its source, it drops a formula that has no value, turns errors into text and ignores merged ranges |
+| POI for the package, strings, styles and number formats, with our own loop over the cell elements | Chosen. The jar grows from 54 to 71 MB. Strict Open XML workbooks are refused |
+
+A formula whose stored result is 0 is always refused. `fullCalcOnLoad` looked like the exact signal for a placeholder, but
+writers also set it when they supply real results.
+
+## Lists in one cell
+
+Splitting names at line breaks was rejected: `Acme` and `Ltd` on two lines would block every limited company. Commas stay
+within names, because 674 of the 9,130 OFAC names have one. Codes contain no separators, so they are split, except at a
+comma between digits (`9601,10`, `3,480`). An export escapes whatever the import would refuse.
+
+## The base version of a CSV file
+
+The import used to guess the base version by similarity. That cannot work when both authors changed the same field: an edit
+of a stale export and an edit of a fresh one are the same file. The file has to say which it is.
+
+| Where the version goes | Result |
+| --- | --- |
+| A title row | Breaks programs that read the first row as the header |
+| A column with a value in each row | Rows that are appended or pasted from other exports disagree |
+| The header of an empty column | Chosen. It survives sorting, deleting rows and saving as xlsx |
+
+A file without it is checked against every version after the first. Taking a change that the file contains as proof of its
+age was rejected, since rollbacks and changes made by hand in both places fake that proof.
