@@ -1,5 +1,7 @@
 package io.shunt.simulator;
 
+import static io.shunt.workload.Seeds.choose;
+
 import io.shunt.workload.Seeds;
 import java.util.Locale;
 import java.util.SplittableRandom;
@@ -37,18 +39,18 @@ final class RandomWorkload {
         return String.format(
                 Locale.ROOT,
                 """
-                {"name": "random-faults", "seed": %d, "warmup_s": 0.5, "duration_s": %d,
-                 "cluster": {"intake": %d, "rule": %d, "mixed": %d, "coordinators": %d, "catalog": %d, "racks": %d,
-                             "cpu_limit": {"intake": 0.5, "rule": 1, "mixed": %d},
-                             "rtt_ms": {"same_rack": 0.2, "cross_rack": %d}},
-                 "scans": {"rate_per_s": %d, "streams": 12, "stream_zipf": 0.7, "key_zipf": 1.1,
-                           "bursts": [{"at_s": %d, "for_s": %d, "factor": 0.15}],
+                {"name": "random-faults", "seed": %s, "warmup_s": 0.5, "duration_s": %s,
+                 "cluster": {"intake": %s, "rule": %s, "mixed": %s, "coordinators": %s, "catalog": %s, "racks": %s,
+                             "cpu_limit": {"intake": 0.5, "rule": 1, "mixed": %s},
+                             "rtt_ms": {"same_rack": 0.2, "cross_rack": %s}},
+                 "scans": {"rate_per_s": %s, "streams": 12, "stream_zipf": 0.7, "key_zipf": 1.1,
+                           "bursts": [{"at_s": %s, "for_s": %s, "factor": 0.15}],
                            "resend_share": 0.05, "resend_after_ms": [0, 800]},
                  "rules": {"count": 60, "hit_rate": 0.3, "change_every_s": [0.2, 2], "rules_per_change": [1, 8]},
-                 "cost": {"score_us": %d, "join_us": %d, "heavy_row_share": 0.02, "heavy_row_factor": 15},
+                 "cost": {"score_us": %s, "join_us": %s, "heavy_row_share": 0.02, "heavy_row_factor": 15},
                  "clients": {"count": 2},
                  "queries": [
-                  {"class": "belt", "type": "screen", "scans_per_query": [1, %d], "deadline_ms": [200, 500]},
+                  {"class": "belt", "type": "screen", "scans_per_query": [1, %s], "deadline_ms": [200, 500]},
                   {"class": "sweep", "type": "sweep", "rate_per_s": 4, "intake_nodes": [1, 8], "window_ms": [50, 500],
                    "per_rule_change": 2, "deadline_ms": [300, 500]},
                   {"class": "filtered", "type": "sweep", "rate_per_s": 1, "window_ms": 1000, "lag_ms": [0, 3000],
@@ -56,7 +58,7 @@ final class RandomWorkload {
                   {"class": "lookback", "type": "sweep", "rate_per_s": 1, "intake_nodes": [1, 2], "window_ms": 15000,
                    "deadline_ms": 2000}],
                  "faults": [%s],
-                 "report_windows": [{"name": "%s", "at_s": %d, "for_s": %d}]}
+                 "report_windows": [{"name": "%s", "at_s": %s, "for_s": %s}]}
                 """,
                 seed,
                 livenessStart + LIVENESS_SECONDS,
@@ -64,16 +66,16 @@ final class RandomWorkload {
                 random.nextInt(1, 4),
                 random.nextInt(0, 3),
                 random.nextInt(1, 4),
-                choose(1, 3, 3, 5),
+                choose(random, 1, 3, 3, 5),
                 random.nextInt(1, 5),
-                choose(1, 2),
-                choose(1, 1, 4),
-                hasManyRows ? 600 : choose(40, 100),
+                choose(random, 1, 2),
+                choose(random, 1, 1, 4),
+                hasManyRows ? 600 : choose(random, 40, 100),
                 FAULT_PHASE_SECONDS,
                 RECOVERY_SECONDS - 1,
-                hasManyRows ? 10 : choose(0, 50, 200),
-                hasManyRows ? 20 : choose(0, 100, 400),
-                choose(1, 3, 10),
+                hasManyRows ? 10 : choose(random, 0, 50, 200),
+                hasManyRows ? 20 : choose(random, 0, 100, 400),
+                choose(random, 1, 3, 10),
                 IntStream.range(0, random.nextInt(1, 12))
                         .mapToObj(_ -> drawFault())
                         .collect(Collectors.joining(",\n  ")),
@@ -87,8 +89,9 @@ final class RandomWorkload {
             case 0, 1 -> "\"kind\": \"pause\"";
             case 2 -> "\"kind\": \"slow_cpu\", \"factor\": [2, 100]";
             case 3 -> "\"kind\": \"delay\", \"delay_ms\": [5, 500]";
-            case 4 -> choose("\"kind\": \"slow_disk\"", "\"kind\": \"rule_delay\"") + ", \"delay_ms\": [0, 1000]";
-            case 5 -> "\"kind\": \"clock_skew\", \"offset_ms\": " + choose("[-60000, 60000]", "[-2e7, 2e7]");
+            case 4 ->
+                choose(random, "\"kind\": \"slow_disk\"", "\"kind\": \"rule_delay\"") + ", \"delay_ms\": [0, 1000]";
+            case 5 -> "\"kind\": \"clock_skew\", \"offset_ms\": " + choose(random, "[-60000, 60000]", "[-2e7, 2e7]");
             case 6 -> "\"kind\": \"partition\", \"one_way\": " + random.nextBoolean();
             case 7 ->
                 String.format(
@@ -97,16 +100,17 @@ final class RandomWorkload {
                         random.nextBoolean(),
                         drawSelector());
             default ->
-                "\"kind\": \"kill\", \"disk\": " + choose("\"keep\"", "\"empty\"", "\"old\", \"disk_age_s\": [0, 3]");
+                "\"kind\": \"kill\", \"disk\": "
+                        + choose(random, "\"keep\"", "\"empty\"", "\"old\", \"disk_age_s\": [0, 3]");
         };
         String schedule = random.nextInt(4) == 0
                 ? String.format(Locale.ROOT, "\"time_share\": %.3f, \"episode_ms\": [10, 800]", random.nextDouble(0.2))
                 : String.format(
                         Locale.ROOT,
-                        "\"at_s\": %.3f, \"for_s\": [0.005, %d], \"repeat\": {\"count\": %d, \"every_s\": [0.3, 2]}",
+                        "\"at_s\": %.3f, \"for_s\": [0.005, %s], \"repeat\": {\"count\": %s, \"every_s\": [0.3, 2]}",
                         random.nextDouble(FAULT_PHASE_SECONDS - 1),
-                        choose(1, 1, 3),
-                        choose(1, 1, 3));
+                        choose(random, 1, 1, 3),
+                        choose(random, 1, 1, 3));
         return String.format(Locale.ROOT, "{%s, \"target\": %s, %s}", effect, drawSelector(), schedule);
     }
 
@@ -120,13 +124,5 @@ final class RandomWorkload {
             case 5 -> "{\"role\": [\"rule\", \"mixed\"], \"count\": [1, 2]}";
             default -> "{\"role\": \"intake\", \"count\": [1, 3]}";
         };
-    }
-
-    private int choose(int... options) {
-        return options[random.nextInt(options.length)];
-    }
-
-    private String choose(String... options) {
-        return options[random.nextInt(options.length)];
     }
 }

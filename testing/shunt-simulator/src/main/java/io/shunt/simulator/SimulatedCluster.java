@@ -165,7 +165,8 @@ final class SimulatedCluster implements FaultTarget {
 
     @Override
     public void applySettings(Node node, FaultSettings settings) {
-        getMachine(node).applySettings(settings);
+        network.setCpuLimit(node.id(), settings.computeProcessCoreLimit());
+        getMachine(node).applySettings(settings.removeCpuLimits());
         if (settings.dropTo().isEmpty() && settings.dropFrom().isEmpty()) {
             partitionedNodes.remove(node);
         } else {

@@ -99,6 +99,17 @@ class SimulationTest {
     }
 
     @Test
+    void chargesPacketsToTheCpuLimit() {
+        double limitSeconds = 2 * 0.01 * 3;
+        Report unlimited = simulate("adaptive", Map.of());
+        Report limited = simulate("adaptive", Map.of("cluster.cpu_limit.coordinator", "1", "faults", """
+                [{"kind": "slow_cpu", "target": {"role": "coordinator"}, "factor": 100, "at_s": 0}]"""));
+        assertThat(unlimited.cpuS().byRole().get("coordinator")).isGreaterThan(2 * limitSeconds);
+        assertThat(limited.cpuS().byRole().get("coordinator")).isLessThan(1.5 * limitSeconds);
+        assertThat(limited.classes().get("belt").missed()).isPositive();
+    }
+
+    @Test
     void refusesQueriesWithoutCatalogMajority() {
         Report report = simulate("adaptive", Map.of("faults[0].target", "{\"role\": \"catalog\", \"count\": 2}"));
         assertThat(report.classes().get("belt").missed()).isPositive();

@@ -21,6 +21,7 @@ public final class SimulatedNetwork {
     private final VirtualScheduler scheduler;
     private final RandomGenerator random;
     private final Map<String, SimulatedNode> nodeByAddress = new HashMap<>();
+    private final Map<String, Double> cpuLimitByNodeId = new HashMap<>();
     private final List<Interceptor> interceptors = new ArrayList<>();
 
     private LinkModel linkModel = (_, _, _) -> 100_000;
@@ -37,7 +38,18 @@ public final class SimulatedNetwork {
 
     /** Creates a process, which accepts connections once it is started. To restart a node, crash it and add it again. */
     public SimulatedNode addNode(String nodeId) {
-        return new SimulatedNode(this, scheduler, nodeId, null);
+        var node = new SimulatedNode(this, scheduler, nodeId, null);
+        node.getLoop().setCpuLimit(cpuLimitByNodeId.getOrDefault(nodeId, 0.0));
+        return node;
+    }
+
+    /** Limits the running process of {@code nodeId}, and its later ones, to {@code cores}. 0 lifts the limit. */
+    public void setCpuLimit(String nodeId, double cores) {
+        cpuLimitByNodeId.put(nodeId, cores);
+        SimulatedNode node = findNode(nodeId);
+        if (node != null) {
+            node.getLoop().setCpuLimit(cores);
+        }
     }
 
     /** Creates a process whose connections present the token with {@code tokenHash}. */

@@ -14,6 +14,11 @@ public final class Seeds {
         return new SplittableRandom(mix(mix(mix(seed) + purpose.hashCode()) + index));
     }
 
+    @SafeVarargs
+    public static <T> T choose(RandomGenerator random, T... options) {
+        return options[random.nextInt(options.length)];
+    }
+
     /** Returns a permutation of {@code items}. */
     public static <T> List<T> shuffle(List<T> items, RandomGenerator random) {
         List<T> shuffled = new ArrayList<>(items);

@@ -7,11 +7,9 @@ import java.io.PrintWriter;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Runs a range of seeds of the random-fault mode. */
@@ -26,13 +24,7 @@ final class RandomFaultsCommand implements Callable<Integer> {
     private CommandSpec spec;
 
     @Mixin
-    private Jobs jobs = new Jobs();
-
-    @Option(names = "--seed", paramLabel = "N", description = "The first seed. Default: 1.")
-    private long firstSeed = 1;
-
-    @Option(names = "--count", paramLabel = "N", description = "Seeds to run. Default: 1, which is shown in detail.")
-    private int seedCount = 1;
+    private SeedRange seeds = new SeedRange();
 
     private final Map<String, Long> totals = new TreeMap<>();
     private int finishedCount;
@@ -41,20 +33,14 @@ final class RandomFaultsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        if (seedCount < 1) {
-            throw new IllegalArgumentException("count=" + seedCount + ", expected at least 1");
-        }
-        jobs.runAll(
-                LongStream.range(0, seedCount).mapToObj(index -> firstSeed + index),
-                RandomFaultRun::run,
-                this::recordRun);
+        seeds.runAll(RandomFaultRun::run, this::recordRun);
         totals.forEach((name, total) -> spec.commandLine().getOut().printf("%,15d %s%n", total, name));
         return failedCount == 0 ? 0 : 1;
     }
 
     private void recordRun(RandomFaultRun run) {
         PrintWriter out = spec.commandLine().getOut();
-        if (seedCount == 1) {
+        if (seeds.getCount() == 1) {
             Scenario scenario = run.scenario();
             out.printf(
                     "policy=%s tuning=%s%n%s%n",
@@ -63,7 +49,7 @@ final class RandomFaultsCommand implements Callable<Integer> {
         if (!run.failures().isEmpty()) {
             failedCount++;
             run.failures().stream()
-                    .limit(seedCount == 1 ? Long.MAX_VALUE : 1)
+                    .limit(seeds.getCount() == 1 ? Long.MAX_VALUE : 1)
                     .forEach(failure -> spec.commandLine().getErr().println("seed=" + run.seed() + ": " + failure));
         }
         excusedCount += run.excusedMisses().size();
@@ -71,10 +57,10 @@ final class RandomFaultsCommand implements Callable<Integer> {
         if (run.report() != null) {
             addTotals(run.report());
         }
-        if (++finishedCount % PROGRESS_INTERVAL == 0 || finishedCount == seedCount) {
+        if (++finishedCount % PROGRESS_INTERVAL == 0 || finishedCount == seeds.getCount()) {
             out.printf(
                     "%d of %d seeds ran, %d failed, %d misses excused%n",
-                    finishedCount, seedCount, failedCount, excusedCount);
+                    finishedCount, seeds.getCount(), failedCount, excusedCount);
             out.flush();
         }
     }

@@ -30,7 +30,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "simulate",
         description = "Runs workloads on a simulated cluster, checks every answer, and pools the seeds in a table.",
-        subcommands = RandomFaultsCommand.class)
+        subcommands = {RandomFaultsCommand.class, NearCapacityCommand.class})
 public final class SimulateCommand implements Callable<Integer> {
     @Spec
     @SuppressWarnings("NullAway.Init")
