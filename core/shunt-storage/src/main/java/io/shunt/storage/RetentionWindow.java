@@ -23,6 +23,7 @@ final class RetentionWindow {
     private final EventLoop loop;
     private final long startOffsetMillis;
     private long retentionMillis;
+    private boolean isFromCatalog;
 
     RetentionWindow(EventLoop loop) {
         this.loop = loop;
@@ -35,6 +36,12 @@ final class RetentionWindow {
             throw new IllegalArgumentException("retention_millis=" + millis + ", expected a positive value");
         }
         retentionMillis = millis;
+        isFromCatalog = topology.getEpoch() > 0;
+    }
+
+    /** Returns false while the retention is that of the cluster file, which may have been edited. */
+    boolean isFromCatalog() {
+        return isFromCatalog;
     }
 
     long getRetentionMillis() {

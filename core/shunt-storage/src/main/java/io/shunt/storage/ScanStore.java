@@ -361,7 +361,7 @@ final class ScanStore implements SegmentWriter.Owner {
     private void runMaintenance() {
         loop.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
         index.evictIdleBuckets();
-        if (phase == Phase.LOADED) {
+        if (phase == Phase.LOADED && window.isFromCatalog()) {
             expireSegments();
         }
     }

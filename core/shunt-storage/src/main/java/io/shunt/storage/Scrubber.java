@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Verifies the segments on the device in turn, so that damage is repaired before a second replica has it too. */
 final class Scrubber {
-    static final long INTERVAL_NANOS = SECONDS.toNanos(10);
+    static final long INTERVAL_NANOS = SECONDS.toNanos(30);
 
     private final EventLoop loop;
     private final ScanStore store;

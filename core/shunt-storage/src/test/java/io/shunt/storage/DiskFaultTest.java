@@ -97,7 +97,7 @@ class DiskFaultTest {
         MemoryDisk disk = cluster.get(0).disk;
         damageFirstSegment(disk, deleted);
 
-        cluster.runFor(Duration.ofNanos(5 * Scrubber.INTERVAL_NANOS));
+        cluster.runFor(Duration.ofNanos(2 * Scrubber.INTERVAL_NANOS));
 
         assertThat(cluster.get(0).getMetric("storage_corruptions_total")).isEqualTo(1);
         assertThat(cluster.get(0).getMetric("storage_repaired_rows_total")).isEqualTo(deleted ? 15 : 5);

@@ -110,7 +110,7 @@ class MembershipTest {
         Intake predecessor = cluster.get(0);
         predecessor.node.listen(OLD_ADDRESS);
         cluster.coordinator.setAddress("intake-0", OLD_ADDRESS);
-        ClusterState.Builder state = cluster.topology.getState().toBuilder().setEpoch(1);
+        ClusterState.Builder state = cluster.topology.getState().toBuilder().setEpoch(2);
         state.getMembersBuilder(0).setAddress(NEW_ADDRESS);
         cluster.topology = new Topology(state.build());
         for (int index = 1; index < 4; index++) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
 import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.storage.TestCluster.Intake;
 import java.time.Duration;
@@ -141,6 +142,22 @@ class RetentionTest {
 
         assertThat(List.of(0, 1, 2, 3)).allMatch(index -> cluster.read(index, range).status == OUTSIDE_RETENTION);
         assertThat(cluster.write(scans)).isEqualTo("OUTSIDE_RETENTION");
+    }
+
+    @Test
+    void purgesNothingByTheShorterRetentionOfAnEditedClusterFile() {
+        Set<RowKey> keys = Set.copyOf(cluster.store(cluster.createScans(5)));
+        Topology catalogTopology = cluster.topology;
+        cluster.topology = new Topology(catalogTopology.getState().toBuilder()
+                .setEpoch(0)
+                .setRetentionMillis(1_000)
+                .build());
+        cluster.restartAll();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        cluster.get(0).replica.onTopology(catalogTopology);
+
+        assertThat(cluster.readKeys(0)).isEqualTo(keys);
     }
 
     @Test

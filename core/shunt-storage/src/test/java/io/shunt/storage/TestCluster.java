@@ -161,7 +161,7 @@ final class TestCluster {
     TestCluster(long seed, int replicaCount, int writeQuorum) {
         scheduler = new VirtualScheduler(seed);
         network = new SimulatedNetwork(scheduler);
-        ClusterState.Builder state = ClusterState.newBuilder().setRetentionMillis(RETENTION.toMillis());
+        ClusterState.Builder state = ClusterState.newBuilder().setEpoch(1).setRetentionMillis(RETENTION.toMillis());
         List<String> ids =
                 IntStream.range(0, replicaCount).mapToObj(TestCluster::getId).toList();
         ids.forEach(id -> state.addMembers(createMember(id)));
