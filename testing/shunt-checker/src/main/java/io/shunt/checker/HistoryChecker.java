@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks what clients sent and received against P1 to P8. One thread feeds it the events in order of time. It compares
@@ -34,6 +35,7 @@ public final class HistoryChecker {
     private long rowCountSinceBatch;
     private long checkedQueryCount;
     private long checkedRowCount;
+    private @Nullable String firstScorerDigest;
     private SweepCoverage sweepCoverage = SweepCoverage.NONE;
 
     /** Creates a checker of a history that has exactly these {@code changes}, from an empty catalog. */
@@ -48,13 +50,15 @@ public final class HistoryChecker {
     public PendingQuery startScreen(int clientId, long timeNanos, ScreenRequest request) {
         Timestamp start = clocks.createTimestamp(clientId, timeNanos);
         List<Row> rows = addRows(start, request.scans());
-        return addPending(new PendingQuery(this, clientId, start, request.deadline(), rows, null));
+        return addPending(
+                new PendingQuery(this, clientId, start, request.deadline(), rows, null, request.onScoreError()));
     }
 
     public PendingQuery startSweep(int clientId, long timeNanos, SweepRequest request) {
         advanceTo(timeNanos);
         Timestamp start = clocks.createTimestamp(clientId, timeNanos);
-        return addPending(new PendingQuery(this, clientId, start, request.deadline(), List.of(), request));
+        return addPending(new PendingQuery(
+                this, clientId, start, request.deadline(), List.of(), request, request.onScoreError()));
     }
 
     public PendingStore startStore(int clientId, long timeNanos, List<Scan> scans) {
@@ -90,6 +94,7 @@ public final class HistoryChecker {
     void recordResult(PendingQuery query, QueryResult result) {
         recordOutcome(query, "a result");
         versionOrder.checkResult(query, result.ruleVersion());
+        checkScorerDigest(query, result.scorerDigest());
         List<Row> rows = query.getScreenedRows();
         for (int index = 0; index < Math.min(rows.size(), result.rows().size()); index++) {
             Row row = rows.get(index);
@@ -103,6 +108,19 @@ public final class HistoryChecker {
         }
         uncheckedAnswers.add(new Answer(query, result));
         rowCountSinceBatch += result.rows().size() + 1;
+    }
+
+    /** The history has one set of scorers, whose scores {@link ResultCheck} compares, so it must have one digest. */
+    private void checkScorerDigest(PendingQuery query, String digest) {
+        if (firstScorerDigest == null) {
+            firstScorerDigest = digest;
+        }
+        if (!digest.equals(firstScorerDigest)) {
+            violations.add(
+                    Promise.P1,
+                    "%s has scorer_digest=%s, expected the first result's scorer_digest=%s"
+                            .formatted(query, digest, firstScorerDigest));
+        }
     }
 
     void recordError(PendingQuery query, ErrorCode code) {

@@ -1,6 +1,7 @@
 package io.shunt.checker;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.api.OnScoreError;
 import io.shunt.api.QueryResult;
 import io.shunt.api.SweepRequest;
 import java.time.Duration;
@@ -15,6 +16,7 @@ public final class PendingQuery {
     private final Duration deadline;
     private final List<Row> screenedRows;
     private final @Nullable SweepRequest sweep;
+    private final OnScoreError onScoreError;
     private long endNanos;
 
     PendingQuery(
@@ -23,13 +25,15 @@ public final class PendingQuery {
             Timestamp start,
             Duration deadline,
             List<Row> screenedRows,
-            @Nullable SweepRequest sweep) {
+            @Nullable SweepRequest sweep,
+            OnScoreError onScoreError) {
         this.checker = checker;
         this.clientId = clientId;
         this.start = start;
         this.deadline = deadline;
         this.screenedRows = screenedRows;
         this.sweep = sweep;
+        this.onScoreError = onScoreError;
     }
 
     /** Records a result. The calls for one client must be in its order of delivery. */
@@ -62,6 +66,10 @@ public final class PendingQuery {
 
     long getDeadlineNanos() {
         return start.nanos() + deadline.toNanos();
+    }
+
+    boolean allowsFailedRows() {
+        return onScoreError == OnScoreError.LIST;
     }
 
     List<Row> getScreenedRows() {

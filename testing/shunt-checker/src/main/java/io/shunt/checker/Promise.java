@@ -2,7 +2,7 @@ package io.shunt.checker;
 
 /** The guarantees that a history can violate. */
 public enum Promise {
-    /** A result is computed against exactly one rule version, and reports it. */
+    /** A result is computed against exactly one rule version and one version of the scorers, and reports both. */
     P1,
     /** An acknowledged rule change is never lost. */
     P2,
@@ -12,7 +12,7 @@ public enum Promise {
     P4,
     /** Each input row counts exactly once. */
     P5,
-    /** A query gets a complete answer or an explicit error by its deadline. */
+    /** A query gets a complete answer or an explicit error by its deadline, and failed rows only on request. */
     P6,
     /** Without a catalog majority, no query is answered and no change is acknowledged. */
     P7,

@@ -1,5 +1,6 @@
 package io.shunt.checker;
 
+import io.shunt.api.FailedRow;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ResultRow;
 import io.shunt.api.RowKey;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Compares one result with the rows that were sent, assuming one content of its version. It changes no shared state. */
 final class ResultCheck {
@@ -38,10 +40,18 @@ final class ResultCheck {
     /** Returns the first violation of each promise. */
     List<Violation> findViolations(RowTable table, ClientClocks clocks) {
         Set<RowKey> keys = HashSet.newHashSet(result.rows().size());
-        for (ResultRow listed : result.rows()) {
-            if (!keys.add(listed.rowKey())) {
-                report(Promise.P5, () -> "lists row_key=%s twice".formatted(listed.rowKey()));
-            }
+        Stream.concat(
+                        result.rows().stream().map(ResultRow::rowKey),
+                        result.failedRows().stream().map(FailedRow::rowKey))
+                .forEach(key -> {
+                    if (!keys.add(key)) {
+                        report(Promise.P5, () -> "lists row_key=%s twice".formatted(key));
+                    }
+                });
+        if (!result.failedRows().isEmpty() && !query.allowsFailedRows()) {
+            report(
+                    Promise.P6,
+                    () -> "has failed_rows=%s, which its caller did not ask for".formatted(result.failedRows()));
         }
         SweepRequest sweep = query.getSweep();
         if (sweep == null) {
@@ -58,7 +68,8 @@ final class ResultCheck {
     }
 
     private void checkScreen() {
-        List<Row> expected = query.getScreenedRows();
+        List<Row> expected = new ArrayList<>(query.getScreenedRows());
+        result.failedRows().forEach(failed -> removeFailedRow(failed, expected));
         if (result.rows().size() != expected.size()) {
             report(
                     Promise.P5,
@@ -85,7 +96,9 @@ final class ResultCheck {
         Predicate<Row> isRequired = row -> clocks.isCertainlyBefore(row.confirmed, query.getStart());
         sweepCoverage = new SweepCoverage(
                 selectedRows.size(), selectedRows.stream().filter(isRequired).count());
+        result.failedRows().forEach(failed -> removeFailedRow(failed, selectedRows));
         Map<Row.Label, List<Row>> candidatesByLabel = LinkedHashMap.newLinkedHashMap(selectedRows.size());
+
         long minUnlistedCount = 0;
         long maxUnlistedCount = 0;
         for (Row row : selectedRows) {
@@ -101,6 +114,7 @@ final class ResultCheck {
         for (ResultRow listed : result.rows()) {
             checkSweptRow(listed, candidatesByLabel.getOrDefault(Row.Label.of(listed), List.of()));
         }
+
         for (List<Row> omittedRows : candidatesByLabel.values()) {
             for (Row row : omittedRows) {
                 if (isRequired.test(row)) {
@@ -135,8 +149,20 @@ final class ResultCheck {
         checkRow(listed, row);
     }
 
+    private void removeFailedRow(FailedRow failed, List<Row> candidates) {
+        Row.Label label = Row.Label.of(failed);
+        candidates.stream()
+                .filter(row -> row.getLabel().equals(label) && (row.key == null || row.key.equals(failed.rowKey())))
+                .findFirst()
+                .ifPresentOrElse(
+                        candidates::remove,
+                        () -> report(
+                                Promise.P5,
+                                () -> "has the failed %s, which is a duplicate or is not selected".formatted(label)));
+    }
+
     private void checkUnlistedCount(long min, long max) {
-        long count = result.rowCount() - result.rows().size();
+        long count = result.rowCount() - result.rows().size() - result.failedRows().size();
         if (count < min || count > max) {
             report(
                     count >= 0 && count < min ? Promise.P8 : Promise.P5,
@@ -183,7 +209,7 @@ final class ResultCheck {
             verdictCounts.merge(listed.verdict(), 1L, Long::sum);
             listed.ruleIds().forEach(ruleId -> ruleCounts.merge(ruleId, 1L, Long::sum));
         }
-        long rowCount = result.rows().size() + unlistedCount;
+        long rowCount = result.rows().size() + result.failedRows().size() + unlistedCount;
         if (result.rowCount() != rowCount
                 || !hasEqualCounts(result.verdictCounts(), verdictCounts)
                 || !hasEqualCounts(result.ruleCounts(), ruleCounts)) {

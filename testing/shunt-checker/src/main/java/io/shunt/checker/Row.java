@@ -1,5 +1,6 @@
 package io.shunt.checker;
 
+import io.shunt.api.FailedRow;
 import io.shunt.api.ResultRow;
 import io.shunt.api.RowKey;
 import io.shunt.api.Rule;
@@ -31,6 +32,10 @@ final class Row {
 
     /** The fields of a scan that a result repeats. Distinct rows can have equal labels. */
     record Label(String station, String id, String parcel) {
+        static Label of(FailedRow row) {
+            return new Label(row.station(), row.id(), row.parcel());
+        }
+
         static Label of(ResultRow row) {
             return new Label(row.station(), row.id(), row.parcel());
         }

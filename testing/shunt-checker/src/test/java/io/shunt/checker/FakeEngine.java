@@ -39,6 +39,8 @@ final class FakeEngine {
         DROPPED_STORED_ROW
     }
 
+    static final String SCORER_DIGEST = "0123456789abcdef";
+
     private final Defect defect;
     private final List<Map<String, Rule>> versions = new ArrayList<>(List.of(Map.of()));
     private final List<Scan> storedScans = new ArrayList<>();
@@ -120,7 +122,9 @@ final class FakeEngine {
                 rows.stream()
                         .filter(row -> includeAll || row.verdict() != Verdict.CLEAR)
                         .toList(),
-                null);
+                null,
+                SCORER_DIGEST,
+                List.of());
     }
 
     private ResultRow evaluate(Scan scan, Map<String, Rule> rules) {

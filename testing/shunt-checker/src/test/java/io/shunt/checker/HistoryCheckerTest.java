@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.ErrorCode;
+import io.shunt.api.FailedRow;
+import io.shunt.api.OnScoreError;
 import io.shunt.api.QueryResult;
+import io.shunt.api.RowKey;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
@@ -19,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -175,11 +179,51 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void reportsASecondScorerDigest() {
+        HistoryChecker checker = createChecker(0);
+        for (String digest : List.of("a", "a", "b")) {
+            checker.startSweep(0, 10, SWEEP).complete(10, createResultWithoutVerdicts(digest.repeat(16)));
+        }
+        assertThat(getViolatedPromises(checker)).containsExactly(Promise.P1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LIST, LF1, ", "FAIL, LF1, P6", "LIST, LF2, P5"})
+    void acceptsAFailedRowOnlyOnRequestAndOnlyIfItWasSent(OnScoreError onScoreError, String parcel, Promise expected) {
+        HistoryChecker checker = createChecker(0);
+        checker.startScreen(0, 10, new ScreenRequest(List.of(SCAN), DEADLINE, false, onScoreError))
+                .complete(20, createResultWithoutVerdicts(FakeEngine.SCORER_DIGEST, parcel));
+        assertThat(getViolatedPromises(checker))
+                .isEqualTo(Stream.ofNullable(expected).toList());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void countsAFailedRowOfASweepOnce(boolean includeAll) {
+        var sweep = new SweepRequest(
+                SWEEP.from(), SWEEP.to(), null, null, includeAll, DEADLINE, false, false, OnScoreError.LIST);
+        HistoryChecker checker = createChecker(0);
+        checker.startStore(0, 10, List.of(SCAN)).confirm(11);
+        checker.startSweep(0, 20, sweep).complete(21, createResultWithoutVerdicts(FakeEngine.SCORER_DIGEST, "LF1"));
+        checker.startSweep(0, 30, sweep)
+                .complete(31, createResultWithoutVerdicts(FakeEngine.SCORER_DIGEST, "LF1", "LF1"));
+        checker.startSweep(0, 40, sweep).complete(41, createResultWithoutVerdicts(FakeEngine.SCORER_DIGEST));
+        assertThat(getViolatedPromises(checker)).containsExactly(Promise.P5, Promise.P8);
+    }
+
+    @Test
     void refusesSweepOfRowsPastLookback() {
         HistoryChecker checker = createChecker(0);
         checker.startStore(0, 10, Collections.nCopies(50_000, SCAN));
         checker.startSweep(0, 2_000, SWEEP).complete(2_001, engine.sweep(SWEEP));
         assertThatThrownBy(checker::finish).hasMessageContaining("past the lookback");
+    }
+
+    private static QueryResult createResultWithoutVerdicts(String scorerDigest, String... failedParcels) {
+        List<FailedRow> rows = Stream.of(failedParcels)
+                .map(parcel -> new FailedRow(new RowKey(1, 2), "intake-0", "1", parcel, "risk", "timeout"))
+                .toList();
+        return new QueryResult("query", 1, rows.size(), 0, Map.of(), Map.of(), List.of(), null, scorerDigest, rows);
     }
 
     private void publish(RuleChange change, long startNanos, long endNanos) {

@@ -71,7 +71,8 @@ public final class TestHistories {
         Map<String, Long> ruleCounts = rows.stream()
                 .flatMap(row -> row.ruleIds().stream())
                 .collect(Collectors.groupingBy(id -> id, Collectors.counting()));
-        return new QueryResult("", 1, rows.size(), 1, verdictCounts, ruleCounts, rows, null);
+        return new QueryResult(
+                "", 1, rows.size(), 1, verdictCounts, ruleCounts, rows, null, "0123456789abcdef", List.of());
     }
 
     private ResultRow createRow(Scan scan) {

@@ -6,6 +6,7 @@ import static io.shunt.workload.history.HistoryFormat.VERDICTS;
 
 import com.google.protobuf.CodedInputStream;
 import io.shunt.api.ErrorCode;
+import io.shunt.api.FailedRow;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ResultRow;
 import io.shunt.api.RowKey;
@@ -43,6 +44,7 @@ public final class HistoryReader implements Iterator<Event>, Closeable {
     private final CodedInputStream input;
     private long timeNanos;
     private long lastQueryId = -1;
+    private String scorerDigest = "";
     private @Nullable Event nextEvent;
 
     /** {@code name} identifies the source in error messages. */
@@ -142,6 +144,17 @@ public final class HistoryReader implements Iterator<Event>, Closeable {
         long ruleVersion = readNumber();
         long rowCount = readNumber();
         int replanCount = readCount();
+        scorerDigest = input.readBool() ? input.readString() : scorerDigest;
+        List<FailedRow> failedRows = new ArrayList<>();
+        for (int remainingCount = readCount(); remainingCount > 0; remainingCount--) {
+            failedRows.add(new FailedRow(
+                    readRowKey(),
+                    input.readString(),
+                    input.readString(),
+                    input.readString(),
+                    input.readString(),
+                    input.readString()));
+        }
         Map<Verdict, Long> verdictCounts =
                 Map.of(Verdict.CLEAR, readNumber(), Verdict.INSPECT, readNumber(), Verdict.BLOCK, readNumber());
         Map<String, Long> ruleCounts = readNumbers(Long::valueOf);
@@ -164,7 +177,7 @@ public final class HistoryReader implements Iterator<Event>, Closeable {
                 rows.add(predictor.predictRow(scanId, verdict, ruleIds));
             } else {
                 rows.add(new ResultRow(
-                        new RowKey(input.readFixed64(), input.readFixed64()),
+                        readRowKey(),
                         input.readString(),
                         input.readString(),
                         input.readString(),
@@ -173,7 +186,21 @@ public final class HistoryReader implements Iterator<Event>, Closeable {
                         readNumbers(Math::toIntExact)));
             }
         }
-        return new QueryResult("", ruleVersion, rowCount, replanCount, verdictCounts, ruleCounts, rows, null);
+        return new QueryResult(
+                "",
+                ruleVersion,
+                rowCount,
+                replanCount,
+                verdictCounts,
+                ruleCounts,
+                rows,
+                null,
+                scorerDigest,
+                failedRows);
+    }
+
+    private RowKey readRowKey() throws IOException {
+        return new RowKey(input.readFixed64(), input.readFixed64());
     }
 
     private RuleSet readRuleSet() throws IOException {

@@ -5,8 +5,10 @@ import static io.shunt.workload.history.HistoryFormat.TAGS;
 import static io.shunt.workload.history.HistoryFormat.VERDICTS;
 
 import com.google.protobuf.CodedOutputStream;
+import io.shunt.api.FailedRow;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ResultRow;
+import io.shunt.api.RowKey;
 import io.shunt.api.Rule;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.RuleCodec;
@@ -32,6 +34,7 @@ public final class HistoryWriter implements Consumer<Event>, Closeable {
     private final CodedOutputStream output;
     private long timeNanos;
     private long lastQueryId = -1;
+    private String scorerDigest = "";
 
     public HistoryWriter(OutputStream destination, RowPredictor predictor) throws IOException {
         this.predictor = predictor;
@@ -135,6 +138,16 @@ public final class HistoryWriter implements Consumer<Event>, Closeable {
         writeNumber(result.ruleVersion());
         writeNumber(result.rowCount());
         writeNumber(result.replanCount());
+        boolean isNewDigest = !result.scorerDigest().equals(scorerDigest);
+        output.writeBoolNoTag(isNewDigest);
+        if (isNewDigest) {
+            scorerDigest = result.scorerDigest();
+            output.writeStringNoTag(scorerDigest);
+        }
+        writeNumber(result.failedRows().size());
+        for (FailedRow row : result.failedRows()) {
+            writeKeyAndTexts(row.rowKey(), row.station(), row.id(), row.parcel(), row.scorer(), row.message());
+        }
         for (Verdict verdict : Verdict.values()) {
             writeNumber(result.verdictCounts().getOrDefault(verdict, 0L));
         }
@@ -153,7 +166,8 @@ public final class HistoryWriter implements Consumer<Event>, Closeable {
                 }
             }
             if (encoding == RowEncoding.LITERAL) {
-                writeIdentityAndScores(row);
+                writeKeyAndTexts(row.rowKey(), row.station(), row.id(), row.parcel());
+                writeNumbers(row.scores());
             } else {
                 writeNumber(scanId - previousScanId);
                 previousScanId = scanId;
@@ -170,13 +184,12 @@ public final class HistoryWriter implements Consumer<Event>, Closeable {
                 : RowEncoding.OWN_VERDICT;
     }
 
-    private void writeIdentityAndScores(ResultRow row) throws IOException {
-        output.writeFixed64NoTag(row.rowKey().high());
-        output.writeFixed64NoTag(row.rowKey().low());
-        output.writeStringNoTag(row.station());
-        output.writeStringNoTag(row.id());
-        output.writeStringNoTag(row.parcel());
-        writeNumbers(row.scores());
+    private void writeKeyAndTexts(RowKey key, String... texts) throws IOException {
+        output.writeFixed64NoTag(key.high());
+        output.writeFixed64NoTag(key.low());
+        for (String text : texts) {
+            output.writeStringNoTag(text);
+        }
     }
 
     private void writeNumbers(Map<String, ? extends Number> numbers) throws IOException {

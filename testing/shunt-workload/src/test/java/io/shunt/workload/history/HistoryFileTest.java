@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.api.FailedRow;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ResultRow;
 import io.shunt.api.RowKey;
@@ -81,7 +82,20 @@ class HistoryFileTest {
                 row);
         Map<Verdict, Long> verdictCounts = Map.of(Verdict.CLEAR, 1L, Verdict.INSPECT, 2L, Verdict.BLOCK, 3L);
         List<Event> events = List.of(new Event.QueryAnswered(
-                0, 0, new QueryResult("", 4, 5, 6, verdictCounts, Map.of("b", 7L), rows, null), true));
+                0,
+                0,
+                new QueryResult(
+                        "",
+                        4,
+                        5,
+                        6,
+                        verdictCounts,
+                        Map.of("b", 7L),
+                        rows,
+                        null,
+                        "00000000000000ab",
+                        List.of(new FailedRow(new RowKey(8, 9), "intake-1", "2", "LF3", "risk", "timeout"))),
+                true));
         assertThat(readEvents(writeEvents(events))).isEqualTo(events);
     }
 
