@@ -14,6 +14,7 @@ import io.shunt.workload.generator.ScanGenerator;
 import io.shunt.workload.report.Json;
 import io.shunt.workload.report.Measurements;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -43,6 +44,7 @@ final class HostRun implements AutoCloseable {
     private final NettyEventLoop faultLoop = new NettyEventLoop("faults", new Metrics());
     private final FaultDriver faults;
     private @Nullable LoadGenerator load;
+    private @Nullable LoadClock loadClock;
 
     HostRun(
             Stack stack,
@@ -110,6 +112,15 @@ final class HostRun implements AutoCloseable {
 
     private void startClients(Duration timeout) throws IOException {
         if (plan.hosts().get(hostIndex).sendsLoad()) {
+            List<Integer> loadHosts = plan.getLoadHostIndexes();
+            if (loadHosts.size() > 1) {
+                // No node uses UDP, so the port number of the first one is free.
+                int port = directory.getConfig().members().getFirst().address().port();
+                loadClock = new LoadClock(
+                        new InetSocketAddress(
+                                plan.hosts().get(loadHosts.getFirst()).name(), port),
+                        hostIndex == loadHosts.getFirst());
+            }
             load = new LoadGenerator(stack, plan, hostIndex, directory);
             load.publishCatalog(workload, timeout);
         }
@@ -117,8 +128,8 @@ final class HostRun implements AutoCloseable {
 
     /** Runs the workload from {@code startTime}, and writes this host's files. The nodes keep running. */
     void run(Instant startTime, RunFiles files) throws IOException, InterruptedException {
-        long originNanos =
-                System.nanoTime() + Duration.between(Instant.now(), startTime).toNanos() + workload.warmupNanos();
+        long startNanos = convertStartTime(startTime);
+        long originNanos = startNanos + workload.warmupNanos();
         var monitor = new HostMonitor(workload, nodes, load, originNanos);
         if (load != null) {
             load.start(new ScanGenerator(workload, startTime), originNanos, files);
@@ -147,7 +158,21 @@ final class HostRun implements AutoCloseable {
                         startTime.toEpochMilli(),
                         hostIndex,
                         load == null ? 0 : load.getMaxStallNanos(),
+                        loadClock == null
+                                ? null
+                                : loadClock.findMaxErrorNanos(startNanos, originNanos + workload.getEndNanos()),
                         measurements));
+    }
+
+    /** Returns the value of {@link System#nanoTime} at {@code startTime}. */
+    private long convertStartTime(Instant startTime) throws InterruptedException {
+        if (loadClock == null) {
+            return System.nanoTime()
+                    + Duration.between(Instant.now(), startTime).toNanos();
+        }
+        // A late alignment leaves the clocks less time to drift.
+        Thread.sleep(Duration.between(Instant.now(), startTime).minus(START_DELAY));
+        return loadClock.alignStart(startTime);
     }
 
     private void startFaults(long originNanos) {
@@ -173,6 +198,9 @@ final class HostRun implements AutoCloseable {
     public void close() throws IOException {
         faultLoop.close();
         nodes.close();
+        if (loadClock != null) {
+            loadClock.close();
+        }
         if (load != null) {
             load.close();
         }

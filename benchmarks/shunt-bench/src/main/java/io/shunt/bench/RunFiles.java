@@ -2,6 +2,7 @@ package io.shunt.bench;
 
 import io.shunt.workload.report.Measurements;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** The files that a host leaves in its output directory. Their names are distinct across hosts. */
 record RunFiles(Path directory) {
@@ -9,9 +10,15 @@ record RunFiles(Path directory) {
      * What one host observed. It is written last, so its histories are complete.
      *
      * @param maxStallNanos the longest time for which the thread of one of its clients did not run
+     * @param clockErrorNanos as measured by its {@link LoadClock}, or null
      */
     record HostResult(
-            RunPlan plan, long startEpochMillis, int hostIndex, long maxStallNanos, Measurements measurements) {}
+            RunPlan plan,
+            long startEpochMillis,
+            int hostIndex,
+            long maxStallNanos,
+            @Nullable Long clockErrorNanos,
+            Measurements measurements) {}
 
     static boolean isHostResultFile(Path file) {
         return String.valueOf(file.getFileName()).matches("host-\\d+\\.json");

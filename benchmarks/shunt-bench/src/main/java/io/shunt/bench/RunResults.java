@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -120,9 +121,8 @@ final class RunResults {
                 .max()
                 .orElse(0);
         // Client 0 is the control client, on the first load host.
-        var clocks = new ClientClocks(
-                clientId -> clientHosts.get(Math.max(0, clientId - 1)),
-                loadHosts.size() > 1 ? hostSkew : Duration.ZERO);
+        var clocks =
+                new ClientClocks(clientId -> clientHosts.get(Math.max(0, clientId - 1)), computeClockUncertainty());
         var tolerances = new ReportBuilder.Tolerances(
                 clocks, SIGNAL_DELAY.plus(hostSkew), DEADLINE_GRACE.plusNanos(maxStallNanos));
         List<HistoryReader> readers = new ArrayList<>();
@@ -146,6 +146,19 @@ final class RunResults {
                 reader.close();
             }
         }
+    }
+
+    /** Returns the largest difference between two load hosts' clocks: the sum of the two largest errors. */
+    private Duration computeClockUncertainty() {
+        return plan.getLoadHostIndexes().stream()
+                .skip(1)
+                .map(index -> requireNonNull(resultByHost.get(index)))
+                .map(result -> result.clockErrorNanos() == null
+                        ? Duration.ofMillis(plan.clockUncertaintyMs())
+                        : Duration.ofNanos(result.clockErrorNanos()))
+                .sorted(Comparator.reverseOrder())
+                .limit(2)
+                .reduce(Duration.ZERO, Duration::plus);
     }
 
     private RunFiles getFiles(int loadHostIndex) throws IOException {

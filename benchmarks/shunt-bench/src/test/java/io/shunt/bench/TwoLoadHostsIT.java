@@ -9,6 +9,7 @@ import io.shunt.workload.WorkloadClusters;
 import io.shunt.workload.WorkloadParser;
 import io.shunt.workload.generator.ArrivalSchedule;
 import io.shunt.workload.generator.ScanGenerator;
+import io.shunt.workload.report.Json;
 import io.shunt.workload.report.Report;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,7 +53,8 @@ class TwoLoadHostsIT {
     @ValueSource(strings = {"java", "gateway", "http"})
     void mergeChecksEveryQueryOfBothHostsOnce(String clientInterface, @TempDir Path directory) throws Exception {
         Workload workload = WorkloadParser.parse(WORKLOAD, Map.of("clients.interface", clientInterface));
-        List<RunPlan.Host> hosts = Placement.BALANCED.assignHosts(workload.cluster(), List.of("a", "b", "c"), 2);
+        List<RunPlan.Host> hosts =
+                Placement.BALANCED.assignHosts(workload.cluster(), List.of("a", "127.0.0.1", "c"), 2);
         var plan = new RunPlan(
                 RunPlan.FORMAT_VERSION, workload.json(), "adaptive", Map.of(), CpuLimits.THROTTLE, hosts, 1_000, 200);
         var cluster = ClusterDirectory.create(
@@ -76,6 +78,10 @@ class TwoLoadHostsIT {
         Report report = Benchmark.merge(outputDirectories);
         assertThat(report.violations()).isEmpty();
         assertThat(report.checked().auditedRows()).isPositive();
+        assertThat(Json.read(new RunFiles(outputDirectories.get(2)).getHostResultFile(2), RunFiles.HostResult.class)
+                        .clockErrorNanos())
+                .isPositive();
+        assertThat(report.checked().requiredRows()).isPositive();
         assertThat(report.classes().values().stream()
                         .mapToLong(Report.ClassSummary::queries)
                         .sum())

@@ -162,7 +162,8 @@ final class ResultCheck {
     }
 
     private void checkUnlistedCount(long min, long max) {
-        long count = result.rowCount() - result.rows().size() - result.failedRows().size();
+        long count =
+                result.rowCount() - result.rows().size() - result.failedRows().size();
         if (count < min || count > max) {
             report(
                     count >= 0 && count < min ? Promise.P8 : Promise.P5,
