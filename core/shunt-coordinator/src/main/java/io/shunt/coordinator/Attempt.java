@@ -148,6 +148,6 @@ final class Attempt {
     }
 
     private boolean isOpen(Row row) {
-        return joins() ? row.match == null : row.scores == null;
+        return !row.isRecovering && (joins() ? row.match == null : row.scores == null);
     }
 }

@@ -6,7 +6,10 @@ import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
 import io.shunt.planner.CostModel;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.TaskOutput;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one {@link TaskOutput}. Construction verifies that they were joined with the pinned version. */
@@ -18,6 +21,7 @@ final class Chunk {
     private final int firstScoredIndex;
 
     private final RuleMatcher.@Nullable Match[] matches;
+    private final Map<Integer, ScoreFailure> failureByIndex = new HashMap<>();
 
     Chunk(Attempt attempt, TaskOutput output, @Nullable Pin pin, int scorerCount) {
         this.attempt = attempt;
@@ -32,11 +36,17 @@ final class Chunk {
             throw new IllegalStateException("%s joined with rule_version=%d, which is not the pinned content"
                     .formatted(attempt.describe(), output.getRuleVersion()));
         }
+        output.getScoreFailuresList().forEach(row -> failureByIndex.put(row.getRowIndex(), row.getFailure()));
         this.matches = new RuleMatcher.Match[output.getRowCount()];
         for (TaskOutput.RowMatch match : output.getMatchesList()) {
             matches[match.getRowIndex()] =
                     new RuleMatcher.Match(match.getBlocked() ? Verdict.BLOCK : Verdict.INSPECT, match.getRuleIdsList());
         }
+    }
+
+    @Nullable
+    ScoreFailure findFailure(int index) {
+        return failureByIndex.isEmpty() ? null : failureByIndex.get(index);
     }
 
     Row getRow(int index) {

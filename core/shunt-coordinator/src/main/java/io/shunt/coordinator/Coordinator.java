@@ -116,6 +116,7 @@ public final class Coordinator implements Component {
         scheduler.recordEvent(nowNanos);
         ByteString tokenHash = sender.getTokenHash();
         if (envelope.hasExecution() && tokenHash == null) {
+            engine.scoreRecovery.onMessage(sender, envelope, delayNanos);
             engine.dispatcher.onMessage(sender, envelope.getExecution(), nowNanos, delayNanos);
         } else if (envelope.hasClient() && tokenHash != null) {
             ClientMessage message = envelope.getClient();

@@ -23,6 +23,16 @@ public interface EndedQuery {
     /** Returns 0 if no version was pinned. */
     long getRuleVersion();
 
+    /** Identifies the scorers of the decisions. */
+    default long getScorerDigest() {
+        return 0;
+    }
+
+    /** In the order of each decision's scores. */
+    default List<String> getScorerNames() {
+        return List.of();
+    }
+
     int getReplanCount();
 
     /** Returns the number of decisions, which is 0 after a failure. */

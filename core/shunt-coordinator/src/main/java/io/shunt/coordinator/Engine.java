@@ -1,5 +1,6 @@
 package io.shunt.coordinator;
 
+import io.shunt.coordinator.scoring.ScoreRecovery;
 import io.shunt.planner.CostModel;
 import io.shunt.planner.HedgeTimer;
 import io.shunt.planner.Planner;
@@ -24,6 +25,7 @@ final class Engine {
     final HedgeTimer hedgeTimer;
     final HealthMonitor health;
     final Dispatcher dispatcher;
+    final ScoreRecovery scoreRecovery;
     final SchedulerMetrics metrics;
     final MemoryBudget memory;
     final ScanWriter scanWriter;
@@ -54,6 +56,10 @@ final class Engine {
         this.metrics = new SchedulerMetrics(context.metrics());
         this.health = new HealthMonitor(context, settings, model);
         this.dispatcher = new Dispatcher(loop, health);
+        this.scoreRecovery = new ScoreRecovery(context, workerId -> {
+            WorkerLink link = health.findLink(workerId);
+            return link != null && !link.suspect;
+        });
         context.metrics().registerGauge("buffered_row_bytes", memory::getUsedBytes);
     }
 
@@ -62,6 +68,7 @@ final class Engine {
             topology = newTopology;
             coordinatorCount = newTopology.getMembers(NodeRole.COORDINATOR).size();
             health.setTopology(newTopology);
+            scoreRecovery.onTopology(newTopology);
             admission.setFleetSize(coordinatorCount, newTopology.getState().getGroupsCount());
         }
     }

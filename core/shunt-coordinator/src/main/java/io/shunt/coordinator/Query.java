@@ -15,6 +15,7 @@ import io.shunt.planner.Trigger;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.protocol.wire.Task;
@@ -46,6 +47,9 @@ abstract sealed class Query permits Screen, Sweep {
 
     final List<Row> rows = new ArrayList<>();
 
+    /** Has the scorers of this query. Until the pin, it is the newest known one. */
+    Topology scorerTopology;
+
     private Cancellable pinRequest = () -> {};
     private @Nullable Pin pin;
 
@@ -61,6 +65,7 @@ abstract sealed class Query permits Screen, Sweep {
         this.scheduler = scheduler;
         this.arrivalNanos = firstClient.arrivalNanos();
         this.progressReportedAtNanos = arrivalNanos;
+        this.scorerTopology = engine.topology;
         this.pipeline = new RowPipeline(engine, this);
     }
 
@@ -91,6 +96,7 @@ abstract sealed class Query permits Screen, Sweep {
     abstract List<NodeModel> getHomeReplicas();
 
     final void start(PinRounds pins, long nowNanos) {
+        scorerTopology = engine.topology;
         runStep(nowNanos, () -> {
             engine.model.refresh(nowNanos, engine.newestRuleVersion);
             try {
@@ -178,6 +184,7 @@ abstract sealed class Query permits Screen, Sweep {
             step.run();
             if (isRunning()) {
                 pipeline.dispatch(nowNanos);
+                pipeline.failures.requireNoFatalFailure();
             }
             if (isRunning() && isJoined()) {
                 onRowsJoined(nowNanos);
@@ -194,7 +201,9 @@ abstract sealed class Query permits Screen, Sweep {
     }
 
     final boolean isJoined() {
-        return pin != null && isInputKnown() && pipeline.getJoinedCount() == rows.size();
+        return pin != null
+                && isInputKnown()
+                && pipeline.getJoinedCount() + pipeline.failures.getFailedCount() == rows.size();
     }
 
     private void requestPin(PinRounds pins, Consumer<Pin> step) {
@@ -212,6 +221,7 @@ abstract sealed class Query permits Screen, Sweep {
             throw new IllegalStateException("the query is already pinned to rule_version=" + pin.ruleVersion());
         }
         pin = newPin;
+        scorerTopology = newPin.topology();
         pinnedAtNanos = nowNanos;
     }
 
@@ -273,7 +283,8 @@ abstract sealed class Query permits Screen, Sweep {
         task.setTimeoutNanos(getSlackNanos(nowNanos))
                 .setFinishWithinNanos(mayBeRejected ? fragment.validForNanos() : 0)
                 .setSweep(isSweep())
-                .setScorerFingerprint(engine.topology.getState().getScorerDigest());
+                .setScorerDigest(getScorerDigest())
+                .setScorerCount(scorerTopology.getState().getScorerNamesCount());
         engine.dispatcher.send(attempt, task);
         return attempt;
     }
@@ -309,6 +320,7 @@ abstract sealed class Query permits Screen, Sweep {
             return;
         }
         attemptsEnded = true;
+        pipeline.failures.cancelRecoveries();
         for (Attempt attempt : history.getAttempts()) {
             attempt.end(state, nowNanos);
             engine.dispatcher.forget(attempt);
@@ -364,6 +376,10 @@ abstract sealed class Query permits Screen, Sweep {
     /** Returns 0 until the version is pinned. */
     final long getRuleVersion() {
         return pin == null ? 0 : pin.ruleVersion();
+    }
+
+    final long getScorerDigest() {
+        return scorerTopology.getState().getScorerDigest();
     }
 
     final int getReplanCount() {

@@ -11,6 +11,7 @@ import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.protocol.wire.ResultSummary;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,8 @@ sealed class QueryRequest implements EndedQuery permits ScreenRequest {
     Query query;
     /** In the order of the result. */
     List<Row> rows = List.of();
+
+    boolean listsFailedRows;
 
     private final long queryId;
     private final boolean explain;
@@ -71,7 +74,13 @@ sealed class QueryRequest implements EndedQuery permits ScreenRequest {
         summary.setQueryId(executionId)
                 .setRuleVersion(getRuleVersion())
                 .setReplanCount(getReplanCount())
-                .addAllScorerNames(query.engine.topology.getState().getScorerNamesList());
+                .setScorerDigest(getScorerDigest())
+                .addAllScorerNames(getScorerNames());
+        ScoreFailures failures = query.pipeline.failures;
+        if (failures.getFailedCount() > 0) {
+            rows.stream().map(failures::findFailure).filter(Objects::nonNull).forEach(summary::addFailedRows);
+            rows = rows.stream().filter(row -> !row.isRecovering).toList();
+        }
         if (explain) {
             summary.setTrace(query.buildTrace(client, nowNanos));
         }
@@ -148,6 +157,16 @@ sealed class QueryRequest implements EndedQuery permits ScreenRequest {
     }
 
     @Override
+    public final long getScorerDigest() {
+        return query.getScorerDigest();
+    }
+
+    @Override
+    public final List<String> getScorerNames() {
+        return query.scorerTopology.getState().getScorerNamesList();
+    }
+
+    @Override
     public final int getReplanCount() {
         return isEnded() ? finalReplanCount : earlierReplanCount + query.getReplanCount();
     }
@@ -168,7 +187,7 @@ sealed class QueryRequest implements EndedQuery permits ScreenRequest {
 
     @Override
     public final int getTracedRowCount() {
-        return query.rows.size();
+        return query.rows.size() - query.pipeline.failures.getFailedCount();
     }
 
     @Override

@@ -98,6 +98,7 @@ final class QueryScheduler {
             openScreen = message.getExplain() ? openScreen : screen;
         }
         var request = new ScreenRequest(screen, client, decoder, message.getExplain());
+        request.listsFailedRows = message.getListFailedRows();
         screen.addRequest(request);
         register(request);
     }
@@ -106,6 +107,7 @@ final class QueryScheduler {
         var sweep = new Sweep(engine, this, client, message);
         requireCapacity();
         arrivals.add(sweep);
+        sweep.request.listsFailedRows = message.getListFailedRows();
         register(sweep.request);
     }
 

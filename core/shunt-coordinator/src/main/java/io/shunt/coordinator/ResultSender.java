@@ -57,7 +57,8 @@ final class ResultSender {
         List<ByteString> page = takePage();
         if (nextRowIndex == request.rows.size()) {
             client.respond(Response.newBuilder()
-                    .setResult(summary.setRowCount(nextRowIndex).addAllRows(page)));
+                    .setResult(summary.setRowCount((long) nextRowIndex + summary.getFailedRowsCount())
+                            .addAllRows(page)));
             request.end(loop.nanoTime());
             return;
         }

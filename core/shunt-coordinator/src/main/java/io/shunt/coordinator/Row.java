@@ -25,6 +25,9 @@ final class Row implements PlannedRow {
     /** Whether a replica listed the row but the pipeline does not have it yet. */
     private boolean held;
 
+    /** Whether {@link ScoreFailures} has the row, so that no attempt may commit it. */
+    boolean isRecovering;
+
     int moveCount;
     private float costRatio = 1;
 

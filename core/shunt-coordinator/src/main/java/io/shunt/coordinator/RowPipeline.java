@@ -10,6 +10,7 @@ import io.shunt.planner.Fragment;
 import io.shunt.planner.Plan;
 import io.shunt.planner.Trigger;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;
 import java.util.ArrayDeque;
@@ -36,6 +37,8 @@ final class RowPipeline {
     /** The replies of a wide query take about this long each to arrive and be handled. */
     private static final long GATHER_NANOS_PER_ATTEMPT = MICROSECONDS.toNanos(120);
 
+    final ScoreFailures failures;
+
     private final Engine engine;
     private final Query query;
     private final AttemptSupervisor supervisor;
@@ -55,6 +58,7 @@ final class RowPipeline {
     RowPipeline(Engine engine, Query query) {
         this.engine = engine;
         this.query = query;
+        this.failures = new ScoreFailures(engine, query);
         this.supervisor = new AttemptSupervisor(engine, query, this);
     }
 
@@ -150,12 +154,13 @@ final class RowPipeline {
     /** Moves rows from {@code queue} to {@code rows} until they need {@code maxCpuNanos}, and returns what is left of it. */
     private long takeRows(Queue<Row> queue, long maxCpuNanos, boolean joins, List<Row> rows) {
         long freeCpuNanos = maxCpuNanos;
+        long slackNanos = query.getSlackNanos(engine.loop.nanoTime());
         while (!queue.isEmpty() && freeCpuNanos > 0 && rows.size() < MAX_PLAN_ROW_COUNT) {
             Row row = queue.remove();
             // A replaced attempt can score or join a row while it is pending.
             if (!joins && row.isScored()) {
                 scoredRows.add(row);
-            } else if (row.match == null) {
+            } else if (row.match == null && (row.isScored() || !failures.failIfQuarantined(row, slackNanos))) {
                 rows.add(row);
                 freeCpuNanos -= engine.model.estimateCpuNanos(row, joins);
             }
@@ -269,11 +274,36 @@ final class RowPipeline {
 
     private void commitChunk(Attempt attempt, TaskOutput output, long nowNanos) {
         Chunk chunk = new Chunk(
-                attempt, output, query.getJoinPin(), engine.topology.getState().getScorerNamesCount());
-        chunk.recordCosts(engine.model);
+                attempt,
+                output,
+                query.getJoinPin(),
+                query.scorerTopology.getState().getScorerNamesCount());
+        if (output.getScoreFailuresCount() == 0) {
+            chunk.recordCosts(engine.model);
+        } else {
+            query.addRevision(
+                    nowNanos,
+                    Trigger.REJECTION,
+                    "%s could not score %d rows: %s"
+                            .formatted(
+                                    attempt.describe(),
+                                    output.getScoreFailuresCount(),
+                                    output.getScoreFailures(0).getFailure().getMessage()),
+                    List.of("score each of those rows alone on other workers"),
+                    attempt);
+        }
         for (int index = 0; index < output.getRowCount(); index++) {
             Row row = chunk.getRow(index);
-            if (row.match != null || (!attempt.joins() && row.scores != null)) {
+            if (row.match != null || row.isRecovering || (!attempt.joins() && row.scores != null)) {
+                continue;
+            }
+            ScoreFailure failure = chunk.findFailure(index);
+            if (failure != null) {
+                if (row.scores == null && row.getOwner() != null) {
+                    failures.recoverRow(row, attempt, failure, nowNanos);
+                } else if (attempt.equals(row.getOwner())) {
+                    addPending(row, nowNanos);
+                }
                 continue;
             }
             query.reserveMemory(MemoryBudget.estimateMatchBytes(chunk.getMatch(index)));
@@ -331,6 +361,9 @@ final class RowPipeline {
                 return "cause=" + cause + ": waiting for " + attempt.describe();
             }
         }
+        if (query.rows.stream().anyMatch(row -> row.isRecovering)) {
+            return "cause=scorer: a worker could not score a row, and no other has yet";
+        }
         return "cause=capacity: " + (getPendingCount() + deferredRows.size()) + " rows were not started";
     }
 
@@ -351,7 +384,10 @@ final class RowPipeline {
                     && (owner.state == Attempt.State.RUNNING || owner.state == Attempt.State.REJECTED);
             if (row.match != null) {
                 actualJoinedCount++;
-            } else if ((owned ? 1 : 0) + (row.isHeld() ? 1 : 0) + (waitingRows.contains(row) ? 1 : 0) != 1) {
+            } else if ((owned ? 1 : 0)
+                            + (row.isHeld() || row.isRecovering ? 1 : 0)
+                            + (waitingRows.contains(row) ? 1 : 0)
+                    != 1) {
                 throw new IllegalStateException("row_key=%s has owned=%b, held=%b, pending=%b"
                         .formatted(row.getKey(), owned, row.isHeld(), waitingRows.contains(row)));
             }

@@ -124,9 +124,10 @@ final class Screen extends Query {
 
     @Override
     void onPinned(Pin newPin, long nowNanos) {
-        if (assumedPin != null
-                && (assumedPin.ruleVersion() != newPin.ruleVersion()
-                        || !assumedPin.contentHash().equals(newPin.contentHash()))) {
+        if (newPin.getScorerDigest() != getScorerDigest()
+                || (assumedPin != null
+                        && (assumedPin.ruleVersion() != newPin.ruleVersion()
+                                || !assumedPin.contentHash().equals(newPin.contentHash())))) {
             moveRequests(screen -> scheduler.startPinned(screen, newPin), nowNanos);
             return;
         }

@@ -168,10 +168,11 @@ class SharedScreenTest {
         long failingId = screen(FIRST_SCANS, 150);
         long otherId = screen(SECOND_SCANS, 150);
 
-        assertThat(cluster.await(failingId).getFailure().getCode()).isEqualTo("INTERNAL");
+        assertThat(cluster.await(failingId).getFailure().getCode()).isEqualTo("SCORER_FAILED");
         assertThat(assertExactResult(cluster.await(otherId), SECOND_SCANS, 1).getStored())
                 .isTrue();
-        assertThat(tasks).extracting(Task::getPayloadsCount).containsExactly(4, 2, 3);
+        // The quarantined row is not sent again.
+        assertThat(tasks).extracting(Task::getPayloadsCount).containsExactly(4, 1, 3);
         assertThat(cluster.writtenScans).hasSize(5);
     }
 

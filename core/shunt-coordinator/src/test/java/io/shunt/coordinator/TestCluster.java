@@ -56,6 +56,7 @@ import io.shunt.worker.WorkerSettings;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -105,6 +106,7 @@ final class TestCluster {
     static final class TestWorker implements ScanSource, RuleVersions {
         final List<EncodedScan> storedScans = new ArrayList<>();
         final TreeSet<Long> versions = new TreeSet<>(List.of(1L));
+        final Map<Long, Scorer> scorerByDigest = new HashMap<>();
         SimulatedNode node;
         TimerProcessor processor;
         ScanPage.Status refusal;
@@ -256,15 +258,21 @@ final class TestCluster {
         TestWorker worker = new TestWorker();
         workers.put(member.getId(), worker);
         worker.node = network.addNode(member.getId());
-        worker.processor = new TimerProcessor(worker.node.getLoop());
+        worker.processor = new TimerProcessor(scheduler, worker.node.getLoop());
         Processor processor = new ThrottledProcessor(worker.processor, worker.node.getLoop(), () -> worker.cores);
         boolean intake = member.getRole() == NodeRole.INTAKE;
         Scorer standIn = new StandInScorer("risk", scoreCostNanos, processor);
         Scorer scorer = scan -> {
-            beforeScoring.accept(scan, processor);
+            beforeScoring.accept(scan, worker.processor);
             return standIn.score(scan);
         };
-        WorkerSettings settings = new WorkerSettings(List.of(scorer), 0, 2 * scoreCostNanos, 1);
+        worker.scorerByDigest.put(0L, scorer);
+        WorkerSettings settings = new WorkerSettings(
+                digest -> worker.scorerByDigest.containsKey(digest)
+                        ? List.of(scan -> worker.scorerByDigest.get(digest).score(scan))
+                        : null,
+                2 * scoreCostNanos,
+                1);
         worker.node.start(
                 topology,
                 new Worker(

@@ -1,6 +1,7 @@
 package io.shunt.json;
 
 import io.shunt.api.Explanation;
+import io.shunt.api.FailedRow;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ResultRow;
 import io.shunt.api.Verdict;
@@ -15,6 +16,7 @@ public final class ResultJson {
     public static void writeSummaryFields(JsonGenerator json, QueryResult result, @Nullable Boolean stored) {
         json.writeStringProperty("query_id", result.queryId());
         json.writeNumberProperty("rule_version", result.ruleVersion());
+        json.writeStringProperty("scorer_digest", result.scorerDigest());
         json.writeNumberProperty("row_count", result.rowCount());
         json.writeNumberProperty("replan_count", result.replanCount());
         if (stored != null) {
@@ -29,6 +31,7 @@ public final class ResultJson {
         json.writeObjectPropertyStart("rule_counts");
         result.ruleCounts().forEach((ruleId, count) -> json.writeNumberProperty(ruleId, count.longValue()));
         json.writeEndObject();
+        JsonOutput.writeArray(json, "failed_rows", result.failedRows(), ResultJson::writeFailedRow);
         if (result.explanation() != null) {
             json.writeName("explain");
             writeExplanation(json, result.explanation());
@@ -50,6 +53,17 @@ public final class ResultJson {
             json.writeName("scan");
             ScanJson.write(json, row.scan());
         }
+        json.writeEndObject();
+    }
+
+    private static void writeFailedRow(JsonGenerator json, FailedRow row) {
+        json.writeStartObject();
+        json.writeStringProperty("row_key", row.rowKey().toString());
+        json.writeStringProperty("station", row.station());
+        json.writeStringProperty("id", row.id());
+        json.writeStringProperty("parcel", row.parcel());
+        json.writeStringProperty("scorer", row.scorer());
+        json.writeStringProperty("message", row.message());
         json.writeEndObject();
     }
 

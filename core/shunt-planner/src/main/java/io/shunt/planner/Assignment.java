@@ -67,7 +67,9 @@ final class Assignment<R extends PlannedRow> {
     /** Assigns a piece unless it costs at least {@code maxCostNanos} everywhere, with its running time at {@code price}. */
     boolean assignIfCheaper(List<R> piece, double price, double maxCostNanos) {
         long cpuNanos = model.estimateCpuNanos(piece, joins);
-        Candidate<R> best = findCheapest(candidate -> candidate.getCostNanos(cpuNanos, price), maxCostNanos);
+        Candidate<R> best = findCheapest(
+                candidate -> candidate.getCostNanos(cpuNanos, price) + getScoringPenaltyNanos(candidate, piece),
+                maxCostNanos);
         if (best != null) {
             best.addRows(piece, cpuNanos);
         }
@@ -82,12 +84,17 @@ final class Assignment<R extends PlannedRow> {
             long cpuNanos = model.estimateCpuNanos(rest, joins);
             long partCpuNanos = cpuNanos * partRowCount / rest.size();
             Candidate<R> best = requireNonNull(findCheapest(
-                    candidate -> candidate.getCostNanos(candidate.isDegraded ? partCpuNanos : cpuNanos, 1),
+                    candidate -> candidate.getCostNanos(candidate.isDegraded ? partCpuNanos : cpuNanos, 1)
+                            + getScoringPenaltyNanos(candidate, piece),
                     Double.POSITIVE_INFINITY));
             int rowCount = best.isDegraded ? partRowCount : rest.size();
             best.addRows(rest.subList(0, rowCount), best.isDegraded ? partCpuNanos : cpuNanos);
             rest = rest.subList(rowCount, rest.size());
         }
+    }
+
+    private long getScoringPenaltyNanos(Candidate<R> candidate, List<R> piece) {
+        return candidate.node.canScore(context.nowNanos()) || piece.getLast().isScored() ? 0 : context.slackNanos() / 4;
     }
 
     private @Nullable Candidate<R> findCheapest(ToDoubleFunction<Candidate<R>> getCostNanos, double maxCostNanos) {

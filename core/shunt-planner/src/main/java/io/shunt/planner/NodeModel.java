@@ -32,6 +32,7 @@ public final class NodeModel {
     private boolean suspect;
     private long avoidedUntilNanos = NEVER;
     private long unreadableUntilNanos = NEVER;
+    private long unableToScoreUntilNanos = NEVER;
     private int outstandingCount;
     private double peakLatencyNanos = MILLISECONDS.toNanos(1);
 
@@ -102,6 +103,14 @@ public final class NodeModel {
 
     public void markUnreadableUntil(long untilNanos) {
         unreadableUntilNanos = untilNanos;
+    }
+
+    public void markUnableToScoreUntil(long untilNanos) {
+        unableToScoreUntilNanos = untilNanos;
+    }
+
+    boolean canScore(long nowNanos) {
+        return nowNanos >= unableToScoreUntilNanos;
     }
 
     public boolean holdsVersion(long version) {

@@ -152,7 +152,8 @@ public final class Planner {
         }
         List<Fragment<R>> fragments = new ArrayList<>(count);
         for (NodeModel node : chosenNodes) {
-            Operator operator = node.equals(scoringNode) ? Operator.READ_SCORE : Operator.READ;
+            Operator operator =
+                    node.equals(scoringNode) && node.canScore(context.nowNanos()) ? Operator.READ_SCORE : Operator.READ;
             fragments.add(new Fragment<>(
                     operator,
                     node,

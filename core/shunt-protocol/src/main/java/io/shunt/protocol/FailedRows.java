@@ -1,7 +1,9 @@
 package io.shunt.protocol;
 
+import io.shunt.api.ErrorCode;
 import io.shunt.api.FailedRow;
 import io.shunt.api.RowKey;
+import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.FailedRowRecord;
 
 /** Converts between {@link FailedRow} and its wire form. */
@@ -18,6 +20,14 @@ public final class FailedRows {
                 .setScorer(row.scorer())
                 .setMessage(row.message())
                 .build();
+    }
+
+    /** Returns the error of a query that holds {@code row} and does not list it. */
+    public static ShuntException toException(FailedRow row) {
+        return new ShuntException(
+                ErrorCode.SCORER_FAILED,
+                "scorer=%s failed on the scan with station=%s, id=%s, parcel=%s, row_key=%s: %s"
+                        .formatted(row.scorer(), row.station(), row.id(), row.parcel(), row.rowKey(), row.message()));
     }
 
     public static FailedRow decode(FailedRowRecord row) {

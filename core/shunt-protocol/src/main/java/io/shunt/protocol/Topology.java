@@ -49,6 +49,13 @@ public final class Topology {
                 .toList();
     }
 
+    /** Returns the members that run scorers. */
+    public List<Member> getWorkers() {
+        return state.getMembersList().stream()
+                .filter(member -> member.getRole() != NodeRole.COORDINATOR && member.getRole() != NodeRole.CATALOG)
+                .toList();
+    }
+
     public @Nullable ReplicaGroup findGroup(String station) {
         return groupByStation.get(station);
     }

@@ -37,7 +37,8 @@ final class ActiveTask {
     /** When the coordinator sent the task, apart from the usual network delay. */
     final long sentAtNanos;
 
-    private final long dueNanos;
+    final long dueNanos;
+    final TaskScores scores;
     private final long sequence;
 
     List<ByteString> payloads;
@@ -47,6 +48,7 @@ final class ActiveTask {
 
     long pageId;
     boolean hasExpiryTimer;
+    boolean isInSlice;
     long reportedAtNanos;
     /** This task's share of the queue's backlog. */
     long backlogNanos;
@@ -65,6 +67,7 @@ final class ActiveTask {
         this.sequence = sequence;
         this.payloads = request.getPayloadsList();
         this.reportedAtNanos = arrivalNanos;
+        this.scores = new TaskScores(this, request);
     }
 
     long getDeadlineNanos() {

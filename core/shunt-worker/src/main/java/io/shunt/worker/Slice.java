@@ -3,18 +3,16 @@ package io.shunt.worker;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.shunt.api.RuleMatcher;
-import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.Processor;
 import io.shunt.protocol.RowMatcher;
 import io.shunt.protocol.ScanFields;
 import io.shunt.protocol.ScanParser;
-import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A few milliseconds of scoring and joining, for one or more tasks. It is the unit of preemption. */
+/** A few milliseconds of joining scored rows and adding them to the output, for one or more tasks. It is the unit of preemption. */
 final class Slice implements Runnable {
 
     /** Cheaper rows are timed in blocks, because reading CPU time is a system call. */
@@ -42,13 +40,22 @@ final class Slice implements Runnable {
         lastCpuNanos = startCpuNanos;
         for (ActiveTask task : tasks) {
             try {
-                while (!task.isFinished() && getCpuNanos() < targetCpuNanos) {
+                while (!task.isFinished() && task.scores.isKnown(task.nextRowIndex) && getCpuNanos() < targetCpuNanos) {
                     runBlock(task);
                 }
-            } catch (RuntimeException | LinkageError | StackOverflowError e) {
+            } catch (RuntimeException e) {
                 task.output.clear().setRejection(TaskOutput.Rejection.FAILED).setFailureMessage(e.toString());
             }
         }
+    }
+
+    boolean joinsRows() {
+        for (ActiveTask task : tasks) {
+            if (task.matcher != null) {
+                return true;
+            }
+        }
+        return false;
     }
 
     long getCpuNanos() {
@@ -56,57 +63,41 @@ final class Slice implements Runnable {
     }
 
     private void runBlock(ActiveTask task) {
-        int rowCount = Math.min(
-                task.payloads.size() - task.nextRowIndex,
-                Math.clamp(MIN_BLOCK_CPU_NANOS / task.estimateRowCpuNanos(), 1, MAX_BLOCK_ROW_COUNT));
         TaskOutput.Builder output = task.output;
-        int[][] scores = new int[rowCount][];
-        int newlyScoredCount = 0;
-        for (int index = 0; index < rowCount; index++) {
-            int rowIndex = task.nextRowIndex + index;
-            scores[index] = new int[settings.scorers().size()];
-            if (!copyShippedScores(task.request, rowIndex, scores[index])) {
-                computeScores(parser.decode(task.payloads.get(rowIndex)), scores[index], output);
-                newlyScoredCount++;
-            }
-        }
-        if (newlyScoredCount > 0) {
-            long rowCpuNanos = chargeCpu(task) / newlyScoredCount;
-            for (int index = 0; index < newlyScoredCount; index++) {
-                output.addScoreCpuNanos(rowCpuNanos);
-            }
-        }
         RowMatcher matcher = task.matcher;
-        if (matcher != null) {
-            for (int index = 0; index < rowCount; index++) {
-                ScanFields scan = parser.locateFields(task.payloads.get(task.nextRowIndex + index));
-                StandInScorer.burnRowCost(processor, settings.joinCostNanos(), scan.getCostFactor());
-                addMatch(output, output.getRowCount() + index, matcher.match(scan, scores[index]));
+        int maxRowCount = Math.min(
+                task.payloads.size() - task.nextRowIndex,
+                matcher == null
+                        ? MAX_BLOCK_ROW_COUNT
+                        : Math.clamp(MIN_BLOCK_CPU_NANOS / task.estimateRowCpuNanos(), 1, MAX_BLOCK_ROW_COUNT));
+        int rowCount = 0;
+        for (; rowCount < maxRowCount && task.scores.isKnown(task.nextRowIndex); rowCount++, task.nextRowIndex++) {
+            TaskScores.Outcome outcome = task.scores.getOutcome(task.nextRowIndex);
+            if (!task.scores.isShipped(task.nextRowIndex)) {
+                for (int score : outcome.scores()) {
+                    output.addScores(score);
+                }
+                output.addScoreCpuNanos(outcome.cpuNanos());
+                task.spentCpuNanos += outcome.cpuNanos();
             }
+            int outputIndex = output.getRowCount() + rowCount;
+            if (outcome.failure() != null) {
+                output.addScoreFailures(TaskOutput.RowFailure.newBuilder()
+                        .setRowIndex(outputIndex)
+                        .setFailure(outcome.failure()));
+            } else if (matcher != null) {
+                ScanFields scan = parser.locateFields(task.payloads.get(task.nextRowIndex));
+                StandInScorer.burnRowCost(processor, settings.joinCostNanos(), scan.getCostFactor());
+                addMatch(output, outputIndex, matcher.match(scan, outcome.scores()));
+            }
+        }
+        if (matcher != null) {
             long rowCpuNanos = chargeCpu(task) / rowCount;
             for (int index = 0; index < rowCount; index++) {
                 output.addJoinCpuNanos(rowCpuNanos);
             }
         }
-        task.nextRowIndex += rowCount;
         output.setRowCount(output.getRowCount() + rowCount);
-    }
-
-    private static boolean copyShippedScores(Task request, int rowIndex, int[] scores) {
-        if ((rowIndex + 1) * scores.length > request.getScoresCount()) {
-            return false;
-        }
-        for (int scorerIndex = 0; scorerIndex < scores.length; scorerIndex++) {
-            scores[scorerIndex] = request.getScores(rowIndex * scores.length + scorerIndex);
-        }
-        return true;
-    }
-
-    private void computeScores(Scan scan, int[] scores, TaskOutput.Builder output) {
-        for (int scorerIndex = 0; scorerIndex < scores.length; scorerIndex++) {
-            scores[scorerIndex] = settings.scorers().get(scorerIndex).score(scan);
-            output.addScores(scores[scorerIndex]);
-        }
     }
 
     private static void addMatch(TaskOutput.Builder output, int rowIndex, RuleMatcher.Match match) {

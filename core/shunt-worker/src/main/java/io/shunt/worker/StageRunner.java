@@ -12,6 +12,7 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.protocol.wire.WorkerLoad;
+import io.shunt.worker.scoring.ScorerExecutor;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
@@ -39,32 +40,38 @@ final class StageRunner {
     private final EventLoop loop;
     private final WorkerSettings settings;
     private final Processor processor;
+    private final ScorerExecutor scorerExecutor;
     private final @Nullable RuleVersions ruleVersions;
     private final TaskQueue queue;
     private final LoadEstimator estimator;
     private final LongAdder expiredTasks;
     private int runningSliceCount;
     private boolean startScheduled;
+    private boolean wasSweepScoredLast;
+    private long sampledUntilNanos;
 
     StageRunner(
             NodeContext context,
             WorkerSettings settings,
             Processor processor,
+            ScorerExecutor scorerExecutor,
             @Nullable RuleVersions ruleVersions,
             TaskQueue queue,
             LoadEstimator estimator) {
         this.loop = context.loop();
         this.settings = settings;
         this.processor = processor;
+        this.scorerExecutor = scorerExecutor;
         this.ruleVersions = ruleVersions;
         this.queue = queue;
         this.estimator = estimator;
         this.expiredTasks = context.metrics().getCounter("tasks_expired_total");
+        scorerExecutor.setRunObserver((cpuNanos, wallNanos) -> recordWork(cpuNanos, wallNanos, wasSweepScoredLast));
     }
 
     void renewLease(Peer coordinator, long nowNanos) {
         heardAtNanosByCoordinator.put(coordinator, nowNanos);
-        queue.resumeTasksOf(coordinator);
+        queue.resumeTasksOf(coordinator, this::enqueue);
         scheduleStart();
     }
 
@@ -74,8 +81,42 @@ final class StageRunner {
     }
 
     void enqueue(ActiveTask task) {
+        if (!task.scores.isShipped(task.payloads.size() - 1)) {
+            task.scores.startScoring(
+                    scorerExecutor,
+                    () -> wasSweepScoredLast = task.request.getSweep(),
+                    () -> onScoresReceived(task),
+                    () -> expireTask(task));
+        }
         queue.makeRunnable(task);
         scheduleStart();
+    }
+
+    private void onScoresReceived(ActiveTask task) {
+        if (queue.contains(task)) {
+            queue.onScoresReceived(task);
+            startSlices(loop.nanoTime());
+        } else if (!task.isInSlice
+                && !task.isFinished()
+                && task.scores.isKnown(task.nextRowIndex)
+                && task.scores.getOutcome(task.nextRowIndex).cpuNanos() > MIN_SALVAGED_CPU_NANOS
+                && task.matcher == null) {
+            Slice slice = new Slice(settings, processor, MAX_SLICE_CPU_NANOS);
+            slice.tasks.add(task);
+            slice.run();
+            report(task, loop.nanoTime(), 0, describeLoad());
+        }
+    }
+
+    /** Scoring and joins overlap, so on one core the time that an earlier sample covered does not count again. */
+    private void recordWork(long cpuNanos, long wallNanos, boolean sweep) {
+        long nowNanos = loop.nanoTime();
+        estimator.recordSlice(
+                nowNanos,
+                cpuNanos,
+                processor.getParallelism() == 1 ? Math.min(wallNanos, nowNanos - sampledUntilNanos) : wallNanos,
+                sweep);
+        sampledUntilNanos = cpuNanos > 0 ? nowNanos : sampledUntilNanos;
     }
 
     /** Sends the task's unsent output. */
@@ -140,7 +181,12 @@ final class StageRunner {
             if (++runningSliceCount == processor.getParallelism()) {
                 estimator.recordThreadsBusy(loop.nanoTime() + 2 * SLICE_WALL_NANOS);
             }
-            processor.run(slice, estimatedCpuNanos, () -> finishSlice(slice, runnableSinceNanos));
+            if (slice.joinsRows()) {
+                processor.run(slice, estimatedCpuNanos, () -> finishSlice(slice, runnableSinceNanos));
+            } else {
+                slice.run();
+                finishSlice(slice, loop.nanoTime());
+            }
         }
     }
 
@@ -150,19 +196,24 @@ final class StageRunner {
                 task != null && estimatedCpuNanos < slice.targetCpuNanos;
                 task = queue.peek()) {
             if (nowNanos >= task.getDeadlineNanos()) {
-                queue.remove(task.key);
-                expiredTasks.increment();
+                expireTask(task);
             } else if (nowNanos - heardAtNanosByCoordinator.getOrDefault(task.key.coordinator(), 0L) > LEASE_NANOS) {
                 suspend(task, nowNanos);
             } else if (!slice.tasks.isEmpty() && slice.tasks.getFirst().request.getSweep() != task.request.getSweep()) {
                 break;
             } else {
                 queue.takeFirst();
+                task.isInSlice = true;
                 slice.tasks.add(task);
                 estimatedCpuNanos += task.backlogNanos;
             }
         }
         return estimatedCpuNanos;
+    }
+
+    private void expireTask(ActiveTask task) {
+        queue.remove(task.key);
+        expiredTasks.increment();
     }
 
     private void suspend(ActiveTask task, long nowNanos) {
@@ -180,13 +231,13 @@ final class StageRunner {
     private void finishSlice(Slice slice, long runnableSinceNanos) {
         runningSliceCount--;
         long nowNanos = loop.nanoTime();
-        estimator.recordSlice(
-                nowNanos,
+        recordWork(
                 slice.getCpuNanos(),
                 nowNanos - runnableSinceNanos,
                 slice.tasks.getFirst().request.getSweep());
         for (Iterator<ActiveTask> tasks = slice.tasks.iterator(); tasks.hasNext(); ) {
             ActiveTask task = tasks.next();
+            task.isInSlice = false;
             if (!queue.contains(task)) {
                 tasks.remove();
                 // A row that is so costly that it was moved away would be moved away from each later worker too.

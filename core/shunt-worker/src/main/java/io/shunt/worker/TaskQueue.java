@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class TaskQueue {
     private final Map<ActiveTask.Key, ActiveTask> taskByKey = new LinkedHashMap<>();
     private final NavigableSet<ActiveTask> runnableTasks = new TreeSet<>(ActiveTask.EARLIEST_DUE_FIRST);
+    /** The tasks whose next row waits for its scores. */
+    private final NavigableSet<ActiveTask> scoringTasks = new TreeSet<>(ActiveTask.EARLIEST_DUE_FIRST);
+
     private final Set<ActiveTask> suspendedTasks = new LinkedHashSet<>();
     private long requestBytes;
     private long screenBacklogNanos;
@@ -35,7 +39,13 @@ final class TaskQueue {
 
     void makeRunnable(ActiveTask task) {
         setBacklog(task, task.estimateRemainingCpuNanos());
-        runnableTasks.add(task);
+        (task.isFinished() || task.scores.isKnown(task.nextRowIndex) ? runnableTasks : scoringTasks).add(task);
+    }
+
+    void onScoresReceived(ActiveTask task) {
+        if (scoringTasks.remove(task)) {
+            makeRunnable(task);
+        }
     }
 
     @Nullable
@@ -53,14 +63,15 @@ final class TaskQueue {
         ActiveTask task = runnableTasks.removeFirst();
         setBacklog(task, 0);
         suspendedTasks.add(task);
+        task.scores.stopScoring();
     }
 
-    void resumeTasksOf(Peer coordinator) {
+    void resumeTasksOf(Peer coordinator, Consumer<ActiveTask> enqueue) {
         for (Iterator<ActiveTask> iterator = suspendedTasks.iterator(); iterator.hasNext(); ) {
             ActiveTask task = iterator.next();
             if (task.key.coordinator().equals(coordinator)) {
                 iterator.remove();
-                makeRunnable(task);
+                enqueue.accept(task);
             }
         }
     }
@@ -71,6 +82,8 @@ final class TaskQueue {
             requestBytes -= task.request.getSerializedSize();
             runnableTasks.remove(task);
             suspendedTasks.remove(task);
+            scoringTasks.remove(task);
+            task.scores.stopScoring();
             setBacklog(task, 0);
         }
     }
@@ -110,6 +123,9 @@ final class TaskQueue {
     long sumBacklogBefore(ActiveTask task) {
         long precedingNanos = 0;
         for (ActiveTask other : runnableTasks.headSet(task, false)) {
+            precedingNanos += other.backlogNanos;
+        }
+        for (ActiveTask other : scoringTasks.headSet(task, false)) {
             precedingNanos += other.backlogNanos;
         }
         return precedingNanos;

@@ -8,6 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Runs slices on a pool of threads, and on the event loop when they cost less than the hand-off would. */
@@ -43,6 +44,8 @@ public final class ThreadProcessor implements Processor {
         }
     }
 
+    private final ThreadThrottle throttle = new ThreadThrottle();
+    private final Executor isolatedPool = Executors.newCachedThreadPool(task -> new SuspendableThread(task, "scorer"));
     private final EventLoop loop;
     private final int threadCount;
     private final @Nullable Executor pool;
@@ -51,6 +54,8 @@ public final class ThreadProcessor implements Processor {
     public ThreadProcessor(EventLoop loop, int threadCount) {
         this.loop = loop;
         this.threadCount = threadCount;
+        // The first thread links native functions, for which no row should wait.
+        isolatedPool.execute(() -> {});
         this.pool = threadCount == 0
                 ? null
                 : Executors.newFixedThreadPool(
@@ -80,6 +85,37 @@ public final class ThreadProcessor implements Processor {
     }
 
     @Override
+    public IsolatedThread runIsolated(Steps steps, Runnable onFinished) {
+        ThreadThrottle.Lease lease = throttle.new Lease();
+        isolatedPool.execute(() -> {
+            lease.open((SuspendableThread) Thread.currentThread());
+            try {
+                while (steps.runStep(loop.nanoTime())) {}
+            } finally {
+                lease.close();
+                loop.execute(onFinished);
+            }
+        });
+        return lease;
+    }
+
+    @Override
+    public void sleep(long durationNanos) {
+        long endNanos = System.nanoTime() + durationNanos;
+        for (long remainingNanos = durationNanos; remainingNanos > 0; remainingNanos = endNanos - System.nanoTime()) {
+            LockSupport.parkNanos(remainingNanos);
+        }
+    }
+
+    @Override
+    public void spin(long durationNanos) {
+        long endNanos = System.nanoTime() + durationNanos;
+        while (System.nanoTime() - endNanos < 0) {
+            // Thread.onSpinWait would make a hypervisor deschedule the virtual CPU.
+        }
+    }
+
+    @Override
     public long getCpuTimeNanos() {
         return CPU_CLOCKS.get().readNanos();
     }
@@ -92,10 +128,7 @@ public final class ThreadProcessor implements Processor {
         for (long remainingNanos = cpuNanos;
                 remainingNanos > 0;
                 remainingNanos = endCpuNanos - clock.readExactNanos()) {
-            long endNanos = System.nanoTime() + remainingNanos;
-            while (System.nanoTime() - endNanos < 0) {
-                // Thread.onSpinWait would make a hypervisor deschedule the virtual CPU.
-            }
+            spin(remainingNanos);
         }
     }
 }

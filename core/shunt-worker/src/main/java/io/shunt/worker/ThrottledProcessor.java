@@ -1,73 +1,104 @@
 package io.shunt.worker;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.ForwardingProcessor;
 import io.shunt.protocol.Processor;
 import java.util.function.DoubleSupplier;
 
-/** Limits stages to a number of cores by delaying the end of each slice in proportion to its CPU time. */
-public final class ThrottledProcessor implements Processor {
+/** Limits stages to a number of cores by delaying the end of each slice or isolated run in proportion to its CPU time. */
+public final class ThrottledProcessor extends ForwardingProcessor {
     /** A shorter delay is carried to the next slice, and a timer's lateness is refunded up to this much. */
     private static final long MAX_CARRY_NANOS = MICROSECONDS.toNanos(300);
 
-    private final Processor delegate;
+    /** A call cannot be slowed while it runs, and the debt of a longer one would stall the worker long after it. */
+    private static final long MAX_CHARGED_CPU_NANOS = SECONDS.toNanos(1);
+
     private final EventLoop loop;
     private final DoubleSupplier coreLimit;
-    private long carriedDelayNanos;
-    private long lastFinishNanos;
+
+    /** When the limit has paid for all the CPU time so far. */
+    private long paidUntilNanos;
 
     public ThrottledProcessor(Processor delegate, EventLoop loop, DoubleSupplier coreLimit) {
-        this.delegate = delegate;
+        super(delegate);
         this.loop = loop;
         this.coreLimit = coreLimit;
     }
 
     @Override
-    public int getParallelism() {
-        return delegate.getParallelism();
-    }
-
-    @Override
     public void run(Runnable slice, long estimatedCpuNanos, Runnable onFinished) {
-        double speed = coreLimit.getAsDouble() / getParallelism();
-        if (speed >= 1) {
-            delegate.run(slice, estimatedCpuNanos, onFinished);
+        if (!isLimited()) {
+            super.run(slice, estimatedCpuNanos, onFinished);
             return;
         }
-        long nowNanos = loop.nanoTime();
-        long startNanos = nowNanos + Math.max(-MAX_CARRY_NANOS, carriedDelayNanos - (nowNanos - lastFinishNanos));
-        carriedDelayNanos = 0;
-        long[] cpuNanos = new long[1];
-        Runnable measuredSlice = () -> {
-            long startCpuNanos = getCpuTimeNanos();
-            slice.run();
-            cpuNanos[0] = getCpuTimeNanos() - startCpuNanos;
+        var work = new ChargedWork(
+                _ -> {
+                    slice.run();
+                    return false;
+                },
+                onFinished);
+        super.run(() -> work.runStep(0), estimatedCpuNanos, work::chargeCpu);
+    }
+
+    @Override
+    public IsolatedThread runIsolated(Steps steps, Runnable onFinished) {
+        if (!isLimited()) {
+            return super.runIsolated(steps, onFinished);
+        }
+        var work = new ChargedWork(steps, onFinished);
+        IsolatedThread thread = super.runIsolated(work, work::chargeCpu);
+        return throttled -> {
+            work.isExempt |= throttled;
+            thread.setThrottled(throttled);
         };
-        delegate.run(
-                measuredSlice,
-                estimatedCpuNanos,
-                () -> finishAt(startNanos + (long) (cpuNanos[0] / speed), onFinished));
     }
 
-    private void finishAt(long finishNanos, Runnable onFinished) {
-        long nowNanos = loop.nanoTime();
-        if (finishNanos - nowNanos > MAX_CARRY_NANOS) {
-            loop.schedule(finishNanos - nowNanos, () -> finishAt(finishNanos, onFinished));
-            return;
+    private boolean isLimited() {
+        return coreLimit.getAsDouble() <= getParallelism();
+    }
+
+    private final class ChargedWork implements Steps {
+        private final long startNanos = loop.nanoTime() - MAX_CARRY_NANOS;
+        private final double cores = coreLimit.getAsDouble();
+        private final Steps steps;
+        private final Runnable onFinished;
+        private long startCpuNanos = -1;
+        private long cpuNanos;
+        private boolean isExempt;
+
+        ChargedWork(Steps steps, Runnable onFinished) {
+            this.steps = steps;
+            this.onFinished = onFinished;
         }
-        carriedDelayNanos += finishNanos - nowNanos;
-        lastFinishNanos = nowNanos;
-        onFinished.run();
-    }
 
-    @Override
-    public long getCpuTimeNanos() {
-        return delegate.getCpuTimeNanos();
-    }
+        @Override
+        public boolean runStep(long nowNanos) {
+            if (startCpuNanos < 0) {
+                startCpuNanos = getCpuTimeNanos();
+            }
+            boolean hasNextStep = steps.runStep(nowNanos);
+            if (!hasNextStep) {
+                cpuNanos = getCpuTimeNanos() - startCpuNanos;
+            }
+            return hasNextStep;
+        }
 
-    @Override
-    public void burn(long cpuNanos) {
-        delegate.burn(cpuNanos);
+        void chargeCpu() {
+            long delayNanos = isExempt || cpuNanos > MAX_CHARGED_CPU_NANOS ? 0 : (long) (cpuNanos / cores);
+            paidUntilNanos = Math.max(paidUntilNanos, startNanos) + delayNanos;
+            finishAt(Math.max(paidUntilNanos, startNanos + delayNanos * getParallelism()));
+        }
+
+        private void finishAt(long finishNanos) {
+            long delayNanos = finishNanos - loop.nanoTime();
+            if (delayNanos > MAX_CARRY_NANOS) {
+                loop.schedule(delayNanos, onFinished);
+            } else {
+                onFinished.run();
+            }
+        }
     }
 }

@@ -18,6 +18,8 @@ import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput.Rejection;
 import io.shunt.protocol.wire.WorkerLoad;
+import io.shunt.worker.scoring.ScoreRequestServer;
+import io.shunt.worker.scoring.ScorerExecutor;
 import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +42,12 @@ public final class Worker implements Component {
 
     private final PageFilter pageFilter = new PageFilter();
     private final EventLoop loop;
-    private final WorkerSettings settings;
     private final @Nullable ScanSource scanSource;
     private final @Nullable RuleVersions ruleVersions;
     private final TaskQueue queue = new TaskQueue();
     private final LoadEstimator estimator;
     private final StageRunner runner;
+    private final ScoreRequestServer scoreRequestServer;
     private final Metrics metrics;
     private final LongAdder receivedTasks;
     private long nextSequence;
@@ -58,11 +60,12 @@ public final class Worker implements Component {
             @Nullable ScanSource scanSource,
             @Nullable RuleVersions ruleVersions) {
         this.loop = context.loop();
-        this.settings = settings;
         this.scanSource = scanSource;
         this.ruleVersions = ruleVersions;
         this.estimator = new LoadEstimator(settings.cpuCores(), processor.getParallelism());
-        this.runner = new StageRunner(context, settings, processor, ruleVersions, queue, estimator);
+        var scorerExecutor = new ScorerExecutor(context, processor, settings.scorers(), settings.cpuCores());
+        this.scoreRequestServer = new ScoreRequestServer(context, scorerExecutor);
+        this.runner = new StageRunner(context, settings, processor, scorerExecutor, ruleVersions, queue, estimator);
         this.metrics = context.metrics();
         this.receivedTasks = metrics.getCounter("tasks_total");
         metrics.registerGauge("worker_tasks", queue::size);
@@ -102,7 +105,8 @@ public final class Worker implements Component {
             case TASK -> receiveTask(new ActiveTask(sender, message.getTask(), nowNanos, delayNanos, nextSequence++));
             case CANCEL_TASK_ID -> queue.remove(new ActiveTask.Key(sender, message.getCancelTaskId()));
             case PROBE -> answerProbe(sender, message.getProbe());
-            case OUTPUT, PROBE_REPLY, KIND_NOT_SET -> {}
+            case SCORE_REQUEST -> scoreRequestServer.onMessage(sender, envelope, delayNanos);
+            case OUTPUT, PROBE_REPLY, SCORE_REPLY, KIND_NOT_SET -> {}
         }
     }
 
@@ -117,7 +121,7 @@ public final class Worker implements Component {
         }
         receivedTasks.increment();
         Task request = task.request;
-        if (draining || request.getScorerFingerprint() != settings.scorerFingerprint()) {
+        if (draining) {
             reject(task, Rejection.UNAVAILABLE);
         } else if (queue.size() > MAX_TASK_COUNT
                 || (queue.size() > 1 && queue.getRequestBytes() > MAX_QUEUED_BYTES)

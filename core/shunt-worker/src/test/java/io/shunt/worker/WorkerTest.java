@@ -12,6 +12,7 @@ import io.shunt.protocol.Processor;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
+import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.testkit.SimulatedNetwork;
@@ -35,7 +36,7 @@ class WorkerTest {
     private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
     private final SimulatedNode node = network.addNode("intake-0");
     private final SimulatedNode coordinator = network.addNode("coordinator-0");
-    private final TimerProcessor core = new TimerProcessor(node.getLoop());
+    private final TimerProcessor core = new TimerProcessor(scheduler, node.getLoop());
     private final List<TaskOutput> outputs = new ArrayList<>();
     private double coreLimit = 1;
 
@@ -47,9 +48,19 @@ class WorkerTest {
             if (scan.parcel().equals("broken")) {
                 throw new IllegalStateException("no model");
             }
+            if (scan.parcel().equals("blocking")) {
+                processor.sleep(9 * ROW_CPU_NANOS);
+            } else if (scan.parcel().equals("spinning")) {
+                processor.spin(10_000 * ROW_CPU_NANOS);
+            }
             return standIn.score(scan);
         };
-        node.start(new Worker(node.getContext(), new WorkerSettings(List.of(scorer), 0, 0, 1), processor, null, null));
+        node.start(new Worker(
+                node.getContext(),
+                new WorkerSettings(digest -> digest == 0 ? List.of(scorer) : null, 0, 1),
+                processor,
+                null,
+                null));
         coordinator.start(new Component() {
             @Override
             public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
@@ -106,17 +117,15 @@ class WorkerTest {
     }
 
     @Test
-    void rejectsATaskBehindARowThatHasOverrunItsSlice() {
+    void scoresOtherTasksWhileARowIsOverdue() {
         ByteString payload = ScanCodec.encode(Scan.builder("intake-0", "1", Instant.EPOCH, "parcel")
                 .costFactor(100.0)
                 .build());
         run(40, createTask(1, 0, 1_000).addPayloads(payload));
-        run(100, createTask(2, 1, 200).setFinishWithinNanos(20_000_000));
+        run(20, createTask(2, 1, 200).setFinishWithinNanos(20_000_000));
 
-        assertThat(outputs)
-                .filteredOn(output -> output.getTaskId() == 2)
-                .extracting(TaskOutput::getRejection)
-                .containsExactly(TaskOutput.Rejection.BUSY);
+        assertThat(listFailures(1)).extracting(ScoreFailure::getCause).containsExactly(ScoreFailure.Cause.OVERDUE);
+        assertScoredOneRow(2);
     }
 
     @ParameterizedTest
@@ -146,6 +155,25 @@ class WorkerTest {
                 .extracting(TaskOutput::getTaskId, TaskOutput::getRejection)
                 .containsExactly(tuple(3L, TaskOutput.Rejection.BUSY));
         assertThat(core.getCpuTimeNanos()).isEqualTo(6 * ROW_CPU_NANOS);
+    }
+
+    @Test
+    void fillsItsCoreWithAScorerThatBlocks() {
+        run(50, createTask(1, 0, 1_000).addPayloads(encodeScan("blocking")));
+        run(200, createTask(2, 0, 1_000).addAllPayloads(Collections.nCopies(50, encodeScan("blocking"))));
+
+        assertThat(outputs.stream().mapToInt(TaskOutput::getScoresCount).sum()).isEqualTo(51);
+        // One thread would take 500 ms, and the rows' CPU time is 50 ms.
+        assertThat(outputs.getLast().getElapsedNanos()).isBetween(50 * ROW_CPU_NANOS, 65 * ROW_CPU_NANOS);
+    }
+
+    @Test
+    void runsASpinningRowOnceAndThrottlesItAfterItsLastDeadline() {
+        run(50, createTask(1, 0, 100).addPayloads(encodeScan("spinning")));
+        run(11_000, createTask(2, 0, 100).addPayloads(encodeScan("spinning")));
+
+        assertThat(listFailures(2)).extracting(ScoreFailure::getCause).containsExactly(ScoreFailure.Cause.OVERDUE);
+        assertThat(core.getCpuTimeNanos()).isBetween(300 * ROW_CPU_NANOS, 400 * ROW_CPU_NANOS);
     }
 
     @Test
@@ -192,27 +220,44 @@ class WorkerTest {
     void failsOnlyTheTaskWhoseScorerThrows() {
         run(50, createTask(1, 0, 100).addPayloads(encodeScan("broken")), createTask(2, 1, 100));
 
-        assertThat(outputs)
-                .extracting(TaskOutput::getRejection)
-                .containsExactly(TaskOutput.Rejection.FAILED, TaskOutput.Rejection.NONE);
-        assertThat(outputs.getFirst().getFailureMessage()).contains("no model");
+        assertThat(listFailures(1))
+                .extracting(ScoreFailure::getCause, ScoreFailure::getMessage)
+                .containsExactly(tuple(ScoreFailure.Cause.THREW, "java.lang.IllegalStateException: no model"));
+        assertScoredOneRow(2);
     }
 
     @Test
     void rejectsOtherScorersAndMissingVersions() {
-        run(
-                50,
-                createTask(1, 1, 100).setScorerFingerprint(9),
-                createTask(2, 1, 100).setRuleVersion(4));
+        run(50, createTask(1, 1, 100).setScorerDigest(9), createTask(2, 1, 100).setRuleVersion(4));
 
         assertThat(outputs)
                 .extracting(TaskOutput::getRejection)
-                .containsExactly(TaskOutput.Rejection.UNAVAILABLE, TaskOutput.Rejection.VERSION_MISSING);
+                .containsExactly(TaskOutput.Rejection.VERSION_MISSING, TaskOutput.Rejection.NONE);
+        assertThat(listFailures(1))
+                .extracting(ScoreFailure::getCause)
+                .containsExactly(ScoreFailure.Cause.OTHER_SCORERS);
+        assertThat(core.getCpuTimeNanos()).isZero();
+    }
+
+    private List<ScoreFailure> listFailures(long taskId) {
+        return outputs.stream()
+                .filter(output -> output.getTaskId() == taskId)
+                .flatMap(output -> output.getScoreFailuresList().stream())
+                .map(TaskOutput.RowFailure::getFailure)
+                .toList();
+    }
+
+    private void assertScoredOneRow(long taskId) {
+        assertThat(outputs)
+                .filteredOn(output -> output.getTaskId() == taskId)
+                .extracting(TaskOutput::getScoresCount, TaskOutput::getScoreFailuresCount)
+                .containsExactly(tuple(1, 0));
     }
 
     private static Task.Builder createTask(long id, int rowCount, long timeoutMs) {
         return Task.newBuilder()
                 .setId(id)
+                .setScorerCount(1)
                 .setTimeoutNanos(timeoutMs * 1_000_000)
                 .setEstimatedRowCpuNanos(ROW_CPU_NANOS)
                 .addAllPayloads(Collections.nCopies(rowCount, encodeScan("parcel")));

@@ -1,6 +1,7 @@
 package io.shunt.http;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.api.FailedRow;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ResultRow;
 import io.shunt.api.ScreenRequest;
@@ -29,7 +30,7 @@ final class QueryRoutes {
     }
 
     private static CompletableFuture<Reply> screenScans(Exchange exchange) {
-        ScreenRequest request = exchange.readBody(input -> RequestJson.readScans(input, /* allowsExplain= */ true));
+        ScreenRequest request = exchange.readBody(input -> RequestJson.readScans(input, /* isQuery= */ true));
         long deadlineNanos = exchange.getArrivalNanos() + request.deadline().toNanos();
         return exchange.call(client -> client.screen(request, exchange.getArrivalNanos()))
                 .thenApply(screened -> createReply(screened.result(), screened.stored(), deadlineNanos));
@@ -43,7 +44,7 @@ final class QueryRoutes {
     }
 
     private static CompletableFuture<Reply> storeScans(Exchange exchange) {
-        ScreenRequest request = exchange.readBody(input -> RequestJson.readScans(input, /* allowsExplain= */ false));
+        ScreenRequest request = exchange.readBody(input -> RequestJson.readScans(input, /* isQuery= */ false));
         Duration remaining = request.deadline().minusNanos(System.nanoTime() - exchange.getArrivalNanos());
         if (!remaining.isPositive()) {
             throw new ShuntException(ErrorCode.DEADLINE_EXCEEDED, "the deadline passed while the request was read");
@@ -77,6 +78,12 @@ final class QueryRoutes {
                 rowBytes += RULE_ID_OVERHEAD_BYTES + ruleId.length();
             }
             bytes += rowBytes * stride;
+        }
+        for (FailedRow row : result.failedRows()) {
+            bytes += (long) Reply.ESTIMATED_ITEM_BYTES
+                    + row.id().length()
+                    + row.parcel().length()
+                    + row.message().length();
         }
         return bytes;
     }

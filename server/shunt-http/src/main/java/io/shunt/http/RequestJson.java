@@ -2,6 +2,7 @@ package io.shunt.http;
 
 import io.shunt.api.Conditions;
 import io.shunt.api.Limits;
+import io.shunt.api.OnScoreError;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
@@ -21,9 +22,10 @@ final class RequestJson {
 
     private RequestJson() {}
 
-    /** Reads the body of {@code /v1/screen}, or that of {@code /v1/scans}, which has no {@code explain}. */
-    static ScreenRequest readScans(JsonInput input, boolean allowsExplain) {
+    /** Reads the body of {@code /v1/screen}, or that of {@code /v1/scans}, which has none of the options of a query. */
+    static ScreenRequest readScans(JsonInput input, boolean isQuery) {
         List<Scan> scans = null;
+        OnScoreError onScoreError = OnScoreError.FAIL;
         Duration deadline = DEFAULT_DEADLINE;
         boolean explain = false;
         input.beginObject();
@@ -31,11 +33,13 @@ final class RequestJson {
             switch (field) {
                 case "scans" -> scans = input.readList(Limits.MAX_SCANS_PER_REQUEST, ScanJson::read);
                 case "deadline_ms" -> deadline = readDeadline(input);
-                case String name when name.equals("explain") && allowsExplain -> explain = input.readBoolean();
+                case String name when name.equals("explain") && isQuery -> explain = input.readBoolean();
+                case String name
+                when name.equals("on_score_error") && isQuery -> onScoreError = readOnScoreError(input);
                 default -> throw input.createUnknownFieldError();
             }
         }
-        return new ScreenRequest(input.requireField("scans", scans), deadline, explain);
+        return new ScreenRequest(input.requireField("scans", scans), deadline, explain, onScoreError);
     }
 
     static SweepRequest readSweep(JsonInput input) {
@@ -45,6 +49,7 @@ final class RequestJson {
         Conditions where = null;
         boolean includeAll = false;
         boolean includeScans = false;
+        OnScoreError onScoreError = OnScoreError.FAIL;
         Duration deadline = DEFAULT_DEADLINE;
         boolean explain = false;
         input.beginObject();
@@ -64,6 +69,7 @@ final class RequestJson {
                     };
                 case "deadline_ms" -> deadline = readDeadline(input);
                 case "explain" -> explain = input.readBoolean();
+                case "on_score_error" -> onScoreError = readOnScoreError(input);
                 default -> throw input.createUnknownFieldError();
             }
         }
@@ -75,7 +81,8 @@ final class RequestJson {
                 includeAll,
                 deadline,
                 explain,
-                includeScans);
+                includeScans,
+                onScoreError);
     }
 
     static RuleChange readRuleChange(JsonInput input) {
@@ -112,6 +119,15 @@ final class RequestJson {
                 baseVersion,
                 idempotencyKey,
                 allowMassDelete);
+    }
+
+    private static OnScoreError readOnScoreError(JsonInput input) {
+        return switch (input.readString()) {
+            case null -> OnScoreError.FAIL;
+            case "fail" -> OnScoreError.FAIL;
+            case "list" -> OnScoreError.LIST;
+            default -> throw input.createTypeError("\"fail\" or \"list\"");
+        };
     }
 
     private static Duration readDeadline(JsonInput input) {

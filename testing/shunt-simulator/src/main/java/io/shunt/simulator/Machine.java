@@ -233,7 +233,8 @@ final class Machine {
 
         @Override
         public Processor createProcessor(double cores) {
-            processor = new VirtualProcessor(owner.getLoop(), cores <= 1 ? 0 : (int) Math.ceil(cores));
+            processor = new VirtualProcessor(
+                    environment.scheduler(), owner.getLoop(), cores <= 1 ? 0 : (int) Math.ceil(cores));
             return processor;
         }
 

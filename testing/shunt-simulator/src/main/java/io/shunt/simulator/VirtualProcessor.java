@@ -1,17 +1,16 @@
 package io.shunt.simulator;
 
-import io.shunt.protocol.Processor;
 import io.shunt.testkit.SimulatedEventLoop;
+import io.shunt.testkit.SimulatedProcessor;
+import io.shunt.testkit.VirtualScheduler;
 import io.shunt.worker.ThreadProcessor;
 
 /** Runs a slice at once, and finishes it after the CPU time that it consumed, as {@link ThreadProcessor} would. */
-final class VirtualProcessor implements Processor {
-    private final SimulatedEventLoop loop;
+final class VirtualProcessor extends SimulatedProcessor {
     private final int threadCount;
-    private long cpuTimeNanos;
 
-    VirtualProcessor(SimulatedEventLoop loop, int threadCount) {
-        this.loop = loop;
+    VirtualProcessor(VirtualScheduler scheduler, SimulatedEventLoop loop, int threadCount) {
+        super(scheduler, loop);
         this.threadCount = threadCount;
     }
 
@@ -22,9 +21,9 @@ final class VirtualProcessor implements Processor {
 
     @Override
     public void run(Runnable slice, long estimatedCpuNanos, Runnable onFinished) {
-        long startCpuNanos = cpuTimeNanos;
+        long startCpuNanos = getConsumedCpuNanos();
         slice.run();
-        long sliceCpuNanos = cpuTimeNanos - startCpuNanos;
+        long sliceCpuNanos = getConsumedCpuNanos() - startCpuNanos;
         if (threadCount == 0 || estimatedCpuNanos <= ThreadProcessor.MAX_INLINE_CPU_NANOS) {
             loop.consumeCpu(sliceCpuNanos);
             loop.execute(onFinished);
@@ -36,17 +35,17 @@ final class VirtualProcessor implements Processor {
 
     @Override
     public long getCpuTimeNanos() {
-        cpuTimeNanos += Hardware.ROW_BLOCK_CPU_NANOS;
-        return cpuTimeNanos;
+        burn(Hardware.ROW_BLOCK_CPU_NANOS);
+        return getConsumedCpuNanos();
     }
 
     /** Unlike {@link #getCpuTimeNanos}, this reading costs nothing. */
     long getConsumedCpuNanos() {
-        return cpuTimeNanos;
+        return super.getCpuTimeNanos();
     }
 
     @Override
-    public void burn(long cpuNanos) {
-        cpuTimeNanos += cpuNanos;
+    protected long chargeHandOff() {
+        return loop.recordOtherThreadCpu(Hardware.WAKE_UP_CPU_NANOS);
     }
 }

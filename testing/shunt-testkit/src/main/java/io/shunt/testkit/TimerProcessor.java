@@ -1,15 +1,9 @@
 package io.shunt.testkit;
 
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.Processor;
-
 /** A dedicated virtual core: a slice finishes after the CPU time that it burned, and never delays the event loop. */
-public final class TimerProcessor implements Processor {
-    private final EventLoop loop;
-    private long burnedNanos;
-
-    public TimerProcessor(EventLoop loop) {
-        this.loop = loop;
+public final class TimerProcessor extends SimulatedProcessor {
+    public TimerProcessor(VirtualScheduler scheduler, SimulatedEventLoop loop) {
+        super(scheduler, loop);
     }
 
     @Override
@@ -19,18 +13,8 @@ public final class TimerProcessor implements Processor {
 
     @Override
     public void run(Runnable slice, long estimatedCpuNanos, Runnable onFinished) {
-        long startNanos = burnedNanos;
+        long startNanos = getCpuTimeNanos();
         slice.run();
-        loop.schedule(burnedNanos - startNanos, onFinished);
-    }
-
-    @Override
-    public long getCpuTimeNanos() {
-        return burnedNanos;
-    }
-
-    @Override
-    public void burn(long cpuNanos) {
-        burnedNanos += cpuNanos;
+        loop.schedule(getCpuTimeNanos() - startNanos, onFinished);
     }
 }

@@ -1,5 +1,7 @@
 package io.shunt.cli.query;
 
+import io.shunt.api.FailedRow;
+import io.shunt.api.OnScoreError;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ResultRow;
 import io.shunt.api.Verdict;
@@ -30,6 +32,13 @@ final class QueryOptions {
     @Option(names = "--explain", description = "Also show the plan, its revisions and a timeline of the attempts.")
     private boolean explain;
 
+    @Option(
+            names = "--on-score-error",
+            paramLabel = "fail|list",
+            description =
+                    "Whether a scan that no worker can score fails the query, or is listed without a verdict. Default: fail.")
+    private OnScoreError onScoreError = OnScoreError.FAIL;
+
     @Option(names = "--json", description = "Print the result as the HTTP API does.")
     private boolean json;
 
@@ -46,6 +55,10 @@ final class QueryOptions {
         return explain;
     }
 
+    OnScoreError getOnScoreError() {
+        return onScoreError;
+    }
+
     /** Prints a result. A sweep has no {@code stored}. */
     void printResult(PrintWriter output, QueryResult result, @Nullable Boolean stored) {
         if (json) {
@@ -60,6 +73,9 @@ final class QueryOptions {
         }
         if (!result.rows().isEmpty()) {
             output.println(formatRows(result.rows()));
+        }
+        if (!result.failedRows().isEmpty()) {
+            output.println(formatFailedRows(result.failedRows()));
         }
         output.println(formatSummary(result));
         if (result.explanation() != null) {
@@ -85,12 +101,27 @@ final class QueryOptions {
         return table.format();
     }
 
+    private static String formatFailedRows(List<FailedRow> rows) {
+        TextTable table = new TextTable("VERDICT", "PARCEL", "STATION", "ID", "FAILED SCORER", "MESSAGE");
+        rows.forEach(row -> table.addRow("none", row.parcel(), row.station(), row.id(), row.scorer(), row.message()));
+        return table.format();
+    }
+
     private static String formatSummary(QueryResult result) {
         String counts = Arrays.stream(Verdict.values())
                 .map(verdict ->
                         result.verdictCounts().getOrDefault(verdict, 0L) + " " + ResultJson.formatVerdict(verdict))
                 .collect(Collectors.joining(", "));
-        return "Rows: %d (%s). Rule version: %d. Replans: %d. Query: %s."
-                .formatted(result.rowCount(), counts, result.ruleVersion(), result.replanCount(), result.queryId());
+        if (!result.failedRows().isEmpty()) {
+            counts += ", " + result.failedRows().size() + " without a verdict";
+        }
+        return "Rows: %d (%s). Rule version: %d. Replans: %d. Query: %s. Scorer digest: %s."
+                .formatted(
+                        result.rowCount(),
+                        counts,
+                        result.ruleVersion(),
+                        result.replanCount(),
+                        result.queryId(),
+                        result.scorerDigest());
     }
 }

@@ -40,8 +40,8 @@ public final class ScreenCommand implements Callable<Integer> {
         try (ShuntClient client = connection.createClient()) {
             List<Scan> scans = ScanFile.readScans(file.equals("-") ? System.in : Files.newInputStream(Path.of(file)));
             QueryOptions.awaitConnection(client);
-            ScreenResult screened = client.screen(
-                            new ScreenRequest(scans, options.getDeadline(), options.isExplained()))
+            ScreenResult screened = client.screen(new ScreenRequest(
+                            scans, options.getDeadline(), options.isExplained(), options.getOnScoreError()))
                     .join();
             // The client resends an unconfirmed write, so the process must outlive it.
             boolean stored = screened.storeOutcome()

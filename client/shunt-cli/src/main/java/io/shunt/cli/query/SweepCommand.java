@@ -73,7 +73,9 @@ public final class SweepCommand implements Callable<Integer> {
                                 new ByteArrayInputStream(where.getBytes(UTF_8)), RuleJson::readConditions),
                 include == Include.ALL,
                 options.getDeadline(),
-                options.isExplained());
+                options.isExplained(),
+                /* includeScans= */ false,
+                options.getOnScoreError());
         try (ShuntClient client = connection.createClient()) {
             QueryOptions.awaitConnection(client);
             options.printResult(

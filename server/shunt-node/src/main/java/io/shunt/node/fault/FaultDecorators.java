@@ -1,5 +1,6 @@
 package io.shunt.node.fault;
 
+import io.shunt.api.Scorer;
 import io.shunt.protocol.Component;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
@@ -14,7 +15,7 @@ public interface FaultDecorators {
     FaultDecorators NONE = new FaultDecorators() {};
 
     /**
-     * Returns decorators for the CPU throttle, {@code slow_cpu}, {@code rule_delay} and {@code clock_skew}, which also
+     * Returns decorators for the CPU throttle, the faults of CPU and scorers, {@code rule_delay} and {@code clock_skew}, which also
      * count {@code stand_in_cpu_nanos_total}. The caller injects the faults of its own network and disk.
      */
     static FaultDecorators create(Supplier<FaultSettings> settings) {
@@ -32,9 +33,23 @@ public interface FaultDecorators {
             @Override
             public Processor decorateProcessor(Processor processor, double cores, NodeContext context) {
                 var metered = new MeteredProcessor(
-                        processor, threadCpuClock, context.metrics().getCounter("stand_in_cpu_nanos_total"));
+                        processor, threadCpuClock, context.metrics().getCounter("stand_in_cpu_nanos_total"), settings);
                 return new ThrottledProcessor(
                         metered, context.loop(), () -> settings.get().computeCoreLimit(cores));
+            }
+
+            @Override
+            public Scorer decorateScorer(Scorer scorer, Processor processor) {
+                return scan -> {
+                    if (settings.get().scorerThrows()) {
+                        throw new IllegalStateException("injected scorer_error");
+                    }
+                    PoisonRow poison = PoisonRow.parse(scan.id());
+                    if (poison != null) {
+                        poison.stallThread(processor);
+                    }
+                    return scorer.score(scan);
+                };
             }
 
             @Override
@@ -50,6 +65,10 @@ public interface FaultDecorators {
 
     default Processor decorateProcessor(Processor processor, double cores, NodeContext context) {
         return processor;
+    }
+
+    default Scorer decorateScorer(Scorer scorer, Processor processor) {
+        return scorer;
     }
 
     default Component decorateRuleSubscription(Component subscription, NodeContext context) {

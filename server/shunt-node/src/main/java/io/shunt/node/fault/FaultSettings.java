@@ -8,6 +8,8 @@ import java.util.random.RandomGenerator;
  *
  * @param throttleCores the {@code throttle} CPU limit of the stage executor; 0 for none
  * @param cpuSlowdown the factor of {@code slow_cpu}, at least 1; the caller steps it to make a ramp
+ * @param instructionSlowdown the factor of {@code slow_instructions}, likewise
+ * @param scorerThrows {@code scorer_error}
  * @param sameRackRttNanos a node adds half of the round trip to what it sends to another node
  * @param sendDelayNanos {@code delay}: added to everything that the node sends
  * @param stallShare {@code connection_stall}: the share of sent packets that hold up their connection for {@code stallNanos}
@@ -21,6 +23,8 @@ import java.util.random.RandomGenerator;
 public record FaultSettings(
         double throttleCores,
         double cpuSlowdown,
+        double instructionSlowdown,
+        boolean scorerThrows,
         long sameRackRttNanos,
         long crossRackRttNanos,
         long sendDelayNanos,
@@ -62,6 +66,8 @@ public record FaultSettings(
         return new FaultSettings(
                 0,
                 1,
+                instructionSlowdown,
+                scorerThrows,
                 sameRackRttNanos,
                 crossRackRttNanos,
                 sendDelayNanos,
@@ -90,6 +96,8 @@ public record FaultSettings(
     public static final class Builder {
         private double throttleCores;
         private double cpuSlowdown = 1;
+        private double instructionSlowdown = 1;
+        private boolean scorerThrows;
         private long sameRackRttNanos;
         private long crossRackRttNanos;
         private long sendDelayNanos;
@@ -112,6 +120,16 @@ public record FaultSettings(
 
         public Builder cpuSlowdown(double factor) {
             cpuSlowdown = factor;
+            return this;
+        }
+
+        public Builder instructionSlowdown(double factor) {
+            instructionSlowdown = factor;
+            return this;
+        }
+
+        public Builder scorerThrows(boolean isThrowing) {
+            scorerThrows = isThrowing;
             return this;
         }
 
@@ -163,6 +181,8 @@ public record FaultSettings(
             return new FaultSettings(
                     throttleCores,
                     cpuSlowdown,
+                    instructionSlowdown,
+                    scorerThrows,
                     sameRackRttNanos,
                     crossRackRttNanos,
                     sendDelayNanos,

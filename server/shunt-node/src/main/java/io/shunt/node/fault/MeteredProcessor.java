@@ -1,34 +1,35 @@
 package io.shunt.node.fault;
 
+import io.shunt.protocol.ForwardingProcessor;
 import io.shunt.protocol.Processor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
-/**
- * Measures the CPU time that the stand-in operators burn, which is the numerator of the work ratio.
- *
- * @param threadCpuClock the calling thread's CPU time, from another source than {@code delegate}'s own readings
- */
-record MeteredProcessor(Processor delegate, LongSupplier threadCpuClock, LongAdder burnedNanos) implements Processor {
+/** Measures the CPU time that the stand-in operators burn, which is the numerator of the work ratio. */
+final class MeteredProcessor extends ForwardingProcessor {
+    private final LongSupplier threadCpuClock;
+    private final LongAdder burnedNanos;
+    private final Supplier<FaultSettings> settings;
+
+    /** {@code threadCpuClock} is the calling thread's CPU time, from another source than {@code delegate}'s own readings. */
+    MeteredProcessor(
+            Processor delegate, LongSupplier threadCpuClock, LongAdder burnedNanos, Supplier<FaultSettings> settings) {
+        super(delegate);
+        this.threadCpuClock = threadCpuClock;
+        this.burnedNanos = burnedNanos;
+        this.settings = settings;
+    }
+
+    /** Also burns the extra time of {@code slow_instructions}, which the work ratio excludes. */
     @Override
     public void burn(long cpuNanos) {
         long startNanos = threadCpuClock.getAsLong();
-        delegate.burn(cpuNanos);
+        super.burn(cpuNanos);
         burnedNanos.add(threadCpuClock.getAsLong() - startNanos);
-    }
-
-    @Override
-    public int getParallelism() {
-        return delegate.getParallelism();
-    }
-
-    @Override
-    public void run(Runnable slice, long estimatedCpuNanos, Runnable onFinished) {
-        delegate.run(slice, estimatedCpuNanos, onFinished);
-    }
-
-    @Override
-    public long getCpuTimeNanos() {
-        return delegate.getCpuTimeNanos();
+        long extraNanos = Math.round(cpuNanos * (settings.get().instructionSlowdown() - 1));
+        if (extraNanos > 0) {
+            super.burn(extraNanos);
+        }
     }
 }

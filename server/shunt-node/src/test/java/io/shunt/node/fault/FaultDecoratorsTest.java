@@ -13,6 +13,7 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.VersionTransfer;
 import io.shunt.testkit.SimulatedNetwork;
+import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.TimerProcessor;
 import io.shunt.testkit.VirtualScheduler;
 import java.time.Duration;
@@ -24,8 +25,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class FaultDecoratorsTest {
     private final VirtualScheduler scheduler = new VirtualScheduler(1);
-    private final NodeContext context =
-            new SimulatedNetwork(scheduler).addNode("rule-0").getContext();
+    private final SimulatedNode node = new SimulatedNetwork(scheduler).addNode("rule-0");
+    private final NodeContext context = node.getContext();
+    private final TimerProcessor core = new TimerProcessor(scheduler, node.getLoop());
     private FaultSettings settings = FaultSettings.NONE;
     private final FaultDecorators decorators = FaultDecorators.create(() -> settings);
 
@@ -42,12 +44,22 @@ class FaultDecoratorsTest {
     @Test
     void metersTheMeasuredAndNotTheRequestedCpuTime() {
         // A TimerProcessor uses no real CPU time.
-        decorators
-                .decorateProcessor(new TimerProcessor(context.loop()), 1, context)
-                .burn(SECONDS.toNanos(1_000));
+        decorators.decorateProcessor(core, 1, context).burn(SECONDS.toNanos(1_000));
 
         assertThat(context.metrics().takeSnapshot().get("stand_in_cpu_nanos_total"))
                 .isLessThan(100e9);
+    }
+
+    @Test
+    void excludesTheExtraTimeOfSlowInstructionsFromTheWorkRatio() {
+        settings = FaultSettings.builder().instructionSlowdown(8).build();
+
+        FaultDecorators.create(() -> settings, core::getCpuTimeNanos)
+                .decorateProcessor(core, 1, context)
+                .burn(100);
+
+        assertThat(core.getCpuTimeNanos()).isEqualTo(800);
+        assertThat(context.metrics().takeSnapshot()).containsEntry("stand_in_cpu_nanos_total", 100.0);
     }
 
     @Test

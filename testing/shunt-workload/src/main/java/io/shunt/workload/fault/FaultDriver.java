@@ -180,6 +180,8 @@ public final class FaultDriver {
 
     private FaultSettings computeSettings(NodeState state) {
         double slowdown = 1;
+        double instructionSlowdown = 1;
+        boolean scorerThrows = false;
         long sendDelayNanos = 0;
         double stallShare = 0;
         long stallNanos = 0;
@@ -191,12 +193,9 @@ public final class FaultDriver {
         for (Injection injection : state.injections) {
             var random = new SplittableRandom(injection.drawSeed());
             switch (injection.episode().fault().effect()) {
-                case Fault.SlowCpu(Range factor, Range rampNanos) -> {
-                    double elapsedNanos =
-                            (double) (getTimeNanos() - injection.episode().startNanos());
-                    double progress = Math.min(1, (elapsedNanos + 1) / (rampNanos.draw(random) + 1));
-                    slowdown = Math.max(slowdown, 1 + (factor.draw(random) - 1) * progress);
-                }
+                case Fault.SlowCpu effect -> slowdown = Math.max(slowdown, drawFactor(effect, injection, random));
+                case Fault.SlowInstructions effect ->
+                    instructionSlowdown = Math.max(instructionSlowdown, drawFactor(effect, injection, random));
                 case Fault.Delay(Range delay) -> sendDelayNanos = Math.max(sendDelayNanos, delay.drawLong(random));
                 case Fault.ConnectionStall(Range share, Range delay) -> {
                     stallShare = Math.max(stallShare, share.draw(random));
@@ -210,8 +209,7 @@ public final class FaultDriver {
                     dropTo.addAll(injection.peerIds());
                     dropFrom.addAll(partition.oneWay() ? Set.of() : injection.peerIds());
                 }
-                case Fault.SlowInstructions _, Fault.ScorerError _ ->
-                    throw new UnsupportedOperationException("scorer faults cannot be injected yet");
+                case Fault.ScorerError _ -> scorerThrows = true;
                 case Fault.Pause _, Fault.Kill _ -> {}
             }
         }
@@ -219,6 +217,8 @@ public final class FaultDriver {
         dropFrom.remove(state.node.id());
         return createBaseSettings(state.node)
                 .cpuSlowdown(slowdown)
+                .instructionSlowdown(instructionSlowdown)
+                .scorerThrows(scorerThrows)
                 .sendDelayNanos(sendDelayNanos)
                 .connectionStall(stallShare, stallNanos)
                 .fsyncDelayNanos(fsyncDelayNanos)
@@ -227,6 +227,13 @@ public final class FaultDriver {
                 .dropFrom(dropFrom)
                 .clockOffsetMillis(NANOSECONDS.toMillis(clockOffsetNanos))
                 .build();
+    }
+
+    /** Returns the factor that the effect has reached on its ramp. */
+    private double drawFactor(Fault.Slowdown effect, Injection injection, SplittableRandom random) {
+        double elapsedNanos = (double) (getTimeNanos() - injection.episode().startNanos());
+        double progress = Math.min(1, (elapsedNanos + 1) / (effect.rampNanos().draw(random) + 1));
+        return 1 + (effect.factor().draw(random) - 1) * progress;
     }
 
     private FaultSettings.Builder createBaseSettings(Node node) {

@@ -1,0 +1,250 @@
+package io.shunt.coordinator;
+
+import static io.shunt.coordinator.TestCluster.assertExactResult;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.shunt.api.FailedRow;
+import io.shunt.api.Scan;
+import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.FailedRows;
+import io.shunt.protocol.Processor;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.Request;
+import io.shunt.protocol.wire.Response;
+import io.shunt.protocol.wire.ResultSummary;
+import io.shunt.protocol.wire.ScreenQuery;
+import io.shunt.worker.StandInScorer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ScorerFailureTest {
+    private static final long STALL_NANOS = SECONDS.toNanos(10);
+
+    /** The scorers fail on the scan with this index and id. */
+    private static final int POISON_INDEX = 3;
+
+    private static final List<EncodedScan> SCANS = TestCluster.createScans(8);
+    private static final List<EncodedScan> HEALTHY_SCANS =
+            SCANS.stream().filter(scan -> !scan.equals(SCANS.get(POISON_INDEX))).toList();
+
+    private final TestCluster cluster = TestCluster.createWarm("adaptive", Map.of());
+    private final List<Processor> poisonedWorkers = new ArrayList<>();
+
+    enum Poison {
+        THROWS,
+        SLEEPS,
+        SPINS
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void namesThePoisonRowAndAnswersOtherQueries(Poison poison) {
+        injectPoison(poison);
+        long poisonedId = cluster.screen(SCANS, 150);
+        for (int count = 0; count < 100; count++) {
+            assertExactResult(cluster.await(cluster.screen(HEALTHY_SCANS, 150)), HEALTHY_SCANS, 1);
+        }
+
+        assertScorerFailed(cluster.await(poisonedId));
+        assertThat(poisonedWorkers).hasSizeBetween(3, 4);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void listsThePoisonRowWithoutAVerdictAlsoDuringItsQuarantine(Poison poison) {
+        injectPoison(poison);
+        cluster.storeEverywhere(SCANS);
+
+        assertListsPoisonRow(
+                Request.newBuilder().setSweep(TestCluster.createSweep().setListFailedRows(true)));
+        poisonedWorkers.clear();
+        assertListsPoisonRow(Request.newBuilder()
+                .setScreen(ScreenQuery.newBuilder()
+                        .setListFailedRows(true)
+                        .addAllScans(SCANS.stream().map(EncodedScan::payload).toList())));
+        assertThat(poisonedWorkers).isEmpty();
+        assertListsPoisonRow(
+                Request.newBuilder().setSweep(TestCluster.createSweep().setListFailedRows(true)));
+        assertScorerFailed(cluster.await(cluster.sweep(300)));
+    }
+
+    @Test
+    void quarantineExpires() {
+        quarantineRowAndRepairScorers();
+        cluster.scheduler.runFor(Duration.ofMinutes(1));
+
+        assertExactResult(cluster.await(cluster.screen(SCANS, 150)), SCANS, 1);
+    }
+
+    @Test
+    void quarantineEndsWithTheScorerDigest() {
+        quarantineRowAndRepairScorers();
+        activateScorers(7);
+
+        assertThat(assertExactResult(cluster.await(cluster.screen(SCANS, 150)), SCANS, 1)
+                        .getScorerDigest())
+                .isEqualTo(7);
+    }
+
+    @Test
+    void scoresAgainIfThePinHasOtherScorers() {
+        cluster.workers.values().forEach(worker -> worker.scorerByDigest.put(0L, _ -> -1));
+        activateScorers(7);
+
+        assertThat(assertExactResult(cluster.await(cluster.screen(SCANS, 150)), SCANS, 1)
+                        .getScorerDigest())
+                .isEqualTo(7);
+    }
+
+    @Test
+    void workersWithOtherScorersStillReadAndJoin() {
+        activateScorers(7);
+        cluster.workers.forEach((id, worker) ->
+                worker.scorerByDigest.keySet().removeIf(digest -> digest == 7 && !id.equals("intake-2")));
+        cluster.storeEverywhere(SCANS);
+
+        assertExactResult(cluster.await(cluster.screen(SCANS, 150)), SCANS, 1);
+        assertExactResult(cluster.await(cluster.sweep(300)), SCANS, 1);
+    }
+
+    @Test
+    void scoresASlowRowForAQueryThatCanWait() {
+        cluster.beforeScoring = (scan, processor) -> processor.sleep(isPoison(scan) ? MILLISECONDS.toNanos(700) : 0);
+
+        assertScorerFailed(cluster.await(cluster.screen(SCANS, 150)));
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        assertExactResult(cluster.await(cluster.screen(SCANS, 1_000)), SCANS, 1);
+    }
+
+    @Test
+    void waitsForScorersThatAreSlowOnEveryRow() {
+        cluster.beforeScoring = (_, processor) -> processor.sleep(MILLISECONDS.toNanos(200));
+
+        assertExactResult(cluster.await(cluster.screen(SCANS, 5_000)), SCANS, 1);
+    }
+
+    @Test
+    void brokenWorkersDoNotCondemnARow() {
+        Processor healthyWorker = cluster.workers.get("intake-1").processor;
+        cluster.beforeScoring = (_, processor) -> throwIf(!processor.equals(healthyWorker));
+        cluster.storeEverywhere(SCANS);
+
+        for (int count = 0; count < 20; count++) {
+            assertExactResult(cluster.await(cluster.screen(SCANS, 150)), SCANS, 1);
+            assertExactResult(cluster.await(cluster.sweep(300)), SCANS, 1);
+            cluster.scheduler.runFor(Duration.ofMillis(130));
+        }
+    }
+
+    @Test
+    void avoidsABrokenWorker() {
+        Processor brokenWorker = cluster.workers.get("rule-0").processor;
+        cluster.beforeScoring = (_, processor) -> throwIf(processor.equals(brokenWorker));
+        int replannedCount = 0;
+        for (int count = 0; count < 60; count++) {
+            replannedCount += Math.min(
+                    1,
+                    assertExactResult(cluster.await(cluster.screen(SCANS.subList(0, 1), 150)), SCANS.subList(0, 1), 1)
+                            .getReplanCount());
+        }
+
+        assertThat(replannedCount).isBetween(1, 2);
+    }
+
+    @Test
+    void quarantinesNoRowWhileEveryWorkerIsBroken() {
+        cluster.beforeScoring = (_, _) -> throwIf(true);
+        assertThat(cluster.await(cluster.screen(SCANS, 150)).getFailure().getCode())
+                .isEqualTo("SCORER_FAILED");
+        cluster.beforeScoring = (_, _) -> {};
+
+        assertExactResult(cluster.await(cluster.screen(SCANS, 150)), SCANS, 1);
+    }
+
+    @Test
+    void pausedWorkersDoNotCondemnARow() {
+        cluster.beforeScoring = (_, processor) -> cluster.workers.values().stream()
+                .filter(worker -> worker.processor.equals(processor))
+                .forEach(worker -> {
+                    worker.node.getLoop().pause();
+                    cluster.scheduler.schedule(MILLISECONDS.toNanos(60), worker.node.getLoop()::resume);
+                });
+        assertThat(cluster.await(cluster.screen(SCANS, 150)).getFailure().getCode())
+                .isEqualTo("DEADLINE_EXCEEDED");
+        cluster.beforeScoring = (_, _) -> {};
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertExactResult(cluster.await(cluster.screen(SCANS, 150)), SCANS, 1);
+    }
+
+    private void injectPoison(Poison poison) {
+        cluster.beforeScoring = (scan, processor) -> {
+            if (isPoison(scan)) {
+                poisonedWorkers.add(processor);
+                switch (poison) {
+                    case THROWS -> throwIf(true);
+                    case SLEEPS -> processor.sleep(STALL_NANOS);
+                    case SPINS -> processor.spin(STALL_NANOS);
+                }
+            }
+        };
+    }
+
+    private void quarantineRowAndRepairScorers() {
+        injectPoison(Poison.THROWS);
+        assertScorerFailed(cluster.await(cluster.screen(SCANS, 150)));
+        cluster.beforeScoring = (_, _) -> {};
+        cluster.writtenScans.clear();
+        assertScorerFailed(cluster.await(cluster.screen(SCANS, 150)));
+        assertThat(cluster.writtenScans).isEqualTo(SCANS);
+    }
+
+    private void activateScorers(long digest) {
+        cluster.workers
+                .values()
+                .forEach(worker -> worker.scorerByDigest.put(digest, StandInScorer.createWithoutCost("risk")));
+        cluster.topology = new Topology(cluster.topology.getState().toBuilder()
+                .setEpoch(cluster.topology.getEpoch() + 1)
+                .setScorerDigest(digest)
+                .build());
+    }
+
+    private void assertListsPoisonRow(Request.Builder request) {
+        Response response = cluster.await(cluster.submit(request, 300));
+        ResultSummary result = response.getResult();
+        assertThat(result.getFailedRowsList())
+                .extracting(FailedRows::decode)
+                .extracting(FailedRow::rowKey, FailedRow::parcel, FailedRow::scorer)
+                .containsExactly(tuple(SCANS.get(POISON_INDEX).key(), "parcel-3", "risk"));
+        assertThat(result.getRowCount()).isEqualTo(SCANS.size());
+        assertExactResult(
+                response.toBuilder()
+                        .setResult(result.toBuilder().setRowCount(HEALTHY_SCANS.size()))
+                        .build(),
+                HEALTHY_SCANS,
+                1);
+    }
+
+    private static void assertScorerFailed(Response response) {
+        assertThat(response.getFailure().getMessage()).contains("scorer=risk", "id=3", "parcel=parcel-3");
+        assertThat(response.getFailure().getCode()).isEqualTo("SCORER_FAILED");
+    }
+
+    private static boolean isPoison(Scan scan) {
+        return scan.id().equals(Integer.toString(POISON_INDEX));
+    }
+
+    private static void throwIf(boolean condition) {
+        if (condition) {
+            throw new AssertionError("injected");
+        }
+    }
+}

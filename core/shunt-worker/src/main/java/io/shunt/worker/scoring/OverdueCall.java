@@ -1,0 +1,59 @@
+package io.shunt.worker.scoring;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.Processor;
+import io.shunt.protocol.ScoreStage;
+import io.shunt.protocol.wire.ScoreFailure;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A call that has kept its thread after the other rows left it. A repeat of its row waits for it and takes no further
+ * thread. Once the last waiting row's deadline has passed, its thread is throttled.
+ */
+final class OverdueCall {
+    /** Identifies the calls that have equal outcomes. */
+    record Key(ScoreStage stage, ByteString payload) {}
+
+    final Key key;
+    final ScoreFailure failure;
+
+    private final EventLoop loop;
+    private final Processor.IsolatedThread thread;
+    private final List<ScoreJob.Row> waitingRows = new ArrayList<>();
+    private Cancellable expiryTimer = () -> {};
+    private long deadlineNanos;
+
+    OverdueCall(EventLoop loop, Key key, ScoreFailure failure, Processor.IsolatedThread thread) {
+        this.loop = loop;
+        this.key = key;
+        this.failure = failure;
+        this.thread = thread;
+    }
+
+    void addWaitingRow(ScoreJob.Row row) {
+        long nowNanos = loop.nanoTime();
+        waitingRows.removeIf(other -> other.job().deadlineNanos <= nowNanos);
+        waitingRows.add(row);
+        if (row.job().deadlineNanos > deadlineNanos) {
+            deadlineNanos = row.job().deadlineNanos;
+            thread.setThrottled(false);
+            expiryTimer.cancel();
+            expiryTimer = loop.schedule(deadlineNanos - nowNanos, () -> {
+                waitingRows.clear();
+                thread.setThrottled(true);
+            });
+        }
+    }
+
+    List<ScoreJob.Row> getWaitingRows() {
+        return waitingRows;
+    }
+
+    void close() {
+        expiryTimer.cancel();
+        waitingRows.clear();
+    }
+}

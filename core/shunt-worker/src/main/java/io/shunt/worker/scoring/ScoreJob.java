@@ -1,0 +1,53 @@
+package io.shunt.worker.scoring;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.ScoreStage;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+
+/** The rows of one call of {@link ScorerExecutor#submit}. Only the event loop uses it. */
+final class ScoreJob {
+    static final Comparator<ScoreJob> EARLIEST_DUE_FIRST =
+            Comparator.<ScoreJob>comparingLong(job -> job.dueNanos).thenComparingLong(job -> job.sequence);
+
+    /** One row of a job. */
+    record Row(ScoreJob job, int index) {
+        ByteString getPayload() {
+            return job.payloads.get(index);
+        }
+    }
+
+    final ScoreStage stage;
+    final List<ByteString> payloads;
+    final long deadlineNanos;
+    final ScoreListener listener;
+    final BitSet unstartedRows = new BitSet();
+    boolean cancelled;
+    boolean needsFlush;
+
+    private final long dueNanos;
+    private final long sequence;
+
+    ScoreJob(
+            ScoreStage stage,
+            List<ByteString> payloads,
+            long dueNanos,
+            long deadlineNanos,
+            ScoreListener listener,
+            long sequence) {
+        this.stage = stage;
+        this.payloads = payloads;
+        this.dueNanos = dueNanos;
+        this.deadlineNanos = deadlineNanos;
+        this.listener = listener;
+        this.sequence = sequence;
+        unstartedRows.set(0, payloads.size());
+    }
+
+    Row takeRow() {
+        int index = unstartedRows.nextSetBit(0);
+        unstartedRows.clear(index);
+        return new Row(this, index);
+    }
+}

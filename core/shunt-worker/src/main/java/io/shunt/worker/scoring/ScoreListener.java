@@ -1,0 +1,21 @@
+package io.shunt.worker.scoring;
+
+import io.shunt.protocol.wire.ScoreFailure;
+
+/**
+ * Receives the outcomes of one job of a {@link ScorerExecutor}, on the event loop and in any order of rows. A row has one
+ * outcome, except that another can follow {@link ScoreFailure.Cause#OVERDUE}. A row that has not started by the job's
+ * deadline or cancellation has none.
+ */
+public interface ScoreListener {
+    /** {@code scores} has one item for each scorer of the stage. */
+    void onScores(int rowIndex, int[] scores, long cpuNanos);
+
+    void onFailure(int rowIndex, ScoreFailure failure);
+
+    /** The job's deadline has passed, and its rows that had not started are dropped. */
+    default void onExpired() {}
+
+    /** Follows the outcomes that became known together. */
+    default void flush() {}
+}

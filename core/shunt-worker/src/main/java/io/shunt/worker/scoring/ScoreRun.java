@@ -1,0 +1,168 @@
+package io.shunt.worker.scoring;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.Scan;
+import io.shunt.protocol.Processor;
+import io.shunt.protocol.ScanParser;
+import io.shunt.protocol.wire.ScoreFailure;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows that one thread scores in sequence, so that they share one hand-off. It ends early when it has used its time, or
+ * when the event loop truncates it behind an overdue call. The event loop may read the outcomes of the rows before
+ * {@link #getFinishedRowCount}.
+ */
+final class ScoreRun implements Processor.Steps {
+    /** More urgent rows wait this long for a thread. */
+    static final long MAX_WALL_NANOS = MILLISECONDS.toNanos(5);
+
+    /** Cheaper rows are timed together, because reading CPU time is a system call. */
+    private static final long MIN_TIMED_NANOS = MICROSECONDS.toNanos(30);
+
+    private static final int MAX_MESSAGE_LENGTH = 200;
+
+    private final Processor processor;
+    private final StageProfile profile;
+    private final List<ByteString> payloads;
+    private final long maxCpuNanos;
+    private final ScanParser parser = new ScanParser();
+    private final int[][] scores;
+    private final @Nullable ScoreFailure[] failures;
+    private final long[] rowCpuNanos;
+
+    // The position of the thread, which it changes only under the lock.
+    private int rowIndex;
+    private int scorerIndex = -1;
+    private int endRowIndex;
+    private long callStartNanos = Long.MAX_VALUE;
+
+    private @Nullable Scan scan;
+    private long startNanos = -1;
+    private long startCpuNanos;
+    private int timedRowCount;
+    private long timedNanos;
+    private long timedCpuNanos;
+
+    ScoreRun(Processor processor, StageProfile profile, List<ByteString> payloads, long maxCpuNanos) {
+        this.processor = processor;
+        this.profile = profile;
+        this.payloads = payloads;
+        this.maxCpuNanos = maxCpuNanos;
+        endRowIndex = payloads.size();
+        scores = new int[endRowIndex][];
+        failures = new ScoreFailure[endRowIndex];
+        rowCpuNanos = new long[endRowIndex];
+    }
+
+    /** Makes one call of one scorer. */
+    @Override
+    public boolean runStep(long nowNanos) {
+        if (startNanos < 0) {
+            startNanos = nowNanos;
+            timedNanos = nowNanos;
+            startCpuNanos = processor.getCpuTimeNanos();
+            timedCpuNanos = startCpuNanos;
+        }
+        if (!advancePosition(nowNanos)) {
+            return false;
+        }
+        try {
+            if (scorerIndex == 0) {
+                scan = parser.decode(payloads.get(rowIndex));
+                scores[rowIndex] = new int[profile.scorers.size()];
+            }
+            scores[rowIndex][scorerIndex] = profile.scorers.get(scorerIndex).score(requireNonNull(scan));
+        } catch (Throwable e) {
+            failures[rowIndex] = describeCall(ScoreFailure.Cause.THREW, formatException(e));
+        }
+        // An interrupt status that the scorer left would fail the next row.
+        var _ = Thread.interrupted();
+        return true;
+    }
+
+    /** Publishes the outcome of the previous call, and returns whether another follows. */
+    private synchronized boolean advancePosition(long nowNanos) {
+        if (++scorerIndex == profile.scorers.size() || failures[rowIndex] != null) {
+            scorerIndex = 0;
+            if (++rowIndex == endRowIndex || nowNanos - timedNanos >= MIN_TIMED_NANOS) {
+                timeFinishedRows(nowNanos);
+            }
+            if (getCpuNanos() >= maxCpuNanos || getWallNanos() >= MAX_WALL_NANOS) {
+                endRowIndex = rowIndex;
+            }
+        }
+        callStartNanos = rowIndex < endRowIndex ? nowNanos : Long.MAX_VALUE;
+        return rowIndex < endRowIndex;
+    }
+
+    private void timeFinishedRows(long nowNanos) {
+        long cpuNanos = processor.getCpuTimeNanos();
+        Arrays.fill(rowCpuNanos, timedRowCount, rowIndex, (cpuNanos - timedCpuNanos) / (rowIndex - timedRowCount));
+        timedRowCount = rowIndex;
+        timedNanos = nowNanos;
+        timedCpuNanos = cpuNanos;
+    }
+
+    /** Returns {@link Long#MAX_VALUE} if no call is running. */
+    synchronized long getCallStartNanos() {
+        return callStartNanos;
+    }
+
+    /** A call that has not returned. */
+    record RunningCall(int rowIndex, ScoreFailure failure) {}
+
+    /** If the running call started by {@code maxStartNanos}, makes its row the last one and returns it. */
+    synchronized @Nullable RunningCall truncateIfStartedBy(long maxStartNanos) {
+        if (callStartNanos > maxStartNanos) {
+            return null;
+        }
+        endRowIndex = rowIndex + 1;
+        return new RunningCall(
+                rowIndex, describeCall(ScoreFailure.Cause.OVERDUE, "the scorer did not return within the deadline"));
+    }
+
+    synchronized int getFinishedRowCount() {
+        return rowIndex;
+    }
+
+    int[] getScores(int index) {
+        return scores[index];
+    }
+
+    @Nullable
+    ScoreFailure findFailure(int index) {
+        return failures[index];
+    }
+
+    long getRowCpuNanos(int index) {
+        return rowCpuNanos[index];
+    }
+
+    long getCpuNanos() {
+        return timedCpuNanos - startCpuNanos;
+    }
+
+    long getWallNanos() {
+        return timedNanos - startNanos;
+    }
+
+    private ScoreFailure describeCall(ScoreFailure.Cause cause, String message) {
+        return ScoreFailure.newBuilder()
+                .setCause(cause)
+                .setScorerIndex(profile.stage.firstScorerIndex() + scorerIndex)
+                .setMessage(message)
+                .build();
+    }
+
+    /** Returns one short line, because the exception's message can quote the scan. */
+    private static String formatException(Throwable exception) {
+        String text = exception.toString();
+        return text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH)).replaceAll("\\p{C}", " ");
+    }
+}

@@ -1,0 +1,88 @@
+package io.shunt.worker.scoring;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.Scan;
+import io.shunt.api.Scorer;
+import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.ScoreStage;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The scorers of one stage, and what a worker has learned about them. Only the event loop changes it. */
+final class StageProfile {
+    /** Longer than a scheduling delay or a CPU quota's period, and short enough for the other rows of a screen. */
+    private static final long MIN_OVERDUE_NANOS = MILLISECONDS.toNanos(20);
+
+    private static final int OVERDUE_MEAN_MULTIPLE = 4;
+    private static final int WINDOW_RUN_COUNT = 16;
+
+    private static final ByteString INITIAL_CONTROL_PAYLOAD =
+            ScanCodec.encode(Scan.builder("intake-0", "0", Instant.EPOCH, "CONTROL")
+                    .scanner("control")
+                    .shipper("Control")
+                    .consignee("Control")
+                    .origin("GB")
+                    .destination("FR")
+                    .hsCode("490199")
+                    .description("books")
+                    .weightG(1_000L)
+                    .valueCents(1_000L)
+                    .build());
+
+    final ScoreStage stage;
+    final List<Scorer> scorers;
+
+    /** The row that was scored last. If the scorers fail on it now, the fault is this worker's. */
+    ByteString controlPayload = INITIAL_CONTROL_PAYLOAD;
+
+    /** Each is told whether the next control row was scored. */
+    final List<Consumer<Boolean>> controlListeners = new ArrayList<>();
+
+    private final double[] recentCpuShares = new double[WINDOW_RUN_COUNT];
+    private long runCount;
+    private double cpuShare = 1;
+    private double meanRowCpuNanos;
+    private double meanRowWallNanos;
+
+    StageProfile(ScoreStage stage, List<Scorer> allScorers) {
+        this.stage = stage;
+        scorers = List.copyOf(
+                allScorers.subList(stage.firstScorerIndex(), stage.firstScorerIndex() + stage.scorerCount()));
+    }
+
+    void recordRun(int rowCount, long cpuNanos, long wallNanos) {
+        recentCpuShares[(int) (runCount++ % WINDOW_RUN_COUNT)] = Math.min(1, (cpuNanos + 1.0) / (wallNanos + 1.0));
+        cpuShare = 0;
+        for (double share : recentCpuShares) {
+            cpuShare = Math.max(cpuShare, share);
+        }
+        double weight = 1.0 / (double) Math.min(runCount, WINDOW_RUN_COUNT);
+        // One call that took seconds says little about the next.
+        double maxSampleNanos = (double) getOverdueNanos();
+        meanRowCpuNanos += weight * (Math.min(maxSampleNanos, (double) cpuNanos / rowCount) - meanRowCpuNanos);
+        meanRowWallNanos += weight * (Math.min(maxSampleNanos, (double) wallNanos / rowCount) - meanRowWallNanos);
+    }
+
+    /**
+     * Returns the share of a core that one thread uses, which is below 1 if the scorers block. It is the maximum of the
+     * recent runs, because waiting for a core lowers only some of them, and more threads would not help with that.
+     */
+    double getCpuShare() {
+        return cpuShare;
+    }
+
+    /** Returns how long a call may delay other rows. */
+    long getOverdueNanos() {
+        return MIN_OVERDUE_NANOS + (long) (OVERDUE_MEAN_MULTIPLE * meanRowWallNanos);
+    }
+
+    /** Estimates how many rows fill a run. */
+    long estimateRunRowCount(long maxCpuNanos) {
+        return (long) Math.ceil(
+                Math.min(maxCpuNanos / (meanRowCpuNanos + 1), ScoreRun.MAX_WALL_NANOS / (meanRowWallNanos + 1)));
+    }
+}

@@ -1,0 +1,113 @@
+package io.shunt.testkit;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shunt.protocol.Processor;
+import org.jspecify.annotations.Nullable;
+
+/** A processor in virtual time. Each step of an isolated thread runs at once, and the next follows after the time that it took. */
+public abstract class SimulatedProcessor implements Processor {
+    private static final long PAUSE_POLL_NANOS = MILLISECONDS.toNanos(1);
+    private static final long SPIN_QUANTUM_NANOS = MILLISECONDS.toNanos(1);
+    private static final long THROTTLED_PERIOD_NANOS = MILLISECONDS.toNanos(50);
+
+    private final VirtualScheduler scheduler;
+    protected final SimulatedEventLoop loop;
+    private long totalCpuNanos;
+    private @Nullable SimulatedThread currentThread;
+
+    protected SimulatedProcessor(VirtualScheduler scheduler, SimulatedEventLoop loop) {
+        this.scheduler = scheduler;
+        this.loop = loop;
+    }
+
+    @Override
+    public IsolatedThread runIsolated(Steps steps, Runnable onFinished) {
+        var thread = new SimulatedThread(steps, onFinished);
+        scheduler.scheduleAt(loop.nanoTime() + chargeHandOff(), thread);
+        return thread;
+    }
+
+    /** Charges the start of a thread, and returns its delay. */
+    protected long chargeHandOff() {
+        return 0;
+    }
+
+    /** Returns the CPU time of the thread whose step is running, or else that of all threads and slices. */
+    @Override
+    public long getCpuTimeNanos() {
+        return currentThread == null ? totalCpuNanos : currentThread.cpuNanos;
+    }
+
+    @Override
+    public void burn(long cpuNanos) {
+        totalCpuNanos += cpuNanos;
+        if (currentThread != null) {
+            currentThread.cpuNanos += cpuNanos;
+        }
+    }
+
+    @Override
+    public void sleep(long durationNanos) {
+        requireNonNull(currentThread).sleepNanos += durationNanos;
+    }
+
+    @Override
+    public void spin(long durationNanos) {
+        requireNonNull(currentThread).spinEndNanos = scheduler.nanoTime() + durationNanos;
+    }
+
+    private final class SimulatedThread implements IsolatedThread, Runnable {
+        private final Steps steps;
+        private final Runnable onFinished;
+        private long cpuNanos;
+        private long sleepNanos;
+        private long spinEndNanos;
+        private boolean throttled;
+        private boolean finished;
+
+        SimulatedThread(Steps steps, Runnable onFinished) {
+            this.steps = steps;
+            this.onFinished = onFinished;
+        }
+
+        @Override
+        public void setThrottled(boolean isThrottled) {
+            throttled = isThrottled;
+        }
+
+        @Override
+        public void run() {
+            if (loop.isStopped()) {
+                return;
+            }
+            if (loop.isPaused()) {
+                scheduler.schedule(PAUSE_POLL_NANOS, this);
+            } else if (scheduler.nanoTime() < spinEndNanos) {
+                cpuNanos += SPIN_QUANTUM_NANOS;
+                totalCpuNanos += SPIN_QUANTUM_NANOS;
+                scheduler.schedule(
+                        Math.max(loop.recordOtherThreadCpu(SPIN_QUANTUM_NANOS), throttled ? THROTTLED_PERIOD_NANOS : 0),
+                        this);
+            } else if (finished) {
+                loop.execute(onFinished);
+            } else {
+                runSteps();
+            }
+        }
+
+        /** Runs steps until one takes time. */
+        private void runSteps() {
+            long nowNanos = scheduler.nanoTime();
+            long startCpuNanos = cpuNanos;
+            sleepNanos = 0;
+            currentThread = this;
+            while (!finished && cpuNanos == startCpuNanos && sleepNanos == 0 && spinEndNanos <= nowNanos) {
+                finished = !steps.runStep(nowNanos);
+            }
+            currentThread = null;
+            scheduler.schedule(loop.recordOtherThreadCpu(cpuNanos - startCpuNanos) + sleepNanos, this);
+        }
+    }
+}
