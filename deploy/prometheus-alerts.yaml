@@ -73,6 +73,12 @@ groups:
         annotations:
           summary: "The decision log of {{ $labels.node }} drops records, because its disk is slow or full."
 
+      - alert: ShuntScanDiskDamaged
+        expr: shunt_storage_corruptions_total > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has found damaged scan files since its start. Check its disk."
+
       - alert: ShuntInternalErrors
         expr: >
           increase(shunt_event_loop_errors_total[10m]) > 0

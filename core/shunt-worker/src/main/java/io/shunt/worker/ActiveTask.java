@@ -47,6 +47,9 @@ final class ActiveTask {
     RowMatcher matcher;
 
     long pageId;
+    /** The size of the page that {@link #payloads} share their array with. */
+    int pageBytes;
+
     boolean hasExpiryTimer;
     boolean isInSlice;
     long reportedAtNanos;

@@ -20,7 +20,7 @@ final class TaskQueue {
     private final NavigableSet<ActiveTask> scoringTasks = new TreeSet<>(ActiveTask.EARLIEST_DUE_FIRST);
 
     private final Set<ActiveTask> suspendedTasks = new LinkedHashSet<>();
-    private long requestBytes;
+    private long heldBytes;
     private long screenBacklogNanos;
     private long totalBacklogNanos;
     private double weightedSweepDeadlines;
@@ -28,13 +28,18 @@ final class TaskQueue {
     /** Registers a task that is not yet runnable, and returns false if it is a duplicate. */
     boolean register(ActiveTask task) {
         boolean isNew = taskByKey.putIfAbsent(task.key, task) == null;
-        requestBytes += isNew ? task.request.getSerializedSize() : 0;
+        heldBytes += isNew ? task.request.getSerializedSize() : 0;
         return isNew;
     }
 
     @SuppressWarnings("ReferenceEquality") // A duplicate can take the key of a cancelled task.
     boolean contains(ActiveTask task) {
         return taskByKey.get(task.key) == task;
+    }
+
+    void holdPage(ActiveTask task, int pageBytes) {
+        task.pageBytes = pageBytes;
+        heldBytes += pageBytes;
     }
 
     void makeRunnable(ActiveTask task) {
@@ -79,7 +84,7 @@ final class TaskQueue {
     void remove(ActiveTask.Key key) {
         ActiveTask task = taskByKey.remove(key);
         if (task != null) {
-            requestBytes -= task.request.getSerializedSize();
+            heldBytes -= (long) task.request.getSerializedSize() + task.pageBytes;
             runnableTasks.remove(task);
             suspendedTasks.remove(task);
             scoringTasks.remove(task);
@@ -131,8 +136,8 @@ final class TaskQueue {
         return precedingNanos;
     }
 
-    long getRequestBytes() {
-        return requestBytes;
+    long getHeldBytes() {
+        return heldBytes;
     }
 
     int size() {

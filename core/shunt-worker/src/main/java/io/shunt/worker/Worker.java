@@ -38,6 +38,9 @@ public final class Worker implements Component {
 
     private static final int MAX_TASK_COUNT = 20_000;
     private static final long MAX_QUEUED_BYTES = 24 << 20;
+    /** Above this, the rows of a page are returned without scores, which leaves room for screens. */
+    private static final long MAX_QUEUED_BYTES_FOR_PAGES = MAX_QUEUED_BYTES / 3;
+
     private static final long DRAIN_POLL_NANOS = MILLISECONDS.toNanos(10);
 
     private final PageFilter pageFilter = new PageFilter();
@@ -124,7 +127,7 @@ public final class Worker implements Component {
         if (draining) {
             reject(task, Rejection.UNAVAILABLE);
         } else if (queue.size() > MAX_TASK_COUNT
-                || (queue.size() > 1 && queue.getRequestBytes() > MAX_QUEUED_BYTES)
+                || (queue.size() > 1 && queue.getHeldBytes() > MAX_QUEUED_BYTES)
                 || task.arrivalNanos >= task.getDeadlineNanos()) {
             reject(task, Rejection.BUSY);
         } else if (request.hasRange()) {
@@ -173,16 +176,17 @@ public final class Worker implements Component {
         }
         scanSource.read(task.request.getRange(), page -> {
             if (queue.contains(task)) {
-                admitPage(task, pageFilter.filterPage(page, task.request));
+                admitPage(task, page);
             }
         });
     }
 
     /** Returns the whole page, and scores as many of its rows as finish in the allowed time. */
-    private void admitPage(ActiveTask task, ScanPage page) {
+    private void admitPage(ActiveTask task, ScanPage unfilteredPage) {
+        ScanPage page = pageFilter.filterPage(unfilteredPage, task.request);
         long nowNanos = loop.nanoTime();
         int acceptedRowCount = 0;
-        if (task.request.getScoreReadRows()) {
+        if (task.request.getScoreReadRows() && queue.getHeldBytes() < MAX_QUEUED_BYTES_FOR_PAGES) {
             double spareNanos = (double) getAllowedNanos(task, nowNanos) - predictFinishNanos(task);
             double rowNanos = task.estimateRowCpuNanos() / estimator.getSpeed(task.request.getSweep());
             acceptedRowCount = Math.clamp((long) (spareNanos / rowNanos), 0, page.getRowsCount());
@@ -197,6 +201,7 @@ public final class Worker implements Component {
             runner.report(task, nowNanos, 0, runner.describeLoad());
             return;
         }
+        queue.holdPage(task, unfilteredPage.getSerializedSize());
         long finishNanos = predictFinishNanos(task);
         runner.enqueue(task);
         if (finishNanos > MAX_PAGE_DELAY_NANOS) {

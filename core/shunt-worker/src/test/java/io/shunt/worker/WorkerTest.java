@@ -12,6 +12,9 @@ import io.shunt.protocol.Processor;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
+import io.shunt.protocol.wire.KeyedScan;
+import io.shunt.protocol.wire.ScanPage;
+import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;
@@ -24,6 +27,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,7 +63,7 @@ class WorkerTest {
                 node.getContext(),
                 new WorkerSettings(digest -> digest == 0 ? List.of(scorer) : null, 0, 1),
                 processor,
-                null,
+                (_, onPage) -> onPage.accept(createPage()),
                 null));
         coordinator.start(new Component() {
             @Override
@@ -227,6 +231,19 @@ class WorkerTest {
     }
 
     @Test
+    void returnsPagesWithoutScoresWhileItHoldsTooManyBytesOfThem() {
+        run(2_000, IntStream.range(0, 200).mapToObj(WorkerTest::createReadTask).toArray(Task.Builder[]::new));
+        assertThat(outputs).filteredOn(TaskOutput::hasPage).hasSize(200);
+        assertThat(outputs)
+                .filteredOn(output -> output.getAcceptedRowCount() > 0)
+                .hasSize(32);
+
+        run(50, createReadTask(200));
+
+        assertScoredOneRow(200);
+    }
+
+    @Test
     void rejectsOtherScorersAndMissingVersions() {
         run(50, createTask(1, 1, 100).setScorerDigest(9), createTask(2, 1, 100).setRuleVersion(4));
 
@@ -261,6 +278,18 @@ class WorkerTest {
                 .setTimeoutNanos(timeoutMs * 1_000_000)
                 .setEstimatedRowCpuNanos(ROW_CPU_NANOS)
                 .addAllPayloads(Collections.nCopies(rowCount, encodeScan("parcel")));
+    }
+
+    private static Task.Builder createReadTask(long id) {
+        return createTask(id, 0, 5_000).setRange(ScanRange.getDefaultInstance()).setScoreReadRows(true);
+    }
+
+    /** Returns a page of one row, padded to 256 KiB. */
+    private static ScanPage createPage() {
+        return ScanPage.newBuilder()
+                .addRows(KeyedScan.newBuilder().setPayload(encodeScan("parcel")))
+                .setNextCursor(ByteString.copyFrom(new byte[256 << 10]))
+                .build();
     }
 
     /** Returns a task of one row, padded through a field that scoring ignores. */
