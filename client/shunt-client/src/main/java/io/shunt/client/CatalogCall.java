@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.Failures;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ClientMessage;
@@ -22,11 +23,14 @@ final class CatalogCall extends RoutedCall<CatalogResponse> {
     private static final long SMALL_CHANGE_HEDGE_DELAY_NANOS = SECONDS.toNanos(1);
 
     private final CatalogRequest catalogRequest;
+    private final long deliveredVersion;
     private @Nullable Request keyedRequest;
 
     CatalogCall(CallContext context, CatalogRequest request, Deadline deadline) {
         super(context, Requests.build(Request.newBuilder().setCatalog(request)), deadline, null);
         catalogRequest = request;
+        VersionSequencer sequencer = context.getSequencer();
+        deliveredVersion = sequencer == null ? 0 : sequencer.getDeliveredVersion();
     }
 
     @Override
@@ -39,11 +43,14 @@ final class CatalogCall extends RoutedCall<CatalogResponse> {
         return !isWrite() || catalogRequest.hasChangeRules();
     }
 
-    /** Another change can make this one valid before an earlier, delayed attempt reaches the catalog. */
+    /**
+     * Another change can make this one valid before an earlier, delayed attempt reaches the catalog, and an earlier
+     * attempt can precede the revocation of the token.
+     */
     @Override
     boolean isRefusalFinal(ErrorCode code) {
         return switch (code) {
-            case INVALID_ARGUMENT, CONFIRMATION_REQUIRED, LIMIT_EXCEEDED -> false;
+            case INVALID_ARGUMENT, CONFIRMATION_REQUIRED, LIMIT_EXCEEDED, UNAUTHENTICATED -> false;
             default -> true;
         };
     }
@@ -86,6 +93,11 @@ final class CatalogCall extends RoutedCall<CatalogResponse> {
         CatalogResponse response = message.getResponse().getCatalog();
         if (response.hasFailure()) {
             onFailure(attempt, response.getFailure());
+        } else if (catalogRequest.hasGetActiveVersion() && response.getVersion() < deliveredVersion) {
+            fail(Failures.create(
+                    ErrorCode.CATALOG_UNAVAILABLE,
+                    "the catalog has rule_version=%d, expected at least the delivered rule_version=%d"
+                            .formatted(response.getVersion(), deliveredVersion)));
         } else {
             attempt.stop();
             succeed(response);

@@ -179,6 +179,15 @@ public final class ShuntClient implements AutoCloseable {
         return response;
     }
 
+    /**
+     * Returns the version that a query would use now, or 0 if there is none. Like a query, it fails without a catalog
+     * majority, and if this client has delivered a higher version.
+     */
+    public CompletableFuture<Long> getActiveVersion(Duration timeout) {
+        return callCatalog(CatalogRequest.newBuilder().setGetActiveVersion(true).build(), timeout)
+                .thenApply(CatalogResponse::getVersion);
+    }
+
     /** Reads status, metrics or traces. */
     public CompletableFuture<AdminResponse> callAdmin(AdminRequest request, Duration timeout) {
         Deadline deadline = Deadline.after(engine.nanoTime(), timeout);

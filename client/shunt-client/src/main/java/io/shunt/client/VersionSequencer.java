@@ -29,7 +29,9 @@ final class VersionSequencer {
 
     private final VersionIndex readyCalls = new VersionIndex();
     private long newestVersion;
-    private long deliveredVersion;
+    /** Any thread may read it. */
+    private volatile long deliveredVersion;
+
     private boolean delivering;
     private boolean checkScheduled;
 

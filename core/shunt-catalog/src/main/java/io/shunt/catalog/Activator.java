@@ -11,6 +11,7 @@ import io.shunt.protocol.wire.Announcement;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.Readiness;
+import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -168,10 +169,9 @@ final class Activator {
             return;
         }
         pendingVersions.headMap(state.activeVersion(), true).clear();
-        for (long version = state.activeVersion() + 1; version <= state.headVersion(); version++) {
+        for (StoredVersion stored : state.listVersions(state.activeVersion(), state.headVersion())) {
             pendingVersions.computeIfAbsent(
-                    version,
-                    key -> new PendingVersion(now, state.getVersion(key).getInfo()));
+                    stored.getInfo().getVersion(), _ -> new PendingVersion(now, stored.getInfo()));
         }
         announce(state, now);
         for (Map.Entry<Long, PendingVersion> entry :

@@ -3,17 +3,28 @@ package io.shunt.catalog;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.CatalogCommand;
+import io.shunt.protocol.wire.CatalogLineage;
+import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.RestoreOptions;
 import io.shunt.protocol.wire.StoredVersion;
+import io.shunt.protocol.wire.TokenRole;
 import io.shunt.protocol.wire.VersionInfo;
+import java.util.Collections;
 import java.util.List;
 
 /** Splits the catalog into backup pages, and turns pages into commands. */
 final class Backups {
     private static final int TARGET_PAGE_BYTES = 4 << 20;
+
+    /** Leaves room below the largest integer that JSON readers represent exactly. */
+    private static final long MAX_VERSION_FLOOR = 1_000_000_000_000L;
 
     private Backups() {}
 
@@ -27,8 +38,7 @@ final class Backups {
                 .setFormatVersion(CatalogState.FORMAT_VERSION)
                 .setTopology(state.topology());
         long byteCount = 0;
-        for (long version = afterVersion + 1; version <= lastVersion; version++) {
-            StoredVersion stored = state.getVersion(version);
+        for (StoredVersion stored : state.listVersions(afterVersion, lastVersion)) {
             byteCount += stored.getSerializedSize();
             if (byteCount > TARGET_PAGE_BYTES && page.getVersionsCount() > 0) {
                 return page.build();
@@ -39,12 +49,16 @@ final class Backups {
     }
 
     /** Skips the versions that the catalog already has, so an interrupted restore can start again at its first page. */
-    static CatalogCommand.Builder createRestoreCommand(CatalogState state, BackupPage page) {
+    static CatalogCommand.Builder createRestoreCommand(
+            CatalogState state, RestoreOptions options, BackupPage page, long wallTimeMillis) {
         CatalogState.checkFormatVersion(page.getFormatVersion());
         List<String> scorerNames = page.getTopology().getScorerNamesList();
         if (!state.topology().getScorerNamesList().containsAll(scorerNames)) {
             throw ShuntException.invalidArgument("the backup needs scorers=%s, but the cluster has %s"
                     .formatted(scorerNames, state.topology().getScorerNamesList()));
+        }
+        if (page.getVersionsCount() == 0) {
+            throw ShuntException.invalidArgument("the backup page has no version");
         }
         CatalogCommand.Builder command = CatalogState.createCommand().setRestoring(!page.getIsLast());
         long head = state.headVersion();
@@ -53,7 +67,7 @@ final class Backups {
             VersionInfo info = stored.getInfo();
             long version = info.getVersion();
             if (version >= 1
-                    && version <= state.headVersion()
+                    && state.hasVersion(version)
                     && info.equals(state.getVersion(version).getInfo())) {
                 continue;
             }
@@ -62,36 +76,99 @@ final class Backups {
                         ErrorCode.VERSION_CONFLICT,
                         "the catalog has version %d; a restore needs a new catalog".formatted(state.headVersion()));
             }
+            checkNumbersUnused(state.topology(), page.getTopology());
             headHash = ContentHashes.extend(headHash, stored.getDelta());
-            if (version != head + 1 || !headHash.equals(info.getContentHash())) {
+            if (version <= head
+                    || CatalogCodec.getPreviousVersion(info) != head
+                    || !headHash.equals(info.getContentHash())) {
                 throw ShuntException.invalidArgument(
                         "version=%d of the backup is corrupt or does not follow version %d".formatted(version, head));
             }
-            head++;
+            head = version;
             command.addVersions(stored);
         }
-        if (page.getIsLast() && command.getVersionsCount() > 0) {
-            command.setTopology(mergeTopology(state.topology(), page.getTopology()))
+        VersionInfo backupHead = page.getVersionsList().getLast().getInfo();
+        if (page.getIsLast() && command.getVersionsCount() == 0) {
+            checkAlreadyRestored(state, options, backupHead.getVersion());
+        } else if (page.getIsLast()) {
+            command.setTopology(restoreTopology(state.topology(), page.getTopology(), head, options))
                     .setActivatedVersion(head);
+            Lineages.republishIfSuperseded(command, backupHead, wallTimeMillis);
         }
         return command;
     }
 
-    /** Members come from the new cluster file. The backup adds its tokens. */
-    private static ClusterState mergeTopology(ClusterState current, ClusterState backup) {
-        ClusterState.Builder merged = current.toBuilder().setEpoch(current.getEpoch() + 1);
-        backup.getTokensList().stream()
-                .filter(grant ->
-                        current.getTokensList().stream().noneMatch(other -> TopologyChanges.isSameToken(grant, other)))
-                .forEach(merged::addTokens);
-        // Scans are on the disks that the backup's groups name, so those groups apply if their nodes still exist.
-        Topology topology = new Topology(current);
-        if (backup.getGroupsList().stream()
-                .flatMap(group -> group.getReplicasList().stream())
-                .allMatch(nodeId -> topology.findGroup(nodeId) != null)) {
-            merged.clearGroups()
-                    .addAllGroups(ReplicaPlacement.addGroups(current.getMembersList(), backup.getGroupsList()));
+    private static void checkNumbersUnused(ClusterState current, ClusterState backup) {
+        long highestVersion = current.getLineage().getHighestVersion();
+        if (highestVersion > 0 && Lineages.getOriginalCatalogId(current) != Lineages.getOriginalCatalogId(backup)) {
+            throw new ShuntException(
+                    ErrorCode.VERSION_CONFLICT,
+                    "the backup is of another catalog, and this cluster has used the versions up to %d for other rules; restore it into a new cluster, and export its rules there"
+                            .formatted(highestVersion));
         }
-        return merged.build();
+    }
+
+    private static void checkAlreadyRestored(CatalogState state, RestoreOptions options, long backupVersion) {
+        VersionInfo head = state.getVersion(state.headVersion()).getInfo();
+        boolean isRepublished = head.getAuthor().equals(Lineages.RECOVERY_AUTHOR)
+                && CatalogCodec.getPreviousVersion(head) == backupVersion;
+        if (state.restoring()) {
+            throw new ShuntException(
+                    ErrorCode.VERSION_CONFLICT, "the restore of a later backup is incomplete; run it again");
+        }
+        if (head.getVersion() != backupVersion && !isRepublished) {
+            throw new ShuntException(
+                    ErrorCode.VERSION_CONFLICT,
+                    "the catalog has version %d, which follows the backup; to return to the backup's rules, run: shunt rules rollback %d"
+                            .formatted(head.getVersion(), backupVersion));
+        }
+        if (options.hasNewToken() && !state.topology().getTokensList().contains(options.getNewToken())) {
+            throw new ShuntException(
+                    ErrorCode.VERSION_CONFLICT, "the backup is already restored, so the tokens were not replaced");
+        }
+    }
+
+    /** The backup's tokens are never restored, because any of them may have been revoked since. */
+    private static ClusterState restoreTopology(
+            ClusterState current, ClusterState backup, long backupVersion, RestoreOptions options) {
+        CatalogLineage lineage = current.getLineage();
+        boolean hasSurvivors =
+                backupVersion <= lineage.getHighestVersion() && backup.getEpoch() <= lineage.getHighestEpoch();
+        if (hasSurvivors && options.equals(RestoreOptions.getDefaultInstance())) {
+            // A new epoch makes the replicas announce the version at once.
+            return current.toBuilder().setEpoch(current.getEpoch() + 1).build();
+        }
+        if (!options.hasVersionFloor() || !options.getNewToken().getRolesList().contains(TokenRole.OPERATOR)) {
+            throw new ShuntException(
+                    ErrorCode.CONFIRMATION_REQUIRED,
+                    "no surviving node knows which versions and revocations followed the backup; pass --version-floor with at least the highest version that its cluster ever published, which also replaces every token");
+        }
+        long floor = options.getVersionFloor();
+        if (floor < backupVersion || floor > MAX_VERSION_FLOOR) {
+            throw ShuntException.invalidArgument("version_floor=%d, expected from the backup's version %d to %d"
+                    .formatted(floor, backupVersion, MAX_VERSION_FLOOR));
+        }
+        ClusterState.Builder topology = current.toBuilder().clearTokens();
+        restoreStations(topology, backup);
+        Lineages.continueLineage(topology, backup, floor);
+        return TopologyChanges.apply(
+                topology.build(),
+                CatalogRequest.newBuilder()
+                        .setCreateToken(options.getNewToken())
+                        .build());
+    }
+
+    /** A cluster file has the groups of the first stations only. On other machines, the backup's groups hold no scans. */
+    private static void restoreStations(ClusterState.Builder topology, ClusterState backup) {
+        List<Member> intakeNodes = new Topology(backup).getMembers(NodeRole.INTAKE);
+        Topology current = new Topology(topology.build());
+        List<Member> missingNodes = intakeNodes.stream()
+                .filter(node -> current.findMember(node.getId()) == null)
+                .toList();
+        boolean hasSameNodes = missingNodes.isEmpty() || !Collections.disjoint(intakeNodes, topology.getMembersList());
+        if (hasSameNodes && backup.getGroupsList().containsAll(topology.getGroupsList())) {
+            topology.addAllMembers(missingNodes).clearGroups().addAllGroups(backup.getGroupsList());
+        }
+        TopologyChanges.placeNewStations(topology);
     }
 }

@@ -11,6 +11,7 @@ import io.shunt.protocol.Component;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.TokenLease;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.VersionPinner;
 import io.shunt.protocol.wire.CatalogMessage;
@@ -45,6 +46,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     private final NodeContext context;
     private final Consumer<Topology> onNewTopology;
     private final BlobTransfers blobs;
+    private final TokenLease tokenLease;
     private @Nullable QuorumPinner pinner;
     private @Nullable RequestForwarder forwarder;
     private QuorumPinner.@Nullable Round refreshRound;
@@ -56,6 +58,15 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         this.context = context;
         this.onNewTopology = onNewTopology;
         blobs = new BlobTransfers(context.loop());
+        tokenLease = new TokenLease(context.loop());
+    }
+
+    public TokenLease getTokenLease() {
+        return tokenLease;
+    }
+
+    public boolean hasTokenLease() {
+        return tokenLease.isValid();
     }
 
     @Override
@@ -74,7 +85,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     @Override
     public Cancellable requestPin(long handoverNanos, Consumer<Pin> onPinned) {
         requireNonNull(pinner).setHandoverNanos(handoverNanos);
-        return pinner.startRound(pin -> {
+        return startRound(pin -> {
             hasPinnedSinceRefresh = true;
             onPinned.accept(pin);
         });
@@ -91,6 +102,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         List<TokenRole> permittedRoles = switch (request.getKindCase()) {
             case CHANGE_RULES -> List.of(TokenRole.ANALYST);
             case GET_RULES, GET_HISTORY -> List.of(TokenRole.ANALYST, TokenRole.OPERATOR);
+            case GET_ACTIVE_VERSION -> grant.getRolesList();
             default -> List.of(TokenRole.OPERATOR);
         };
         if (Collections.disjoint(permittedRoles, grant.getRolesList())) {
@@ -103,7 +115,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
                     .formatted(request.getSerializedSize(), Limits.MAX_REQUEST_BYTES, MAX_HEADER_BYTES);
             refuse(ErrorCode.LIMIT_EXCEEDED, message, onResponse);
         } else {
-            requireNonNull(forwarder).forward(request, grant.getName(), timeoutNanos, onResponse);
+            requireNonNull(forwarder).forward(request, grant, timeoutNanos, onResponse);
         }
     }
 
@@ -155,13 +167,21 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     private void refresh() {
         if (refreshRound == null && !hasPinnedSinceRefresh) {
             requireNonNull(pinner).setHandoverNanos(0);
-            refreshRound = pinner.startRound(_ -> {
+            refreshRound = startRound(_ -> {
                 refreshRound = null;
                 hasPinned = true;
             });
         }
         hasPinnedSinceRefresh = false;
         context.loop().schedule(REFRESH_INTERVAL_NANOS, this::refresh);
+    }
+
+    private QuorumPinner.Round startRound(Consumer<Pin> onPinned) {
+        long startNanos = context.loop().nanoTime();
+        return requireNonNull(pinner).startRound(pin -> {
+            tokenLease.renew(pin.topology(), startNanos);
+            onPinned.accept(pin);
+        });
     }
 
     private void refuse(ErrorCode code, String message, Consumer<CatalogResponse> onResponse) {

@@ -10,7 +10,6 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Announcement;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogPosition;
-import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
@@ -53,7 +52,7 @@ public final class CatalogReplica implements Component {
 
     private int addressHash;
     private boolean isCurrent;
-    private boolean isInitializing;
+
     private long announcedEpoch;
     private long tableVersion;
 
@@ -70,7 +69,8 @@ public final class CatalogReplica implements Component {
                 background,
                 new RuleTable(),
                 new BlobTransfers(context.loop()),
-                new VersionHandover(context.loop(), this::update));
+                new VersionHandover(context.loop(), this::update),
+                new CatalogRecovery(context, log, stateMachine, this::update));
         requestServer = new RequestServer(replica, () -> known.ruleVersion());
         versionServer = new VersionServer(replica);
         activator = new Activator(replica);
@@ -127,6 +127,10 @@ public final class CatalogReplica implements Component {
                 announce(sender, message.getSubscribe());
             }
             default -> {
+                if (envelope.getWitness().hasSurveyReply()) {
+                    replica.recovery()
+                            .onSurveyReply(sender, envelope.getWitness().getSurveyReply());
+                }
                 replica.blobs().onMessage(sender, message);
                 log.onMessage(sender, envelope, delayNanos);
             }
@@ -143,7 +147,10 @@ public final class CatalogReplica implements Component {
 
     @Override
     public @Nullable String getUnreadyReason() {
-        return isCurrent ? null : Objects.requireNonNullElse(log.getUnreadyReason(), "the catalog is initializing");
+        return isCurrent
+                ? null
+                : Objects.requireNonNullElse(
+                        log.getUnreadyReason(), replica.recovery().describeProgress());
     }
 
     private void answerPin(Peer coordinator, PinRequest request) {
@@ -216,14 +223,13 @@ public final class CatalogReplica implements Component {
     }
 
     private void update() {
+        replica.recovery().update(known.topology().getState());
         // Readiness is read before the state, so that a current replica has merged everything that made it current.
         boolean wasCurrent = isCurrent;
         isCurrent = replica.isCurrent();
         CatalogState state = replica.getState();
         learnAppliedState(state, wasCurrent);
-        if (state.topology().getEpoch() == 0 && replica.isLeader() && !isInitializing) {
-            initialize();
-        }
+
         if (isCurrent && (!wasCurrent || state.topology().getEpoch() > announcedEpoch)) {
             announcedEpoch = state.topology().getEpoch();
             subscriberById.values().forEach(subscriber -> announce(subscriber, Long.MAX_VALUE));
@@ -239,18 +245,6 @@ public final class CatalogReplica implements Component {
                             _ -> {},
                             exception -> LOG.error("cannot apply version={}", state.activeVersion(), exception));
         }
-    }
-
-    /** The first command of a catalog stores the leader's cluster file. It has no effect in a log that has one. */
-    private void initialize() {
-        isInitializing = true;
-        ClusterState.Builder topology = known.topology().getState().toBuilder()
-                .setEpoch(1)
-                .setCatalogId(replica.getLoop().random().nextLong() | 1);
-        log.append(CatalogState.createCommand().setTopology(topology).build().toByteString(), _ -> {
-            isInitializing = false;
-            update();
-        });
     }
 
     private void announce(Peer subscriber, long subscriberEpoch) {

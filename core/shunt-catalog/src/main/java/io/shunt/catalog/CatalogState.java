@@ -1,17 +1,21 @@
 package io.shunt.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.wire.Announcement;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogPosition;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.StoredVersion;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,20 +33,27 @@ record CatalogState(
         boolean restoring,
         ClusterState topology,
         RecentTopologyChanges recentChanges) {
-    static final int FORMAT_VERSION = 1;
+    /** Format 2 adds gaps between versions and between epochs. Data in format 1 is valid in it. */
+    static final int FORMAT_VERSION = 2;
 
     /** Every version, by number and by request key. Thread-safe. */
     static final class History {
-        private final List<StoredVersion> versions = new ArrayList<>();
+        private final NavigableMap<Long, StoredVersion> versionByNumber = new TreeMap<>();
         private final Map<String, StoredVersion> versionByRequestKey = new HashMap<>();
 
         synchronized void append(StoredVersion version) {
-            versions.add(version);
+            versionByNumber.put(version.getInfo().getVersion(), version);
             versionByRequestKey.put(version.getRequestKey(), version);
         }
 
-        synchronized StoredVersion get(long version) {
-            return versions.get(Math.toIntExact(version - 1));
+        synchronized @Nullable StoredVersion get(long version) {
+            return versionByNumber.get(version);
+        }
+
+        synchronized List<StoredVersion> list(long afterVersion, long lastVersion) {
+            return List.copyOf(versionByNumber
+                    .subMap(Math.min(afterVersion, lastVersion), false, lastVersion, true)
+                    .values());
         }
 
         synchronized @Nullable StoredVersion find(String requestKey) {
@@ -60,16 +71,32 @@ record CatalogState(
     }
 
     static void checkFormatVersion(int formatVersion) {
-        if (formatVersion != FORMAT_VERSION) {
+        if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
             throw ShuntException.invalidArgument(
-                    "catalog format_version=%d, expected %d".formatted(formatVersion, FORMAT_VERSION));
+                    "catalog format_version=%d, expected 1 to %d".formatted(formatVersion, FORMAT_VERSION));
+        }
+    }
+
+    boolean hasVersion(long version) {
+        return version == 0 || (version <= headVersion && history.get(version) != null);
+    }
+
+    void checkNotSkipped(long version) {
+        if (!hasVersion(version)) {
+            throw ShuntException.invalidArgument(
+                    "version=%d was lost or skipped in a recovery of the catalog".formatted(version));
         }
     }
 
     /** Version 0 is the empty catalog, with an empty hash. */
     StoredVersion getVersion(long version) {
         Objects.checkIndex(version, headVersion + 1);
-        return version == 0 ? StoredVersion.getDefaultInstance() : history.get(version);
+        return version == 0 ? StoredVersion.getDefaultInstance() : requireNonNull(history.get(version));
+    }
+
+    /** Returns the versions above {@code afterVersion} up to {@code lastVersion}, in order. */
+    List<StoredVersion> listVersions(long afterVersion, long lastVersion) {
+        return history.list(afterVersion, Math.min(lastVersion, headVersion));
     }
 
     ByteString getContentHash(long version) {
@@ -111,14 +138,20 @@ record CatalogState(
     CatalogState apply(CatalogCommand command) {
         checkFormatVersion(command.getFormatVersion());
         boolean hasVersions = command.getVersionsCount() > 0;
-        if ((hasVersions && command.getVersions(0).getInfo().getVersion() != headVersion + 1)
-                || (command.hasTopology() && command.getTopology().getEpoch() != topology.getEpoch() + 1)) {
+        boolean followsEpoch = command.hasBaseEpoch()
+                ? command.getBaseEpoch() == topology.getEpoch()
+                : !command.hasTopology() || command.getTopology().getEpoch() == topology.getEpoch() + 1;
+        if (!followsEpoch
+                || (hasVersions
+                        && CatalogCodec.getPreviousVersion(
+                                        command.getVersions(0).getInfo())
+                                != headVersion)) {
             return this;
         }
         command.getVersionsList().forEach(history::append);
         return new CatalogState(
                 history,
-                headVersion + command.getVersionsCount(),
+                hasVersions ? command.getVersionsList().getLast().getInfo().getVersion() : headVersion,
                 Math.max(activeVersion, command.getActivatedVersion()),
                 hasVersions ? command.getRestoring() : restoring,
                 command.hasTopology() ? command.getTopology() : topology,

@@ -53,6 +53,7 @@ final class CatalogStateMachine implements ReplicatedLog.StateMachine {
                 .addAllRecentTopologyChanges(snapshot.recentChanges().records())
                 .build()
                 .toByteString();
+        List<StoredVersion> versions = snapshot.listVersions(0, snapshot.headVersion());
         // Each delta is a record of its own, so that it is neither copied here nor when the snapshot is restored.
         return new AbstractList<>() {
             @Override
@@ -60,13 +61,13 @@ final class CatalogStateMachine implements ReplicatedLog.StateMachine {
                 if (index == 0) {
                     return header;
                 }
-                StoredVersion version = snapshot.getVersion((index + 1) / 2);
+                StoredVersion version = versions.get((index - 1) / 2);
                 return index % 2 == 1 ? version.toBuilder().clearDelta().build().toByteString() : version.getDelta();
             }
 
             @Override
             public int size() {
-                return Math.toIntExact(2 * snapshot.headVersion() + 1);
+                return 2 * versions.size() + 1;
             }
         };
     }
@@ -76,14 +77,15 @@ final class CatalogStateMachine implements ReplicatedLog.StateMachine {
         SnapshotHeader header = CatalogCodec.parse(SnapshotHeader.parser(), records.getFirst());
         CatalogState.checkFormatVersion(header.getFormatVersion());
         CatalogState.History history = new CatalogState.History();
+        long headVersion = 0;
         for (int index = 1; index < records.size(); index += 2) {
-            history.append(CatalogCodec.parse(StoredVersion.parser(), records.get(index)).toBuilder()
-                    .setDelta(records.get(index + 1))
-                    .build());
+            StoredVersion version = CatalogCodec.parse(StoredVersion.parser(), records.get(index));
+            history.append(version.toBuilder().setDelta(records.get(index + 1)).build());
+            headVersion = version.getInfo().getVersion();
         }
         publish(new CatalogState(
                 history,
-                records.size() / 2,
+                headVersion,
                 header.getActiveVersion(),
                 header.getRestoring(),
                 header.getTopology(),

@@ -74,6 +74,10 @@ public final class CatalogWitness implements Component {
             }
         } else if (envelope.getWitness().hasRequest()) {
             answerRequest(sender, envelope.getWitness().getRequest());
+        } else if (envelope.getWitness().hasSurveyRequest()) {
+            sender.send(Envelope.newBuilder()
+                    .setWitness(WitnessMessage.newBuilder().setSurveyReply(record))
+                    .build());
         }
     }
 

@@ -12,7 +12,8 @@ record ReplicaContext(
         BackgroundExecutor background,
         RuleTable table,
         BlobTransfers blobs,
-        VersionHandover handover) {
+        VersionHandover handover,
+        CatalogRecovery recovery) {
     EventLoop getLoop() {
         return node.loop();
     }
@@ -23,7 +24,7 @@ record ReplicaContext(
 
     /** Returns whether the state has every change that was committed before this process started. */
     boolean isCurrent() {
-        return log.getUnreadyReason() == null && getState().topology().getEpoch() > 0;
+        return log.getUnreadyReason() == null && recovery.isFinished();
     }
 
     boolean isLeader() {

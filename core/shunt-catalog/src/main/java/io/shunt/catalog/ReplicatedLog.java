@@ -28,6 +28,11 @@ public interface ReplicatedLog extends Component {
      */
     void append(ByteString command, Consumer<Boolean> onFinished);
 
+    /** Returns whether the operator has overridden the check of this replica's disk, so that entries may be lost. */
+    default boolean isDiskTrusted() {
+        return false;
+    }
+
     /** Asks the log to elect another leader, because this one is slow. The log may ignore the request. */
     default void stepDown() {}
 

@@ -26,6 +26,10 @@ final class Request {
         return forwarded.getAuthor();
     }
 
+    ByteString getTokenHash() {
+        return forwarded.getTokenHash();
+    }
+
     long getPinnedVersion() {
         return forwarded.getPinnedVersion();
     }

@@ -6,6 +6,8 @@ import io.shunt.api.ShuntException;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Failures;
+import io.shunt.protocol.Tokens;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogRequest;
@@ -52,7 +54,8 @@ final class RequestEvaluator {
                 case RESTORE_BACKUP_PAGE -> restoreBackupPage(state, request);
                 case ADD_MEMBER, SET_DRAINING, REMOVE_MEMBER, REPLACE_MEMBER, CREATE_TOKEN, REVOKE_TOKEN ->
                     changeTopology(state, request);
-                case KIND_NOT_SET -> throw ShuntException.invalidArgument("unknown catalog request kind");
+                case GET_ACTIVE_VERSION, KIND_NOT_SET ->
+                    throw ShuntException.invalidArgument("unknown catalog request kind");
             };
         } catch (ShuntException e) {
             return respond(CatalogResponse.newBuilder().setFailure(Failures.fromException(e)));
@@ -62,7 +65,10 @@ final class RequestEvaluator {
     private Decision changeRules(CatalogState state, Request request) {
         StoredVersion original = state.findVersion(request.getKey());
         if (original == null || state.restoring()) {
-            return append(RuleChanges.createCommand(state, table, request, clock.wallTimeMillis()));
+            CatalogCommand.Builder command = RuleChanges.createCommand(state, table, request, clock.wallTimeMillis());
+            Lineages.assignNextVersion(
+                    command.getVersionsBuilder(0).getInfoBuilder(), state.headVersion(), state.topology());
+            return append(state, request, command);
         }
         long version = original.getInfo().getVersion();
         if (!original.getRequestHash().equals(request.getContentHash())) {
@@ -84,19 +90,25 @@ final class RequestEvaluator {
         String subject = TopologyChanges.describeSubject(request.getHeader());
         state.recentChanges().checkUnchangedSince(request.getBaseEpoch(), subject);
         ClusterState topology = TopologyChanges.apply(state.topology(), request.getHeader());
-        return append(CatalogState.createCommand()
-                .setTopology(topology)
-                .setTopologyChange(TopologyChangeRecord.newBuilder()
-                        .setRequestId(request.getId())
-                        .setEpoch(topology.getEpoch())
-                        .setSubject(subject)));
+        return append(
+                state,
+                request,
+                CatalogState.createCommand()
+                        .setTopology(topology)
+                        .setTopologyChange(TopologyChangeRecord.newBuilder()
+                                .setRequestId(request.getId())
+                                .setEpoch(topology.getEpoch())
+                                .setSubject(subject)));
     }
 
-    private static Decision restoreBackupPage(CatalogState state, Request request) {
-        CatalogCommand.Builder command =
-                Backups.createRestoreCommand(state, CatalogCodec.parse(BackupPage.parser(), request.getPayload()));
+    private Decision restoreBackupPage(CatalogState state, Request request) {
+        CatalogCommand.Builder command = Backups.createRestoreCommand(
+                state,
+                request.getHeader().getRestoreBackupPage(),
+                CatalogCodec.parse(BackupPage.parser(), request.getPayload()),
+                clock.wallTimeMillis());
         return command.getVersionsCount() > 0
-                ? append(command)
+                ? append(state, request, command)
                 : respond(CatalogResponse.newBuilder().setVersion(state.activeVersion()));
     }
 
@@ -106,6 +118,7 @@ final class RequestEvaluator {
         if (version < 1 || version > pinnedVersion) {
             throw ShuntException.invalidArgument("version=%d, expected 1 to %d".formatted(version, pinnedVersion));
         }
+        state.checkNotSkipped(version);
         return CatalogResponse.newBuilder()
                 .setVersion(version)
                 .setPayload(table.getTable(state, version).encode(state).rules());
@@ -120,9 +133,9 @@ final class RequestEvaluator {
         long before = request.getBeforeVersion();
         VersionList.Builder history = VersionList.newBuilder().setCaller(caller);
         long version = before > 0 ? Math.min(before - 1, pinnedVersion) : pinnedVersion;
-        for (; version >= 1 && history.getVersionsCount() < limit; version--) {
-            history.addVersions(state.getVersion(version).getInfo());
-        }
+        state.listVersions(0, version).reversed().stream()
+                .limit(limit)
+                .forEach(stored -> history.addVersions(stored.getInfo()));
         return CatalogResponse.newBuilder().setHistory(history);
     }
 
@@ -137,7 +150,7 @@ final class RequestEvaluator {
         long afterVersion = request.getHeader().getGetBackupPage().getAfterVersion();
         BackupPage page = Backups.createPage(state, afterVersion, request.getPinnedVersion());
         return CatalogResponse.newBuilder()
-                .setVersion(afterVersion + page.getVersionsCount())
+                .setVersion(page.getVersionsList().getLast().getInfo().getVersion())
                 .setPayload(page.toByteString());
     }
 
@@ -151,7 +164,10 @@ final class RequestEvaluator {
         return new Decision.Respond(response.build());
     }
 
-    private static Decision append(CatalogCommand.Builder command) {
-        return new Decision.Append(command.build().toByteString());
+    /** The base epoch voids the command if a revocation precedes it in the log. */
+    private static Decision append(CatalogState state, Request request, CatalogCommand.Builder command) {
+        Tokens.requireGrant(new Topology(state.topology()), request.getTokenHash());
+        return new Decision.Append(
+                command.setBaseEpoch(state.topology().getEpoch()).build().toByteString());
     }
 }

@@ -12,11 +12,14 @@ import io.shunt.protocol.Failures;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.TokenLease;
+import io.shunt.protocol.Tokens;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ForwardedReply;
 import io.shunt.protocol.wire.ForwardedRequest;
+import io.shunt.protocol.wire.TokenGrant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +59,7 @@ final class RequestForwarder {
         preferredReplicaId = replicaIds.get(loop.random().nextInt(replicaIds.size()));
     }
 
-    void forward(CatalogRequest request, String author, long timeoutNanos, Consumer<CatalogResponse> onResponse) {
+    void forward(CatalogRequest request, TokenGrant grant, long timeoutNanos, Consumer<CatalogResponse> onResponse) {
         if (callById.size() >= MAX_CALL_COUNT
                 || (payloadBytes > 0 && payloadBytes + request.getPayload().size() > Limits.MAX_REQUEST_BYTES)) {
             String message =
@@ -70,7 +73,7 @@ final class RequestForwarder {
         callById.put(call.id, call);
         payloadBytes += request.getPayload().size();
         call.recordProgress();
-        call.step = pinner.startRound(pin -> call.start(author, pin));
+        call.step = pinner.startRound(pin -> call.start(grant, pin));
     }
 
     void onReply(Peer sender, ForwardedReply reply) {
@@ -115,11 +118,24 @@ final class RequestForwarder {
             deadlineNanos = loop.nanoTime() + timeoutNanos;
         }
 
-        void start(String author, Pin pin) {
+        void start(TokenGrant grant, Pin pin) {
+            if (pin.topology().findGrant(grant.getTokenHash()) == null) {
+                finish(CatalogResponse.newBuilder()
+                        .setFailure(Failures.fromException(Tokens.createUnknownTokenError()))
+                        .build());
+                return;
+            }
+            if (request.hasGetActiveVersion()) {
+                finish(CatalogResponse.newBuilder()
+                        .setVersion(pin.ruleVersion())
+                        .build());
+                return;
+            }
             forwarded
                     .setId(id)
                     .setRequest(request.toBuilder().clearPayload())
-                    .setAuthor(author)
+                    .setAuthor(grant.getName())
+                    .setTokenHash(grant.getTokenHash())
                     .setPinnedVersion(pin.ruleVersion())
                     .setPinnedEpoch(pin.topology().getEpoch());
             isSent = true;
@@ -166,7 +182,7 @@ final class RequestForwarder {
             CatalogResponse response = reply.getResponse();
             if (CatalogCodec.isWrite(request)) {
                 preferredReplicaId = sender.getId();
-                step = pinner.startWriteBack(reply.getPosition(), _ -> finish(response));
+                step = pinner.startWriteBack(reply.getPosition(), _ -> acknowledgeWrite(response));
                 return;
             }
             responseBytes = reply.getPayload().getSize();
@@ -193,6 +209,15 @@ final class RequestForwarder {
                             poll();
                         }
                     });
+        }
+
+        void acknowledgeWrite(CatalogResponse response) {
+            if (CatalogCodec.changesTokens(request)) {
+                recordProgress();
+                step = loop.schedule(TokenLease.EXPIRY_WAIT_NANOS, () -> finish(response));
+            } else {
+                finish(response);
+            }
         }
 
         void recordProgress() {

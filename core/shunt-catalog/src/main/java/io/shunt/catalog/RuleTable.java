@@ -3,6 +3,7 @@ package io.shunt.catalog;
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.wire.RuleDelta;
+import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionId;
 import java.util.Collection;
 import java.util.List;
@@ -92,7 +93,11 @@ final class RuleTable {
 
     private void advanceTo(CatalogState state, long targetVersion) {
         if (version < targetVersion) {
-            advance(state, targetVersion - 1, /* isReplay= */ false);
+            advance(
+                    state,
+                    CatalogCodec.getPreviousVersion(
+                            state.getVersion(targetVersion).getInfo()),
+                    /* isReplay= */ false);
             predecessor = copy();
             advance(state, targetVersion, /* isReplay= */ false);
         }
@@ -100,9 +105,10 @@ final class RuleTable {
 
     /** A replay lets the overlay grow with the rule count, so that its time is linear in the size of the history. */
     private void advance(CatalogState state, long targetVersion, boolean isReplay) {
-        for (; version < targetVersion; version++) {
+        for (StoredVersion stored : state.listVersions(version, targetVersion)) {
+            version = stored.getInfo().getVersion();
             encoded = null;
-            ByteString encodedDelta = state.getVersion(version + 1).getDelta();
+            ByteString encodedDelta = stored.getDelta();
             RuleDelta delta = CatalogCodec.parse(RuleDelta.parser(), encodedDelta);
             int maxOverlaySize =
                     Math.max(MAX_OVERLAY_SIZE, isReplay ? base.getIds().size() / 4 : 0);

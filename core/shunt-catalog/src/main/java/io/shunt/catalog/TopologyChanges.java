@@ -62,6 +62,7 @@ final class TopologyChanges {
 
     private void addMember(Member member) {
         if (topology.getMembersList().contains(member)) {
+            placeNewStations(topology);
             return;
         }
         checkName("id", member.getId(), Topology.NAME_PATTERN);
@@ -77,6 +78,11 @@ final class TopologyChanges {
                 "role=%s cannot be added; a dead catalog replica is replaced under its id",
                 role);
         topology.addMembers(member);
+        placeNewStations(topology);
+    }
+
+    /** Gives a replica group to each intake node that has none. */
+    static void placeNewStations(ClusterState.Builder topology) {
         List<ReplicaGroup> groups = ReplicaPlacement.addGroups(topology.getMembersList(), topology.getGroupsList());
         topology.clearGroups().addAllGroups(groups);
     }
@@ -148,7 +154,7 @@ final class TopologyChanges {
         topology.clearTokens().addAllTokens(remaining);
     }
 
-    static boolean isSameToken(TokenGrant left, TokenGrant right) {
+    private static boolean isSameToken(TokenGrant left, TokenGrant right) {
         return left.getName().equals(right.getName()) || left.getTokenHash().equals(right.getTokenHash());
     }
 

@@ -14,7 +14,7 @@ import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends a join worker the deltas that follow its newest version, or the whole active version if it is far behind. */
+/** Sends a join worker the deltas that follow its newest version, or a whole version if it is far behind or at a gap. */
 final class VersionServer {
     /** One fetch is answered with up to this many deltas, so that the delays of a slow link do not add up. */
     static final int MAX_OFFER_COUNT = 8;
@@ -38,14 +38,17 @@ final class VersionServer {
             return;
         }
         long lag = state.activeVersion() - version;
-        if (held.getContentHash().equals(state.getContentHash(version)) && lag <= (version == 0 ? 1 : MAX_DELTA_LAG)) {
+        if (state.hasVersion(version)
+                && state.hasVersion(version + 1)
+                && held.getContentHash().equals(state.getContentHash(version))
+                && lag <= (version == 0 ? 1 : MAX_DELTA_LAG)) {
             long lastVersion = Math.min(state.getPublishedVersion(), version + MAX_OFFER_COUNT);
-            for (long next = version + 1; next <= lastVersion; next++) {
+            for (long next = version + 1; next <= lastVersion && state.hasVersion(next); next++) {
                 send(worker, offerDelta(state.getVersion(next), held.getCompiledFormat()));
             }
-        } else if (lag > 0) {
+        } else if (selectFullVersion(state) > version) {
             if (waitingWorkerById.isEmpty()) {
-                replica.background().submit(this::encodeActiveVersion, this::sendFullVersion, exception -> {
+                replica.background().submit(this::encodeFullVersion, this::sendFullVersion, exception -> {
                     LOG.error("cannot encode the active rule version", exception);
                     waitingWorkerById.clear();
                 });
@@ -68,9 +71,15 @@ final class VersionServer {
         return transfer.setDelta(offer(hash, stored.getDelta()));
     }
 
-    private RuleTable.Encoded encodeActiveVersion() {
+    /** Returns the active version, or a later one that no delta leads to. */
+    private static long selectFullVersion(CatalogState state) {
+        long firstAboveFloor = state.topology().getLineage().getVersionFloor() + 1;
+        return Math.max(state.activeVersion(), state.hasVersion(firstAboveFloor) ? firstAboveFloor : 0);
+    }
+
+    private RuleTable.Encoded encodeFullVersion() {
         CatalogState state = replica.getState();
-        return replica.table().getTable(state, state.activeVersion()).encode(state);
+        return replica.table().getTable(state, selectFullVersion(state)).encode(state);
     }
 
     private void sendFullVersion(RuleTable.Encoded encoded) {

@@ -14,6 +14,7 @@ import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetBackupPage;
+import io.shunt.protocol.wire.RestoreOptions;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import java.time.Duration;
@@ -23,6 +24,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 class BackupTest {
+    private static final RestoreOptions WITHOUT_SURVIVORS = RestoreOptions.newBuilder()
+            .setVersionFloor(3)
+            .setNewToken(TestCluster.ADMIN)
+            .build();
     private static final TokenGrant GRANT = createGrant("belt", TokenRole.CONTROLLER);
     private static final CatalogRequest KEYED_CHANGE =
             editOptions(createUpsert("ivory"), options -> options.setIdempotencyKey("key"));
@@ -56,16 +61,16 @@ class BackupTest {
     }
 
     @Test
-    void restoresVersionsKeysAndTokens() {
+    void restoresVersionsAndKeysButNoTokens() {
         PAGES.forEach(page -> cluster.callSuccessfully(createRestore(page)));
 
         Pin pin = cluster.pin("coordinator-1");
         assertThat(pin.ruleVersion()).isEqualTo(3);
         assertThat(pin.contentHash()).isEqualTo(originalPin.contentHash());
-        assertThat(pin.topology().findGrant(GRANT.getTokenHash())).isEqualTo(GRANT);
+        assertThat(pin.topology().findGrant(GRANT.getTokenHash())).isNull();
         assertThat(cluster.callSuccessfully(KEYED_CHANGE).getVersion()).isEqualTo(1);
         cluster.runUntil(() -> cluster.workerById.get("rule-0").findMatcher(3, pin.contentHash()) != null);
-        assertThat(cluster.upsert("next")).isEqualTo(4);
+        assertThat(cluster.upsert("next")).isEqualTo(1_004);
     }
 
     @Test
@@ -96,14 +101,14 @@ class BackupTest {
         cluster.assertRefused(createRestore(corrupt.build().toByteString()), ErrorCode.INVALID_ARGUMENT, "version=2");
         cluster.assertRefused(createRestore(PAGES.getLast()), ErrorCode.INVALID_ARGUMENT, "does not follow version 0");
         cluster.assertRefused(
-                createRestore(page.toBuilder().setFormatVersion(2).build().toByteString()),
+                createRestore(page.toBuilder().setFormatVersion(99).build().toByteString()),
                 ErrorCode.INVALID_ARGUMENT,
-                "format_version=2");
+                "format_version=99");
     }
 
     private static CatalogRequest createRestore(ByteString page) {
         return CatalogRequest.newBuilder()
-                .setRestoreBackupPage(true)
+                .setRestoreBackupPage(WITHOUT_SURVIVORS)
                 .setPayload(page)
                 .build();
     }

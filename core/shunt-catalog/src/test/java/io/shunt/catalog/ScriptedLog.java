@@ -33,6 +33,7 @@ final class ScriptedLog implements ReplicatedLog {
         final List<ByteString> commands = new ArrayList<>();
         final Map<String, ScriptedLog> logById = new TreeMap<>();
         String leaderId = "catalog-0";
+        List<String> trustedIds = List.of();
 
         void setLeader(String nodeId) {
             leaderId = nodeId;
@@ -90,6 +91,11 @@ final class ScriptedLog implements ReplicatedLog {
         callbackByIndex.put(shared.commands.size(), onFinished);
         shared.commands.add(command);
         shared.logById.values().forEach(ScriptedLog::scheduleApply);
+    }
+
+    @Override
+    public boolean isDiskTrusted() {
+        return shared.trustedIds.contains(context.nodeId());
     }
 
     @Override

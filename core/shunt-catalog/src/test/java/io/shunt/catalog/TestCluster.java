@@ -32,11 +32,15 @@ import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.VirtualScheduler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -55,12 +59,14 @@ final class TestCluster {
     final Map<String, Topology> topologyById = new TreeMap<>();
     final Map<String, RuleSubscription> workerById = new TreeMap<>();
     final Map<String, CatalogClient> clientById = new TreeMap<>();
+    final Map<String, WitnessStore> witnessStoreById = new TreeMap<>();
     final ClusterState.Builder clusterFile =
             ClusterState.newBuilder().addScorerNames("risk").addTokens(ADMIN);
 
     /** What the pins of this class request. */
     long handoverNanos;
 
+    private final Set<TokenGrant> usedGrants = new HashSet<>(Set.of(ADMIN));
     private final Map<ByteString, RuleIndex> indexByHash = new HashMap<>();
     private final IndexCache indexCache = (hash, build) -> indexByHash.computeIfAbsent(hash, _ -> build.get());
 
@@ -123,7 +129,7 @@ final class TestCluster {
                 .forEach(index -> clusterFile.addMembers(createMember(prefix + "-" + index, role, index)));
     }
 
-    /** Starts a node with no state, from the cluster file. */
+    /** Starts a node with no state but its witness record, from the cluster file. */
     void start(String nodeId) {
         Topology initial = new Topology(clusterFile.build());
         SimulatedNode node = network.addNode(nodeId);
@@ -147,6 +153,9 @@ final class TestCluster {
             }
             default -> components.add(new TopologySubscription(context, onTopology));
         }
+        if (role != NodeRole.CATALOG) {
+            components.add(createWitness(context));
+        }
         if (role == NodeRole.RULE) {
             workerById.put(nodeId, new RuleSubscription(context, background, indexCache));
             components.add(workerById.get(nodeId));
@@ -154,6 +163,17 @@ final class TestCluster {
         nodeById.put(nodeId, node);
         onTopology.accept(initial);
         node.start(components.toArray(Component[]::new));
+    }
+
+    private CatalogWitness createWitness(NodeContext context) {
+        try {
+            return new CatalogWitness(
+                    context.loop(),
+                    witnessStoreById.computeIfAbsent(context.nodeId(), _ -> new WitnessStore.InMemory()),
+                    new SimulatedBackgroundExecutor((SimulatedEventLoop) context.loop(), () -> 100_000));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     void restart(String nodeId) {
@@ -183,7 +203,11 @@ final class TestCluster {
         return await(startPin(coordinatorId));
     }
 
+    /** The first use of a token creates it. */
     CompletableFuture<CatalogResponse> startCall(String coordinatorId, CatalogRequest request, TokenGrant grant) {
+        if (usedGrants.add(grant)) {
+            callSuccessfully(CatalogRequest.newBuilder().setCreateToken(grant).build());
+        }
         CompletableFuture<CatalogResponse> response = new CompletableFuture<>();
         getLoop(coordinatorId)
                 .execute(() ->

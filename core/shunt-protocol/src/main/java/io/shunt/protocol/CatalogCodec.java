@@ -14,6 +14,7 @@ import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.RuleRecord;
+import io.shunt.protocol.wire.VersionInfo;
 import java.util.AbstractList;
 import java.util.List;
 
@@ -27,6 +28,10 @@ public final class CatalogCodec {
         return request.hasChangeRules() || request.hasRestoreBackupPage() || isTopologyChange(request);
     }
 
+    public static boolean changesTokens(CatalogRequest request) {
+        return request.hasCreateToken() || request.hasRevokeToken() || request.hasRestoreBackupPage();
+    }
+
     public static boolean isTopologyChange(CatalogRequest request) {
         return switch (request.getKindCase()) {
             case ADD_MEMBER, SET_DRAINING, REMOVE_MEMBER, REPLACE_MEMBER, CREATE_TOKEN, REVOKE_TOKEN -> true;
@@ -36,8 +41,14 @@ public final class CatalogCodec {
                     GET_HISTORY,
                     GET_TOPOLOGY,
                     GET_BACKUP_PAGE,
+                    GET_ACTIVE_VERSION,
                     KIND_NOT_SET -> false;
         };
+    }
+
+    /** Returns the version that {@code info} changed, or 0 if it is the first. */
+    public static long getPreviousVersion(VersionInfo info) {
+        return info.getVersion() - info.getSkippedVersionCount() - 1;
     }
 
     public static CatalogRequest encodeChange(RuleChange change) {

@@ -1,6 +1,9 @@
 package io.shunt.protocol;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.wire.TokenGrant;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
@@ -19,5 +22,18 @@ public final class Tokens {
 
     public static ByteString hashToken(String token) {
         return Sha256.hash(ByteString.copyFromUtf8(token));
+    }
+
+    /** Throws {@code UNAUTHENTICATED} if {@code topology} has no token with {@code tokenHash}. */
+    public static TokenGrant requireGrant(Topology topology, ByteString tokenHash) {
+        TokenGrant grant = topology.findGrant(tokenHash);
+        if (grant == null) {
+            throw createUnknownTokenError();
+        }
+        return grant;
+    }
+
+    public static ShuntException createUnknownTokenError() {
+        return new ShuntException(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked");
     }
 }

@@ -2,16 +2,22 @@ package io.shunt.transport;
 
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.wire.HandshakeMessage;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
 
 /** A client's side of the handshake: it sends its token, and the coordinator accepts or refuses it. */
-record ClientHandshake(String peerId, String token) implements Handshake {
+record ClientHandshake(String peerId, String token, RevokedCertificates revoked) implements Handshake {
     @Override
     public String getPeerId() {
         return peerId;
     }
 
     @Override
-    public void start(Connection connection) {
+    public void start(Connection connection) throws SSLException {
+        SSLSession session = connection.findTlsSession();
+        if (session != null) {
+            revoked.verifyPeer(session);
+        }
         connection.sendHandshake(Handshake.createMessage().setToken(token).build());
     }
 

@@ -12,6 +12,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Peer;
@@ -137,8 +138,17 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     }
 
     @Override
-    public void channelActive(ChannelHandlerContext context) {
-        handshake.start(this);
+    public void channelActive(ChannelHandlerContext context) throws SSLException {
+        if (findTlsSession() == null) {
+            handshake.start(this);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLException {
+        if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
+            handshake.start(this);
+        }
     }
 
     @Override

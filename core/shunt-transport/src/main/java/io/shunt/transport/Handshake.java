@@ -18,8 +18,8 @@ interface Handshake {
         return null;
     }
 
-    /** Called when the socket is connected. */
-    default void start(Connection connection) {}
+    /** Called when the socket is connected and, under TLS, the peer's certificate is known. */
+    default void start(Connection connection) throws SSLException {}
 
     /** Handles one message, calls {@link Connection#establish} after the last, and throws to close the connection. */
     void onMessage(Connection connection, HandshakeMessage message) throws GeneralSecurityException, SSLException;

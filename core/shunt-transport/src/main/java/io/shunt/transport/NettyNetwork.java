@@ -56,7 +56,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
     static NettyNetwork createForNode(NetworkContext context, NodeCredentials credentials) {
         ClusterKey key = new ClusterKey(credentials.clusterSecret());
-        RevokedCertificates revoked = RevokedCertificates.read(credentials.tls());
+        var revoked = RevokedCertificates.openForNode(credentials);
         SslContext tls = credentials.tls() == null ? null : TlsContexts.createForNodeConnector(credentials.tls());
         return new NettyNetwork(
                 context,
@@ -80,9 +80,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
                     "token has length=%d, expected at most %d".formatted(token.length(), MAX_TOKEN_LENGTH));
         }
         SslContext tls = caCertificate == null ? null : TlsContexts.createForClientConnector(caCertificate);
+        var revoked = new RevokedCertificates(caCertificate);
         return new NettyNetwork(
                 NetworkContext.create(loop, metrics, null, getBufferLimitBytes()),
-                new OutboundPeer.Connector(peerId -> new ClientHandshake(peerId, token), tls, true),
+                new OutboundPeer.Connector(peerId -> new ClientHandshake(peerId, token, revoked), tls, true),
                 null);
     }
 
@@ -100,7 +101,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     public int listenForNodes(String address) {
         NodeCredentials node = requireCredentials();
         ClusterKey key = new ClusterKey(node.clusterSecret());
-        RevokedCertificates revoked = RevokedCertificates.read(node.tls());
+        var revoked = RevokedCertificates.openForNode(node);
         SslContext tls = node.tls() == null ? null : TlsContexts.createForNodeListener(node.tls());
         return listen(address, tls, _ -> NodeHandshake.createForListener(key, revoked, node.nodeId()));
     }
@@ -108,7 +109,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
     /**
      * Accepts clients at {@code host:port}, and returns the port. It blocks, so the event loop must not call it.
      *
-     * @param isTokenHashKnown runs on the event loop, with the SHA-256 hash of the token in each handshake
+     * @param isTokenHashKnown runs on the event loop, with the SHA-256 hash of the token in each handshake; it may
+     *     throw a {@code ShuntException}, which the client receives
      */
     public int listenForClients(String address, Predicate<ByteString> isTokenHashKnown) {
         TlsFiles files = requireCredentials().tls();

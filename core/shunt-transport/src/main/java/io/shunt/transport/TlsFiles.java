@@ -14,8 +14,12 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
                 directory.resolve(nodeId + ".key"));
     }
 
-    /** Returns the optional PEM file of the certificates that nodes refuse. */
     public Path getRevocationFile() {
+        return locateRevocationFile(caCertificate);
+    }
+
+    /** Returns the optional PEM file of the certificates that nodes and clients refuse. */
+    static Path locateRevocationFile(Path caCertificate) {
         return caCertificate.resolveSibling("ca.revoked");
     }
 }

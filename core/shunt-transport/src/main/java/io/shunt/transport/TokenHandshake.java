@@ -2,8 +2,10 @@ package io.shunt.transport;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Sha256;
+import io.shunt.protocol.Tokens;
 import io.shunt.protocol.wire.HandshakeMessage;
 import java.util.function.Predicate;
 
@@ -33,11 +35,17 @@ final class TokenHandshake implements Handshake {
         tokenHash = Sha256.hash(message.getTokenBytes());
         if (message.getProtocolVersion() != PROTOCOL_VERSION) {
             connection.refuse(Failures.create(ErrorCode.INVALID_ARGUMENT, Handshake.describeVersionMismatch(message)));
-        } else if (!isTokenHashKnown.test(tokenHash)) {
-            connection.refuse(Failures.create(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked"));
-        } else {
-            connection.sendHandshake(Handshake.createMessage().build());
-            connection.establish();
+            return;
         }
+        try {
+            if (!isTokenHashKnown.test(tokenHash)) {
+                throw Tokens.createUnknownTokenError();
+            }
+        } catch (ShuntException e) {
+            connection.refuse(Failures.fromException(e));
+            return;
+        }
+        connection.sendHandshake(Handshake.createMessage().build());
+        connection.establish();
     }
 }

@@ -29,6 +29,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -222,12 +223,26 @@ class AuthenticationTest {
     }
 
     @Test
+    void runningClientWithholdsTokenFromRevokedCoordinator() throws IOException {
+        TestProcess lostNode = startTlsNode("b", "b", directory);
+        TestProcess client = processes.startClient(TOKEN, directory.resolve("ca.pem"));
+        List<ByteString> receivedTokenHashes = new CopyOnWriteArrayList<>();
+        client.setPort("b", lostNode.network.listenForClients(ANY_PORT, receivedTokenHashes::add));
+
+        CertificateAuthority.openOrCreate(directory).revoke("b");
+        client.send("b", createPing(1));
+
+        assertThat(takeRefusal(client)).endsWith("the certificate of CN=b is revoked");
+        assertThat(receivedTokenHashes).isEmpty();
+    }
+
+    @Test
     void refusesToStartWithMalformedRevocationFile() throws IOException {
         TlsFiles files = CertificateAuthority.openOrCreate(directory).issue("a", List.of());
         Files.writeString(
                 files.getRevocationFile(), Files.readString(files.certificate()).substring(0, 200));
 
-        assertThatThrownBy(() -> RevokedCertificates.read(files)).hasMessageContaining("ca.revoked");
+        assertThatThrownBy(() -> new RevokedCertificates(files.caCertificate())).hasMessageContaining("ca.revoked");
     }
 
     @Test

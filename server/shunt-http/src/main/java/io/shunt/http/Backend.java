@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What an {@link HttpServer} sends its requests to. The server's threads call it, so it must not block. */
 public interface Backend {
-    /** Returns the same client for every call with the hash of a valid token, and null for any other hash. */
+    /**
+     * Returns the same client for every call with the hash of a valid token, and null for any other hash. Throws
+     * {@code CATALOG_UNAVAILABLE} if it cannot tell.
+     */
     @Nullable
     ShuntClient findClient(ByteString tokenHash);
 

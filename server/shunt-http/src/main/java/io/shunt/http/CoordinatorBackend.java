@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,13 +30,19 @@ public final class CoordinatorBackend implements Backend, Component {
     private final Metrics metrics;
     private final Component coordinator;
     private final Supplier<@Nullable String> unreadyReason;
+    private final Predicate<ByteString> isTokenKnown;
     private volatile Map<ByteString, Caller> callerByTokenHash = Map.of();
 
     private record Caller(ShuntClient client, List<TokenRole> roles) {}
 
     /** Reports readiness whenever {@code unreadyReason}, which runs on the event loop, returns null. */
     public CoordinatorBackend(
-            EventLoop loop, Metrics metrics, Component coordinator, Supplier<@Nullable String> unreadyReason) {
+            EventLoop loop,
+            Metrics metrics,
+            Component coordinator,
+            Predicate<ByteString> isTokenKnown,
+            Supplier<@Nullable String> unreadyReason) {
+        this.isTokenKnown = isTokenKnown;
         this.loop = loop;
         this.metrics = metrics;
         this.coordinator = coordinator;
@@ -46,17 +53,17 @@ public final class CoordinatorBackend implements Backend, Component {
     public void onTopology(Topology topology) {
         Map<ByteString, Caller> callers = new HashMap<>();
         for (TokenGrant grant : topology.getState().getTokensList()) {
-            ShuntClient client = findClient(grant.getTokenHash());
+            Caller previous = callerByTokenHash.get(grant.getTokenHash());
             callers.put(
                     grant.getTokenHash(),
-                    new Caller(client == null ? new Link(grant).client : client, grant.getRolesList()));
+                    new Caller(previous == null ? new Link(grant).client : previous.client(), grant.getRolesList()));
         }
         callerByTokenHash = callers;
     }
 
     @Override
     public @Nullable ShuntClient findClient(ByteString tokenHash) {
-        Caller caller = callerByTokenHash.get(tokenHash);
+        Caller caller = isTokenKnown.test(tokenHash) ? callerByTokenHash.get(tokenHash) : null;
         return caller == null ? null : caller.client();
     }
 

@@ -34,8 +34,8 @@ public final class GatewayBackend implements Backend {
 
     @Override
     public CompletableFuture<Optional<String>> checkReadiness() {
-        return client.discover(READINESS_TIMEOUT)
+        return client.getActiveVersion(READINESS_TIMEOUT)
                 .handle((_, failure) ->
-                        Optional.ofNullable(failure).map(cause -> "no coordinator answers: " + cause.getMessage()));
+                        Optional.ofNullable(failure).map(cause -> "cannot serve queries: " + cause.getMessage()));
     }
 }

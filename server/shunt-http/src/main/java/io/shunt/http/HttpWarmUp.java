@@ -49,7 +49,8 @@ public final class HttpWarmUp {
         String token = Tokens.generateToken();
         Metrics metrics = new Metrics();
         try (NettyEventLoop loop = new NettyEventLoop("http-warm-up", metrics)) {
-            CoordinatorBackend backend = new CoordinatorBackend(loop, metrics, new FixedAnswers(), () -> null);
+            CoordinatorBackend backend =
+                    new CoordinatorBackend(loop, metrics, new FixedAnswers(), _ -> true, () -> null);
             backend.onTopology(new Topology(ClusterState.newBuilder()
                     .addTokens(TokenGrant.newBuilder().setTokenHash(Tokens.hashToken(token)))
                     .build()));

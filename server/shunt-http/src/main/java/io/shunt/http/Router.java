@@ -13,6 +13,7 @@ import io.shunt.api.ShuntException;
 import io.shunt.client.ShuntClient;
 import io.shunt.protocol.RequestRates;
 import io.shunt.protocol.Sha256;
+import io.shunt.protocol.Tokens;
 import io.shunt.protocol.wire.TokenRole;
 import java.net.URI;
 import java.util.List;
@@ -117,7 +118,7 @@ final class Router {
     private ShuntClient authenticate(ByteString tokenHash) {
         ShuntClient client = backend.findClient(tokenHash);
         if (client == null) {
-            throw new ShuntException(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked");
+            throw Tokens.createUnknownTokenError();
         }
         return client;
     }

@@ -42,7 +42,8 @@ final class TestServer implements AutoCloseable, Component {
 
     private final BlockingQueue<Received> inbox = new LinkedBlockingQueue<>();
     private final NettyEventLoop loop = new NettyEventLoop("test-loop", metrics);
-    private final CoordinatorBackend backend = new CoordinatorBackend(loop, metrics, this, () -> unreadyReason);
+    private final CoordinatorBackend backend =
+            new CoordinatorBackend(loop, metrics, this, _ -> true, () -> unreadyReason);
     private final HttpServer server;
 
     TestServer(HttpLimits limits, TlsFiles tls) throws IOException {

@@ -6,6 +6,7 @@ import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.node.config.MemberConfig;
+import io.shunt.node.config.TokenConfig;
 import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.Tokens;
 import io.shunt.protocol.wire.NodeRole;
@@ -106,8 +107,17 @@ public final class ClusterDirectory {
                 .toList());
     }
 
+    void replaceToken(String token) throws IOException {
+        DurableFiles.replace(file.getAdminTokenFile(), token + "\n");
+        saveConfig(getConfig().withTokens(List.of(TokenConfig.createAdmin(token))));
+    }
+
     private void saveMembers(List<MemberConfig> members) throws IOException {
-        var updated = new ClusterFile(file.path(), getConfig().withMembers(members));
+        saveConfig(getConfig().withMembers(members));
+    }
+
+    private void saveConfig(ClusterConfig config) throws IOException {
+        var updated = new ClusterFile(file.path(), config);
         Secrets.createMissing(updated);
         DurableFiles.replace(updated.path(), ClusterFile.formatYaml(updated.config()));
         file = updated;

@@ -245,6 +245,15 @@ public final class LocalCluster implements AutoCloseable {
         });
     }
 
+    /** Records that {@code token} has replaced every token of the cluster. */
+    public void replaceToken(String token) throws IOException {
+        FileLocks.callLocked(directory.getLockFile(), () -> {
+            directory.replaceToken(token);
+            writeEntries(readEntries());
+            return token;
+        });
+    }
+
     /** Returns the nodes that are still running after {@code timeout}. */
     private List<String> signalAndWait(Collection<String> nodeIds, Consumer<ProcessHandle> signal, Duration timeout)
             throws IOException, InterruptedException {

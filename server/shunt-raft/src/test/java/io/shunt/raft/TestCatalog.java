@@ -54,7 +54,8 @@ final class TestCatalog implements AutoCloseable {
             .build();
 
     private final Path root;
-    private final ClusterState.Builder clusterFile = ClusterState.newBuilder().addScorerNames("risk");
+    private final ClusterState.Builder clusterFile =
+            ClusterState.newBuilder().addScorerNames("risk").addTokens(GRANT);
     private final Map<Integer, Replica> replicaByIndex = new ConcurrentSkipListMap<>();
     private final List<Replica> replacedReplicas = new ArrayList<>();
     private final List<Socket> portReservations = new ArrayList<>();

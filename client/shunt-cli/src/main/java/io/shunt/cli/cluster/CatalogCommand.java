@@ -1,27 +1,34 @@
 package io.shunt.cli.cluster;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ShuntClient;
+import io.shunt.launcher.LocalCluster;
+import io.shunt.node.config.TokenConfig;
 import io.shunt.protocol.DurableFiles;
+import io.shunt.protocol.Tokens;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetBackupPage;
+import io.shunt.protocol.wire.RestoreOptions;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -43,7 +50,7 @@ public final class CatalogCommand {
         try (ShuntClient client = connection.createClient()) {
             DurableFiles.replace(file, temporaryFile -> version.set(writePages(client, temporaryFile)));
         }
-        spec.commandLine().getOut().println("Wrote the catalog up to version " + version + " to " + file);
+        getOut().println("Wrote the catalog up to version " + version + " to " + file);
     }
 
     /** Returns the backup's newest version. */
@@ -64,47 +71,125 @@ public final class CatalogCommand {
         }
     }
 
-    @Command(name = "restore", description = "Restores a backup into a catalog that has no rule version yet.")
-    void restoreBackup(@Parameters(paramLabel = "FILE") Path file, @Mixin ConnectionOptions connection)
+    @Command(
+            name = "restore",
+            description = {
+                "Restores a backup into a catalog that has no rule version yet.",
+                "Stations, tokens and the highest version come from the surviving nodes. If none survive, pass --version-floor."
+            })
+    void restoreBackup(
+            @Parameters(paramLabel = "FILE") Path file,
+            @Mixin ConnectionOptions connection,
+            @Option(
+                            names = "--version-floor",
+                            paramLabel = "N",
+                            description =
+                                    "At least the highest version that the backup's cluster ever published. It also replaces every token with a new admin token.")
+                    @Nullable
+                    Long versionFloor,
+            @Option(
+                            names = "--new-token-file",
+                            paramLabel = "FILE",
+                            description =
+                                    "With --version-floor: the file to create for the new token. With --dir, the default replaces the directory's token.")
+                    @Nullable
+                    Path newTokenFile)
             throws IOException {
         // The first pass refuses a truncated file before anything changes.
         long backupVersion = readPages(file, _ -> {});
+        Path directory = connection.getDirectory();
+        if (versionFloor == null) {
+            if (newTokenFile != null) {
+                throw new IllegalArgumentException("--new-token-file needs --version-floor");
+            }
+            restorePages(file, backupVersion, connection, RestoreOptions.newBuilder());
+        } else if (newTokenFile != null) {
+            restoreWithNewToken(file, backupVersion, connection, versionFloor, newTokenFile);
+            getOut().println("Every token is revoked. The new admin token is in " + newTokenFile);
+        } else if (directory != null) {
+            try (LocalCluster cluster = ClusterCommand.openCluster(directory)) {
+                Path tokenFile = cluster.getDirectory()
+                        .getClusterFile()
+                        .getSecretsDirectory()
+                        .resolve("new-admin.token");
+                restoreWithNewToken(file, backupVersion, connection, versionFloor, tokenFile);
+                cluster.replaceToken(Files.readString(tokenFile).strip());
+                Files.delete(tokenFile);
+                getOut().println("Every token is revoked. The new admin token is in "
+                        + cluster.getDirectory().getProcessFile());
+            }
+        } else {
+            throw new IllegalArgumentException("--version-floor needs --new-token-file or --dir");
+        }
+    }
+
+    /** The token is durable before the catalog depends on it, and its file stays unless the catalog refused it. */
+    private void restoreWithNewToken(
+            Path file, long backupVersion, ConnectionOptions connection, long versionFloor, Path tokenFile)
+            throws IOException {
+        if (Files.exists(tokenFile)) {
+            throw new IOException(tokenFile
+                    + " exists; if an interrupted restore created it, try it with --token-file before you delete it");
+        }
+        String token = Tokens.generateToken();
+        DurableFiles.replace(tokenFile, token + "\n");
+        try {
+            restorePages(
+                    file,
+                    backupVersion,
+                    connection,
+                    RestoreOptions.newBuilder()
+                            .setVersionFloor(versionFloor)
+                            .setNewToken(TokenConfig.createAdmin(token).toGrant()));
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof ShuntException refusal
+                    && refusal.getCode().getHttpStatus() < 500) {
+                Files.delete(tokenFile);
+            }
+            throw e;
+        }
+    }
+
+    private void restorePages(
+            Path file, long backupVersion, ConnectionOptions connection, RestoreOptions.Builder options)
+            throws IOException {
+        var activeVersion = new AtomicLong();
         try (ShuntClient client = connection.createClient()) {
-            readPages(file, page -> restorePage(client, page, backupVersion));
+            readPages(file, page -> {
+                var request = CatalogRequest.newBuilder()
+                        .setRestoreBackupPage(options)
+                        .setPayload(page.toByteString());
+                activeVersion.set(
+                        client.callCatalog(request.build(), PAGE_TIMEOUT).join().getVersion());
+            });
+        }
+        getOut().println("Restored the catalog up to version " + backupVersion);
+        if (activeVersion.get() > backupVersion) {
+            getOut().println("Any later rule changes are lost. The backup's rules are active as version "
+                    + activeVersion);
         }
     }
 
-    private void restorePage(ShuntClient client, BackupPage page, long backupVersion) {
-        var request = CatalogRequest.newBuilder().setRestoreBackupPage(true).setPayload(page.toByteString());
-        long version = client.callCatalog(request.build(), PAGE_TIMEOUT).join().getVersion();
-        if (!page.getIsLast()) {
-            return;
-        }
-        if (version > backupVersion) {
-            throw new ShuntException(
-                    ErrorCode.VERSION_CONFLICT,
-                    "the catalog has version %d, which follows the backup; to return to the backup's rules, run: shunt rules rollback %d"
-                            .formatted(version, backupVersion));
-        }
-        spec.commandLine().getOut().println("Restored the catalog up to version " + version);
-    }
-
-    /** Returns the backup's newest version, which is its number of versions. */
+    /** Returns the backup's newest version. */
     private static long readPages(Path file, Consumer<BackupPage> onPage) throws IOException {
         try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
-            long versionCount = 0;
+
             BackupPage page;
             do {
                 page = BackupPage.parseDelimitedFrom(input);
-                if (page == null) {
+                if (page == null || page.getVersionsCount() == 0) {
                     throw new IOException(file + " ends before the last page of a backup");
                 }
                 onPage.accept(page);
-                versionCount += page.getVersionsCount();
+
             } while (!page.getIsLast());
-            return versionCount;
+            return page.getVersionsList().getLast().getInfo().getVersion();
         } catch (InvalidProtocolBufferException e) {
             throw new IOException(file + " is truncated or is not a catalog backup", e);
         }
+    }
+
+    private PrintWriter getOut() {
+        return spec.commandLine().getOut();
     }
 }

@@ -128,6 +128,26 @@ class ConsoleIT {
         browser.saveScreenshot("console-rules");
     }
 
+    @Test
+    void discardsDataOfRevokedToken() throws IOException {
+        String token = CLUSTER.run("token", "create", "former", "--role", "operator")
+                .output()
+                .strip();
+        browser.open(ApiCaller.getBaseUrl(CLUSTER, "coordinator-0"));
+        browser.submit("#token", token);
+        browser.click("nav a", "Rules");
+        browser.waitForText("#history", MARKUP);
+        browser.click("nav a", "Overview");
+        browser.waitForText("#summary", "catalog-0");
+
+        CLUSTER.run("token", "revoke", "former");
+
+        browser.waitForText("#error", "UNAUTHENTICATED");
+        assertThat(browser.countElements("#history td, #diff ins, .node")).isZero();
+        assertThat(browser.takeErrors()).allMatch(error -> error.contains("401"));
+        browser.submit("#token", CLUSTER.getDirectory().readToken());
+    }
+
     /** The status is synthetic, because the test machine cannot hold 800 processes. */
     @Test
     void showsEachOf800Nodes() throws IOException {
@@ -145,7 +165,7 @@ class ConsoleIT {
         Metrics metrics = new Metrics();
         try (NettyEventLoop loop = new NettyEventLoop("console-test", metrics)) {
             CoordinatorBackend backend =
-                    new CoordinatorBackend(loop, metrics, new StatusSource(status.build()), () -> null);
+                    new CoordinatorBackend(loop, metrics, new StatusSource(status.build()), _ -> true, () -> null);
             backend.onTopology(new Topology(ClusterState.newBuilder()
                     .addTokens(TokenGrant.newBuilder().setTokenHash(Tokens.hashToken("token")))
                     .build()));

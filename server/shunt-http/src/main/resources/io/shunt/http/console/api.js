@@ -3,18 +3,31 @@
 import {getElement} from './dom.js';
 
 const TOKEN_KEY = 'shunt-token';
+const SIGN_OUT_REASON_KEY = 'shunt-sign-out-reason';
 const TIMEOUT_MILLIS = 15_000;
 
 export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 
-/** Stores the token, or removes it if it is null, and dispatches "tokenchange" on the window. */
-export function setToken(token) {
-  if (token === null) {
-    sessionStorage.removeItem(TOKEN_KEY);
-  } else {
-    sessionStorage.setItem(TOKEN_KEY, token);
-  }
-  dispatchEvent(new Event('tokenchange'));
+export const signIn = token => sessionStorage.setItem(TOKEN_KEY, token);
+
+/** Reloads the page, which discards the data and the running requests of the token. */
+export function signOut(reason = '') {
+  sessionStorage.removeItem(TOKEN_KEY);
+  sessionStorage.setItem(SIGN_OUT_REASON_KEY, reason);
+  // The page stays on display for as long as the server does not answer the reload.
+  document.documentElement.hidden = true;
+  location.reload();
+}
+
+/** Shows, once, why the previous page signed out. */
+export function showSignOutReason() {
+  showError(sessionStorage.getItem(SIGN_OUT_REASON_KEY));
+  sessionStorage.removeItem(SIGN_OUT_REASON_KEY);
+}
+
+function showError(message) {
+  getElement('error').textContent = message;
+  getElement('error').hidden = !message;
 }
 
 /** Omits the parameters whose value is an empty string, and throws the API's error. */
@@ -25,23 +38,22 @@ export async function fetchJson(path, parameters = {}) {
     signal: AbortSignal.timeout(TIMEOUT_MILLIS),
   });
   const body = await response.json();
-  if (response.status === 401) {
-    setToken(null);
-  }
   if (!response.ok) {
-    throw new Error(`${body.error.code}: ${body.error.message}`);
+    const message = `${body.error.code}: ${body.error.message}`;
+    if (response.status === 401 && hasToken()) {
+      signOut(message);
+    }
+    throw new Error(message);
   }
   return body;
 }
 
 /** Runs action, and shows its error in the banner or clears the banner. */
 export async function reportErrors(action) {
-  const banner = getElement('error');
   try {
     await action();
-    banner.hidden = true;
+    showError('');
   } catch (error) {
-    banner.textContent = error.message;
-    banner.hidden = false;
+    showError(error.message);
   }
 }

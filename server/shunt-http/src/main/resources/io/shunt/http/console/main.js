@@ -1,6 +1,6 @@
 // Sign-in, navigation and polling.
 
-import {fetchJson, hasToken, reportErrors, setToken} from './api.js';
+import {fetchJson, hasToken, reportErrors, showSignOutReason, signIn, signOut} from './api.js';
 import {renderCharts, renderSummary} from './charts.js';
 import {formatTime, getElement} from './dom.js';
 import {renderFleet} from './fleet.js';
@@ -49,15 +49,14 @@ async function pollOverview() {
 
 getElement('sign-in').addEventListener('submit', event => {
   event.preventDefault();
-  setToken(getElement('token').value.trim());
+  signIn(getElement('token').value.trim());
   event.target.reset();
+  showView();
 });
-getElement('sign-out').addEventListener('click', () => {
-  setToken(null);
-  // A reload discards the data that the token gave access to.
-  location.reload();
-});
+getElement('sign-out').addEventListener('click', () => signOut());
 addEventListener('hashchange', showView);
-addEventListener('tokenchange', showView);
+// The browser's Back button can restore a page that an earlier token filled.
+addEventListener('pageshow', event => event.persisted && location.reload());
+showSignOutReason();
 showView();
 setTimeout(pollOverview, POLL_INTERVAL_MILLIS);

@@ -43,7 +43,7 @@ function renderHistory() {
 function selectVersion(version) {
   selectedVersion = version;
   renderHistory();
-  getElement('from-version').value = version - 1;
+  getElement('from-version').value = version - versions.find(entry => entry.version === version).skipped_version_count - 1;
   getElement('to-version').value = version;
   return compareVersions();
 }

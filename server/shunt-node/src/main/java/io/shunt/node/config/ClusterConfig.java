@@ -95,6 +95,14 @@ public record ClusterConfig(
     }
 
     public ClusterConfig withMembers(List<MemberConfig> newMembers) {
+        return copy(newMembers, tokens);
+    }
+
+    public ClusterConfig withTokens(List<TokenConfig> newTokens) {
+        return copy(members, newTokens);
+    }
+
+    private ClusterConfig copy(List<MemberConfig> newMembers, List<TokenConfig> newTokens) {
         return new ClusterConfig(
                 format,
                 tls,
@@ -106,7 +114,7 @@ public record ClusterConfig(
                 tuning,
                 newMembers,
                 replicaGroups,
-                tokens);
+                newTokens);
     }
 
     /** Returns a hash of everything that determines the scores. A stand-in's cost does not. */

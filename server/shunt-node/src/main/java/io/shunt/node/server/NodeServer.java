@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.shunt.catalog.CatalogClient;
 import io.shunt.coordinator.Coordinator;
 import io.shunt.http.CoordinatorBackend;
 import io.shunt.http.HttpServer;
@@ -15,6 +16,7 @@ import io.shunt.node.config.MemberConfig;
 import io.shunt.node.fault.FaultDecorators;
 import io.shunt.protocol.Metrics;
 import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.TokenLease;
 import io.shunt.transport.NettyEventLoop;
 import io.shunt.transport.NettyNetwork;
 import io.shunt.transport.NodeCredentials;
@@ -61,8 +63,8 @@ final class NodeServer implements AutoCloseable {
         registerProcessMetrics();
         Optional<CoordinatorBackend> httpBackend = EventLoops.call(loop, () -> {
             Optional<CoordinatorBackend> backend = assembly.findComponent(Coordinator.class)
-                    .map(coordinator -> assembly.add(
-                            new CoordinatorBackend(loop, metrics, coordinator, assembly::getUnreadyReason)));
+                    .map(coordinator -> assembly.add(new CoordinatorBackend(
+                            loop, metrics, coordinator, getTokenLease()::isTokenKnown, assembly::getUnreadyReason)));
             network.addComponent(assembly);
             assembly.start();
             return backend;
@@ -75,10 +77,12 @@ final class NodeServer implements AutoCloseable {
                     credentials.tls(),
                     httpBackend.get(),
                     metrics);
-            network.listenForClients(
-                    String.valueOf(member.clientAddress()),
-                    tokenHash -> assembly.getTopology().findGrant(tokenHash) != null);
+            network.listenForClients(String.valueOf(member.clientAddress()), getTokenLease()::isTokenKnown);
         }
+    }
+
+    private TokenLease getTokenLease() {
+        return assembly.findComponent(CatalogClient.class).orElseThrow().getTokenLease();
     }
 
     static NodeCredentials readCredentials(ClusterFile clusterFile, String nodeId) throws IOException {

@@ -109,4 +109,13 @@ class ClusterFileTest {
         return ClusterFile.read(Files.writeString(directory.resolve("cluster.yaml"), content))
                 .config();
     }
+
+    /** The first release wrote the file, after two stations had been added. */
+    @Test
+    void readsFileOfFirstReleaseWhole() throws Exception {
+        Path path = Path.of(ClusterFileTest.class.getResource("format-1.yaml").toURI());
+
+        assertThat(ClusterFile.formatYaml(ClusterFile.read(path).config()).lines())
+                .containsSubsequence(Files.readAllLines(path));
+    }
 }

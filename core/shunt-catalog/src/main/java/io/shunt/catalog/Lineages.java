@@ -1,0 +1,63 @@
+package io.shunt.catalog;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.wire.CatalogCommand;
+import io.shunt.protocol.wire.CatalogLineage;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.StoredVersion;
+import io.shunt.protocol.wire.VersionInfo;
+
+/** Numbers the versions and epochs of a catalog that has lost state, so that no number is used twice. */
+final class Lineages {
+    /** Nodes record versions and epochs in the background, and may be unreachable, so a recovery skips this many more. */
+    static final long SAFETY_MARGIN = 1_000;
+
+    /** The author of a version that a recovery published. No token can have this name. */
+    static final String RECOVERY_AUTHOR = "(recovery)";
+
+    private Lineages() {}
+
+    /** Returns an id that a catalog shares with its backups and with every catalog that was recovered from it. */
+    static long getOriginalCatalogId(ClusterState topology) {
+        long originalId = topology.getLineage().getOriginalCatalogId();
+        return originalId == 0 ? topology.getCatalogId() : originalId;
+    }
+
+    /** Makes {@code topology} continue the catalog that had reached {@code lostTopology} and {@code highestVersion}. */
+    static void continueLineage(ClusterState.Builder topology, ClusterState lostTopology, long highestVersion) {
+        CatalogLineage current = topology.getLineage();
+        CatalogLineage lost = lostTopology.getLineage();
+        long version = Math.max(highestVersion, Math.max(current.getHighestVersion(), lost.getHighestVersion()));
+        topology.setEpoch(Math.max(topology.getEpoch(), lostTopology.getEpoch()) + SAFETY_MARGIN)
+                .setLineage(CatalogLineage.newBuilder()
+                        .setOriginalCatalogId(getOriginalCatalogId(lostTopology))
+                        .setHighestVersion(version)
+                        .setHighestEpoch(lostTopology.getEpoch())
+                        .setVersionFloor(version == 0 ? 0 : version + SAFETY_MARGIN));
+    }
+
+    static VersionInfo.Builder assignNextVersion(VersionInfo.Builder info, long headVersion, ClusterState topology) {
+        long skippedCount = Math.max(0, topology.getLineage().getVersionFloor() - headVersion);
+        return info.setVersion(headVersion + skippedCount + 1).setSkippedVersionCount(skippedCount);
+    }
+
+    /**
+     * If versions after {@code head} were lost, makes {@code command} activate the rules of {@code head} under a number
+     * above theirs. Clients that have seen a lost version refuse any lower one.
+     */
+    static void republishIfSuperseded(CatalogCommand.Builder command, VersionInfo head, long wallTimeMillis) {
+        long highestVersion = command.getTopology().getLineage().getHighestVersion();
+        if (highestVersion <= head.getVersion()) {
+            return;
+        }
+        VersionInfo.Builder info = assignNextVersion(VersionInfo.newBuilder(), head.getVersion(), command.getTopology())
+                .setAuthor(RECOVERY_AUTHOR)
+                .setComment("The rules of version %d. Later changes, up to version %d, were lost."
+                        .formatted(head.getVersion(), highestVersion))
+                .setCreatedAtMillis(wallTimeMillis)
+                .setRuleCount(head.getRuleCount())
+                .setContentHash(ContentHashes.extend(head.getContentHash(), ByteString.EMPTY));
+        command.setActivatedVersion(info.getVersion())
+                .addVersions(StoredVersion.newBuilder().setInfo(info).setRequestKey("recovery:" + info.getVersion()));
+    }
+}

@@ -1,0 +1,265 @@
+package io.shunt.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Rule;
+import io.shunt.protocol.Pin;
+import io.shunt.protocol.wire.BackupPage;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.CatalogResponse;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.GetBackupPage;
+import io.shunt.protocol.wire.GetHistory;
+import io.shunt.protocol.wire.GetRules;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.RestoreOptions;
+import io.shunt.protocol.wire.TokenGrant;
+import io.shunt.protocol.wire.TokenRole;
+import io.shunt.protocol.wire.VersionInfo;
+import io.shunt.testkit.SimulatedNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The backup has version 1. A station, a revocation and version 2 follow it. */
+class CatalogRecoveryTest {
+    private static final TokenGrant FILE_GRANT = TestCluster.createGrant("first", TokenRole.OPERATOR);
+    private static final TokenGrant NEW_GRANT = TestCluster.createGrant("new", TokenRole.ANALYST, TokenRole.OPERATOR);
+    private static final List<String> REPLICA_IDS = List.of("catalog-0", "catalog-1", "catalog-2");
+    private static final long RECOVERED_VERSION = 1_003;
+
+    private final TestCluster cluster = new TestCluster(3, 1);
+    private ByteString backup;
+    private int backupCommandCount;
+    private ClusterState lostTopology;
+
+    @BeforeEach
+    void changeCatalogAfterBackup() {
+        cluster.clusterFile.addTokens(FILE_GRANT);
+        call(CatalogRequest.newBuilder().setCreateToken(FILE_GRANT));
+        call(CatalogRequest.newBuilder().setAddMember(TestCluster.createMember("intake-4", NodeRole.INTAKE, 0)));
+        cluster.upsert("ivory");
+        backup = readBackup();
+        backupCommandCount = cluster.log.commands.size();
+        call(CatalogRequest.newBuilder().setAddMember(TestCluster.createMember("intake-5", NodeRole.INTAKE, 1)));
+        cluster.upsert("lost");
+        call(CatalogRequest.newBuilder().setRevokeToken("first"));
+        lostTopology = pinTopology();
+    }
+
+    @Test
+    void emptyCatalogHasStationsAndRevocationsBeforeAnyRestore() {
+        loseCatalog(List.of());
+
+        assertHasLostTopology();
+        assertThat(cluster.pin("coordinator-0").ruleVersion()).isZero();
+    }
+
+    @Test
+    void restoreRepublishesBackupAboveLostVersions() {
+        loseCatalog(List.of());
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(call(createRestore(RestoreOptions.newBuilder())).getVersion())
+                    .isEqualTo(RECOVERED_VERSION);
+        }
+
+        assertRecovered();
+    }
+
+    @Test
+    void restoreKeepsActiveVersionIfNoneWasLost() {
+        backup = readBackup();
+        loseCatalog(List.of());
+
+        assertThat(call(createRestore(RestoreOptions.newBuilder())).getVersion())
+                .isEqualTo(2);
+
+        awaitWorker(2);
+        assertThat(cluster.upsert("next")).isEqualTo(RECOVERED_VERSION);
+        assertThat(cluster.workerById.get("rule-0").getNewestVersion()).isEqualTo(RECOVERED_VERSION);
+    }
+
+    @Test
+    void importInsteadOfRestoreStartsAboveLostVersions() {
+        loseCatalog(List.of());
+
+        assertThat(cluster.upsert("imported")).isEqualTo(RECOVERED_VERSION);
+        assertThat(cluster.workerById.get("rule-0").getNewestVersion()).isEqualTo(RECOVERED_VERSION);
+    }
+
+    @Test
+    void historyWithGapSurvivesSnapshotAndSecondRestore() {
+        loseCatalog(List.of());
+        call(createRestore(RestoreOptions.newBuilder()));
+        for (ScriptedLog log : cluster.log.logById.values()) {
+            log.getStateMachine().restoreSnapshot(log.getStateMachine().createSnapshot());
+        }
+        backup = readBackup();
+        loseCatalog(List.of());
+
+        call(createRestore(RestoreOptions.newBuilder()));
+
+        assertThat(listVersions()).containsExactly(RECOVERED_VERSION, 1L);
+        assertThat(cluster.upsert("next")).isEqualTo(2_004);
+    }
+
+    @Test
+    void emptyCatalogWaitsForMajorityOfOtherNodes() {
+        loseCatalog(List.of("intake-0", "intake-1", "intake-2"));
+        CompletableFuture<Pin> pin = cluster.startPin("coordinator-0");
+        cluster.scheduler.runFor(Duration.ofSeconds(30));
+        assertThat(pin).isNotDone();
+
+        cluster.start("intake-0");
+
+        assertHasLostTopology();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"catalog-0", "catalog-1"})
+    void trustedOldDisksContinueAboveLostVersionsWithoutRestartOfOtherNodes(String untrustedId) {
+        REPLICA_IDS.forEach(id -> cluster.nodeById.get(id).crash());
+        cluster.log
+                .commands
+                .subList(backupCommandCount, cluster.log.commands.size())
+                .clear();
+        cluster.log.trustedIds =
+                REPLICA_IDS.stream().filter(id -> !id.equals(untrustedId)).toList();
+
+        REPLICA_IDS.forEach(cluster::start);
+
+        assertRecovered();
+    }
+
+    @Test
+    void requiresFloorAndNewTokenWithoutSurvivors() {
+        cluster.witnessStoreById.clear();
+        loseCatalog(List.of());
+        RestoreOptions.Builder options = RestoreOptions.newBuilder();
+
+        cluster.assertRefused(createRestore(options).build(), ErrorCode.CONFIRMATION_REQUIRED, "--version-floor");
+        cluster.assertRefused(
+                createRestore(options.setVersionFloor(0)).build(), ErrorCode.CONFIRMATION_REQUIRED, "token");
+        cluster.assertRefused(
+                createRestore(options.setNewToken(NEW_GRANT)).build(), ErrorCode.INVALID_ARGUMENT, "version_floor=0");
+
+        assertThat(call(createRestore(options.setVersionFloor(2))).getVersion()).isEqualTo(RECOVERED_VERSION);
+        assertThat(pinTopology().getTokensList()).containsExactly(NEW_GRANT);
+        assertThat(pinTopology().getGroupsList())
+                .isEqualTo(lostTopology.getGroupsList().subList(0, 2));
+    }
+
+    @Test
+    void refusesBackupOfAnotherCatalog() throws IOException {
+        backup = readFormat1Backup();
+        loseCatalog(List.of());
+
+        cluster.assertRefused(
+                createRestore(RestoreOptions.newBuilder()).build(), ErrorCode.VERSION_CONFLICT, "another catalog");
+    }
+
+    @Test
+    void restoresBackupOfFormat1() throws IOException {
+        backup = readFormat1Backup();
+        cluster.witnessStoreById.clear();
+        cluster.clusterFile.clearMembers().addAllMembers(lostTopology.getMembersList());
+        loseCatalog(List.of());
+
+        call(createRestore(RestoreOptions.newBuilder().setVersionFloor(2).setNewToken(TestCluster.ADMIN)));
+
+        assertThat(listVersions()).containsExactly(2L, 1L);
+        assertThat(cluster.getRules(GetRules.newBuilder()).rules())
+                .map(Rule::id)
+                .containsExactly("horn", "ivory");
+        assertThat(cluster.getRules(GetRules.newBuilder().setVersion(1)).rules())
+                .containsExactly(TestCluster.createRule("ivory", "ivory"));
+        assertThat(pinTopology().getGroupsList())
+                .hasSize(3)
+                .isEqualTo(BackupPage.parseFrom(backup).getTopology().getGroupsList());
+    }
+
+    private void assertRecovered() {
+        awaitWorker(RECOVERED_VERSION);
+        assertHasLostTopology();
+        assertThat(cluster.getRules(GetRules.newBuilder()).rules())
+                .map(Rule::id)
+                .containsExactly("ivory");
+        cluster.assertRefused(
+                CatalogRequest.newBuilder()
+                        .setGetRules(GetRules.newBuilder().setVersion(2))
+                        .build(),
+                ErrorCode.INVALID_ARGUMENT,
+                "version=2 was lost");
+        awaitWorker(cluster.upsert("next"));
+        assertThat(listVersions()).containsExactly(RECOVERED_VERSION + 1, RECOVERED_VERSION, 1L);
+    }
+
+    private void assertHasLostTopology() {
+        ClusterState topology = pinTopology();
+        assertThat(topology.getEpoch()).isGreaterThan(lostTopology.getEpoch());
+        assertThat(topology.getMembersList()).isEqualTo(lostTopology.getMembersList());
+        assertThat(topology.getGroupsList()).hasSize(3).isEqualTo(lostTopology.getGroupsList());
+        assertThat(topology.getTokensList()).containsExactly(TestCluster.ADMIN);
+    }
+
+    private void awaitWorker(long expectedVersion) {
+        Pin pin = cluster.pin("coordinator-1");
+        assertThat(pin.ruleVersion()).isEqualTo(expectedVersion);
+        cluster.runUntil(
+                () -> cluster.workerById.get("rule-0").findMatcher(expectedVersion, pin.contentHash()) != null);
+    }
+
+    /** Restarts the cluster on an empty log, apart from {@code deadIds}. */
+    private void loseCatalog(List<String> deadIds) {
+        cluster.nodeById.values().forEach(SimulatedNode::crash);
+        cluster.log.commands.clear();
+        cluster.clusterFile.getMembersList().stream()
+                .map(Member::getId)
+                .filter(id -> !deadIds.contains(id))
+                .forEach(cluster::start);
+        cluster.scheduler.runFor(Duration.ofSeconds(15));
+    }
+
+    private List<Long> listVersions() {
+        return call(CatalogRequest.newBuilder().setGetHistory(GetHistory.getDefaultInstance()))
+                .getHistory()
+                .getVersionsList()
+                .stream()
+                .map(VersionInfo::getVersion)
+                .toList();
+    }
+
+    private ClusterState pinTopology() {
+        return cluster.pin("coordinator-1").topology().getState();
+    }
+
+    private ByteString readBackup() {
+        return call(CatalogRequest.newBuilder().setGetBackupPage(GetBackupPage.getDefaultInstance()))
+                .getPayload();
+    }
+
+    /** The first release wrote it, after two stations had been added. */
+    private static ByteString readFormat1Backup() throws IOException {
+        try (InputStream input = CatalogRecoveryTest.class.getResourceAsStream("format-1.backup")) {
+            return BackupPage.parseDelimitedFrom(input).toByteString();
+        }
+    }
+
+    private CatalogRequest.Builder createRestore(RestoreOptions.Builder options) {
+        return CatalogRequest.newBuilder().setRestoreBackupPage(options).setPayload(backup);
+    }
+
+    private CatalogResponse call(CatalogRequest.Builder request) {
+        return cluster.callSuccessfully(request.build());
+    }
+}
