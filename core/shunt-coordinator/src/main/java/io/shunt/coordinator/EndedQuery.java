@@ -24,14 +24,10 @@ public interface EndedQuery {
     long getRuleVersion();
 
     /** Identifies the scorers of the decisions. */
-    default long getScorerDigest() {
-        return 0;
-    }
+    long getScorerDigest();
 
     /** In the order of each decision's scores. */
-    default List<String> getScorerNames() {
-        return List.of();
-    }
+    List<String> getScorerNames();
 
     int getReplanCount();
 

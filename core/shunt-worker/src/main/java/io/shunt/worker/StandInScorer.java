@@ -7,20 +7,29 @@ import io.shunt.api.Scorer;
 import io.shunt.protocol.Processor;
 import java.util.zip.CRC32;
 
-/** Burns a configured CPU time for each row and returns {@code CRC32(UTF-8(name + ":" + parcel)) mod 1000}. */
+/** Blocks and burns CPU time for each row as configured, and returns {@code CRC32(UTF-8(name + ":" + parcel)) mod 1000}. */
 public final class StandInScorer implements Scorer {
     private final byte[] prefix;
     private final long costNanos;
+    private final long waitNanos;
     private final Processor processor;
 
     public StandInScorer(String name, long costNanos, Processor processor) {
+        this(name, costNanos, 0, processor);
+    }
+
+    public StandInScorer(String name, long costNanos, long waitNanos, Processor processor) {
         this.prefix = (name + ":").getBytes(UTF_8);
         this.costNanos = costNanos;
+        this.waitNanos = waitNanos;
         this.processor = processor;
     }
 
     @Override
     public int score(Scan scan) {
+        if (waitNanos > 0) {
+            processor.sleep(waitNanos);
+        }
         burnRowCost(processor, costNanos, scan);
         return computeScore(prefix, scan);
     }

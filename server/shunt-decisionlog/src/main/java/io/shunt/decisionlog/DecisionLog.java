@@ -66,7 +66,6 @@ public final class DecisionLog implements QueryObserver {
 
     // Confined to the executor.
     private final LogFiles files;
-    private final List<String> scorerNames;
     private RecordEncoder encoder;
     private long unreportedDropCount;
 
@@ -74,13 +73,11 @@ public final class DecisionLog implements QueryObserver {
     private final LongAdder droppedCount;
 
     /** Keeps at most {@code maxBytes} in {@code directory}. The executor should run nothing else. */
-    public DecisionLog(
-            NodeContext context, BackgroundExecutor executor, Path directory, long maxBytes, List<String> scorerNames) {
+    public DecisionLog(NodeContext context, BackgroundExecutor executor, Path directory, long maxBytes) {
         this.loop = context.loop();
         this.executor = executor;
-        this.scorerNames = scorerNames;
-        encoder = new RecordEncoder(scorerNames);
-        inlineEncoder = new RecordEncoder(scorerNames);
+        encoder = new RecordEncoder();
+        inlineEncoder = new RecordEncoder();
         writtenCount = context.metrics().getCounter("decision_log_records_total");
         droppedCount = context.metrics().getCounter("decision_log_dropped_total");
         files = new LogFiles(
@@ -231,7 +228,7 @@ public final class DecisionLog implements QueryObserver {
             if (unwrittenCount > 0) {
                 droppedCount.add(unwrittenCount);
                 unreportedDropCount += unwrittenCount;
-                encoder = new RecordEncoder(scorerNames);
+                encoder = new RecordEncoder();
             }
         }
         reportDrops(nowMillis);

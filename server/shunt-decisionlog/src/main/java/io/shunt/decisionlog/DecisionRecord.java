@@ -11,12 +11,14 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One logged verdict, with everything that determined it.
  *
  * @param type {@code screen} or {@code sweep}
  * @param scores in the order of the cluster's scorers
+ * @param scorerDigest null in a log of format 1
  */
 public record DecisionRecord(
         String type,
@@ -25,6 +27,7 @@ public record DecisionRecord(
         long ruleVersion,
         Match match,
         Map<String, Integer> scores,
+        @Nullable String scorerDigest,
         Scan scan) {
 
     static DecisionRecord read(JsonInput input) {
@@ -46,16 +49,27 @@ public record DecisionRecord(
         for (String scorer = input.nextField(); scorer != null; scorer = input.nextField()) {
             scores.put(scorer, input.requireField(scorer, input.readLong()).intValue());
         }
-        Scan scan = ScanJson.read(moveToField(input, "scan"));
+        String field = input.nextField();
+        String scorerDigest = null;
+        if ("scorer_digest".equals(field)) {
+            scorerDigest = input.readRequiredString();
+            field = input.nextField();
+        }
+        Scan scan = ScanJson.read(requireName(input, field, "scan"));
         if (input.nextField() != null) {
             throw input.createUnknownFieldError();
         }
-        return new DecisionRecord(type, at, queryId, ruleVersion, new Match(verdict, ruleIds), scores, scan);
+        return new DecisionRecord(
+                type, at, queryId, ruleVersion, new Match(verdict, ruleIds), scores, scorerDigest, scan);
     }
 
     /** The format fixes the order of the fields. */
     private static JsonInput moveToField(JsonInput input, String expectedName) {
-        if (!expectedName.equals(input.nextField())) {
+        return requireName(input, input.nextField(), expectedName);
+    }
+
+    private static JsonInput requireName(JsonInput input, @Nullable String name, String expectedName) {
+        if (!expectedName.equals(name)) {
             throw input.createError("expected the field " + expectedName);
         }
         return input;

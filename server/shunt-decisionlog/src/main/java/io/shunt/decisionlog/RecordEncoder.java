@@ -26,15 +26,16 @@ import tools.jackson.core.JsonGenerator;
  * the scan's own UTF-8, and uses a generator only for text that needs escapes. Not thread-safe.
  */
 final class RecordEncoder {
-    /** Format 1 has no checksums. */
+    /** Format 1 has no checksums and no scorer digests. */
     static final int FORMAT = 2;
 
     private static final byte[] SCREEN = encode("{\"type\":\"screen\",\"at\":");
     private static final byte[] SWEEP = encode("{\"type\":\"sweep\",\"at\":");
     private static final byte[] QUERY_ID = encode(",\"query_id\":\"");
     private static final byte[] RULE_VERSION = encode("\",\"rule_version\":");
+    private static final byte[] SCORER_DIGEST = encode("},\"scorer_digest\":\"");
     private static final byte[] SCORES = encode("],\"scores\":{");
-    private static final byte[] SCAN = encode("},\"scan\":{");
+    private static final byte[] SCAN = encode("\",\"scan\":{");
     private static final byte[] RECORD_END = encode("}}\n");
 
     private static final Map<Verdict, byte[]> VERDICTS = Arrays.stream(Verdict.values())
@@ -65,18 +66,13 @@ final class RecordEncoder {
         }
     }
 
-    private final List<byte[]> scorerNames;
     private final ScanParser parser = new ScanParser();
     private final TimeWriter decisionTime = new TimeWriter();
     private final TimeWriter scanTime = new TimeWriter();
     private final JsonBuffer output = new JsonBuffer();
     private int recordCount;
-
-    RecordEncoder(List<String> scorerNames) {
-        this.scorerNames = IntStream.range(0, scorerNames.size())
-                .mapToObj(index -> encodeName(index, scorerNames.get(index)))
-                .toList();
-    }
+    private List<String> scorerNames = List.of();
+    private List<byte[]> encodedScorerNames = List.of();
 
     /** Returns a record that is not a decision, as one line. */
     static byte[] encodeEvent(String type, long atMillis, Consumer<JsonGenerator> fieldWriter) {
@@ -103,11 +99,19 @@ final class RecordEncoder {
         for (int index = 0; index < ruleIds.size(); index++) {
             output.appendBytes(encode((index == 0 ? "" : ",") + quote(ruleIds.get(index))));
         }
+        if (!scorerNames.equals(query.getScorerNames())) {
+            scorerNames = query.getScorerNames();
+            encodedScorerNames = IntStream.range(0, scorerNames.size())
+                    .mapToObj(index -> encodeName(index, scorerNames.get(index)))
+                    .toList();
+        }
         output.appendBytes(SCORES);
         for (int index = 0; index < scorerNames.size(); index++) {
-            output.appendBytes(scorerNames.get(index));
+            output.appendBytes(encodedScorerNames.get(index));
             output.appendNumber(decision.scores().get(index));
         }
+        output.appendBytes(SCORER_DIGEST);
+        output.appendHex(query.getScorerDigest());
         output.appendBytes(SCAN);
         for (int mask = scan.getPresenceMask(); mask != 0; mask &= mask - 1) {
             appendScanField(scan, Integer.numberOfTrailingZeros(mask));

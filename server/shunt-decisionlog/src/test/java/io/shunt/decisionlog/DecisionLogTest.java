@@ -73,6 +73,7 @@ class DecisionLogTest {
                 8,
                 BLOCKED,
                 Map.of("risk", 412),
+                "00000000000000ab",
                 scan);
         assertThat(search(parcel)).isEqualTo(new DecisionSearch(List.of(expected, expected), List.of()));
         assertThat(search("other").decisions()).isEmpty();
@@ -83,7 +84,7 @@ class DecisionLogTest {
 
     @Test
     void formatsTimesAsInstantDoes() {
-        var encoder = new RecordEncoder(List.of("risk"));
+        var encoder = new RecordEncoder();
         for (long epochSecond : new long[] {0, -1, 1_800_000_000}) {
             for (int nano : new int[] {0, 1, 1_000, 1_000_000, 120_000_000, 999_999_999}) {
                 Instant time = Instant.ofEpochSecond(epochSecond, nano);
@@ -100,7 +101,7 @@ class DecisionLogTest {
 
     @Test
     void escapesEachCharacterAtEachOffsetAsTheGeneratorDoes() {
-        var encoder = new RecordEncoder(List.of("risk"));
+        var encoder = new RecordEncoder();
         for (char character = 0; character < 0x100; character++) {
             for (int offset = 0; offset < 10; offset++) {
                 String parcel = "p".repeat(offset) + character + "q".repeat(character % 3);
@@ -276,7 +277,7 @@ class DecisionLogTest {
 
     private DecisionLog openLog(long maxBytes) {
         var executor = new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000_000);
-        return new DecisionLog(context, executor, directory, maxBytes, List.of("risk"));
+        return new DecisionLog(context, executor, directory, maxBytes);
     }
 
     private void settle() {
@@ -296,6 +297,16 @@ class DecisionLogTest {
     }
 
     private record Query(boolean isSweep, Scan scan, Match match, int getDecisionCount) implements EndedQuery {
+        @Override
+        public long getScorerDigest() {
+            return 0xab;
+        }
+
+        @Override
+        public List<String> getScorerNames() {
+            return List.of("risk");
+        }
+
         @Override
         public long getQueryId() {
             return 255;

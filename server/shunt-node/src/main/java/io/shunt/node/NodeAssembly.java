@@ -114,7 +114,9 @@ public final class NodeAssembly implements Component {
         double cores = getCores(member);
         Processor processor = faults.decorateProcessor(resources.createProcessor(cores), cores, context);
         var settings = new WorkerSettings(
-                Scorers.createAll(clusterFile, processor),
+                Scorers.createAll(clusterFile, processor).stream()
+                        .map(scorer -> faults.decorateScorer(scorer, processor))
+                        .toList(),
                 config.computeScorerFingerprint(),
                 Math.round(config.joinCostUs() * 1_000),
                 cores);

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Instantiates the scorers that a cluster file names. */
 public final class Scorers {
@@ -26,7 +27,11 @@ public final class Scorers {
             scorers.add(
                     config.standInCostUs() == null
                             ? loadScorer(config, clusterFile.path())
-                            : new StandInScorer(config.name(), Math.round(config.standInCostUs() * 1_000), processor));
+                            : new StandInScorer(
+                                    config.name(),
+                                    Math.round(config.standInCostUs() * 1_000),
+                                    Math.round(Objects.requireNonNullElse(config.standInWaitUs(), 0.0) * 1_000),
+                                    processor));
         }
         return scorers;
     }

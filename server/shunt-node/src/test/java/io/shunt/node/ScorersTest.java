@@ -60,7 +60,7 @@ class ScorersTest {
     private static Scorer createScorer(String className, Map<String, String> settings) throws IOException {
         var nextPort = new AtomicInteger(7_000);
         ClusterConfig config = new ClusterSpec()
-                .setScorers(List.of(new ScorerConfig("model", null, className, List.of(), settings)))
+                .setScorers(List.of(ScorerConfig.createForClass("model", className, List.of(), settings)))
                 .createConfig("token", _ -> new Address("localhost", nextPort.getAndIncrement()));
         return Scorers.createAll(new ClusterFile(Path.of("cluster.yaml"), config), null)
                 .getFirst();

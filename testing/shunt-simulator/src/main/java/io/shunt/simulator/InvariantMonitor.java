@@ -1,5 +1,7 @@
 package io.shunt.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RowKey;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Checks the safety conditions of replanning on every message as it is sent, including the output of attempts that lose.
@@ -27,6 +30,7 @@ final class InvariantMonitor implements MessageObserver {
     private final Map<TaskKey, Task> tasks = new HashMap<>();
     private final Map<Long, List<ByteString>> payloadsByPageId = new HashMap<>();
     private final Map<Long, ByteString> contentHashByVersion = new HashMap<>();
+    private final Map<TaskKey, ByteString> payloadByScoreRequest = new HashMap<>();
     private final Map<ByteString, Integer> scoreByPayload = new HashMap<>();
     private final Map<JoinInput, TaskOutput.RowMatch> matchByInput = new HashMap<>();
 
@@ -35,6 +39,17 @@ final class InvariantMonitor implements MessageObserver {
         ExecutionMessage execution = envelope.getExecution();
         if (execution.hasTask()) {
             checkTask(senderId, execution.getTask());
+        } else if (execution.hasScoreRequest()) {
+            payloadByScoreRequest.put(
+                    new TaskKey(senderId, execution.getScoreRequest().getId()),
+                    execution.getScoreRequest().getPayload());
+        } else if (execution.getScoreReply().getScoresCount() > 0) {
+            var key = new TaskKey(receiverId, execution.getScoreReply().getId());
+            checkStable(
+                    scoreByPayload,
+                    requireNonNull(payloadByScoreRequest.get(key)),
+                    execution.getScoreReply().getScores(0),
+                    () -> "the score of " + key);
         } else if (execution.hasOutput()) {
             checkOutput(new TaskKey(receiverId, execution.getOutput().getTaskId()), execution.getOutput());
         }
@@ -89,7 +104,13 @@ final class InvariantMonitor implements MessageObserver {
                                 output.getFirstRowIndex(),
                                 output.getRowCount(),
                                 output.getScoresCount()));
+        Set<Integer> failedIndexes = output.getScoreFailuresList().stream()
+                .map(TaskOutput.RowFailure::getRowIndex)
+                .collect(Collectors.toSet());
         for (int index = firstScoredIndex; index < endIndex; index++) {
+            if (failedIndexes.contains(index - output.getFirstRowIndex())) {
+                continue;
+            }
             checkStable(
                     scoreByPayload,
                     payloads.get(index),
@@ -97,7 +118,7 @@ final class InvariantMonitor implements MessageObserver {
                     () -> "a score of " + key);
         }
         if (task.getRuleVersion() != 0 && output.getRowCount() > 0) {
-            checkJoin(key, task, output);
+            checkJoin(key, task, output, failedIndexes);
         }
     }
 
@@ -116,7 +137,7 @@ final class InvariantMonitor implements MessageObserver {
                 output.getPageId(), rows.stream().map(KeyedScan::getPayload).toList());
     }
 
-    private void checkJoin(TaskKey key, Task task, TaskOutput output) {
+    private void checkJoin(TaskKey key, Task task, TaskOutput output, Set<Integer> failedIndexes) {
         check(
                 output.getRuleVersion() == task.getRuleVersion()
                         && output.getContentHash().equals(task.getContentHash()),
@@ -127,6 +148,10 @@ final class InvariantMonitor implements MessageObserver {
                 .forEach(match -> matchByIndex.put(
                         match.getRowIndex(), match.toBuilder().clearRowIndex().build()));
         for (int index = 0; index < output.getRowCount(); index++) {
+            if (failedIndexes.contains(index)) {
+                check(!matchByIndex.containsKey(index), () -> key + " joined a row without scores");
+                continue;
+            }
             checkStable(
                     matchByInput,
                     new JoinInput(task.getPayloads(output.getFirstRowIndex() + index), task.getRuleVersion()),

@@ -110,6 +110,30 @@ class SimulationTest {
     }
 
     @Test
+    void scorerFaultsCostOnlyTheQueriesThatHoldAPoisonRow() {
+        String faults = """
+        [{"kind": "scorer_error", "target": {"role": "rule", "count": 2}, "at_s": 0.5, "for_s": 1},
+         {"kind": "slow_instructions", "target": {"role": "rule", "count": 1}, "factor": 8, "at_s": 2}]
+        """;
+        Report report = simulate(
+                "adaptive",
+                Map.of(
+                        "faults",
+                        faults,
+                        "cost.score_wait_us",
+                        "800",
+                        "cost.poison_rows",
+                        "{\"every_s\": 0.75, \"block_s\": 10}"));
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.classes().get("belt").missed()).isZero();
+        assertThat(report.classes().get("sweep").missed()).isZero();
+        assertThat(report.classes().get("poison_rows").errors()).containsOnlyKeys("SCORER_FAILED");
+        assertThat(report.classes().get("poison_rows").missed()).isGreaterThanOrEqualTo(4);
+        assertThat(report.counters()).containsKey("scorer_failures_total{cause=\"broken\"}");
+    }
+
+    @Test
     void refusesQueriesWithoutCatalogMajority() {
         Report report = simulate("adaptive", Map.of("faults[0].target", "{\"role\": \"catalog\", \"count\": 2}"));
         assertThat(report.classes().get("belt").missed()).isPositive();

@@ -39,6 +39,18 @@ public record Workload(
         return durationNanos + getMaxDeadlineNanos();
     }
 
+    /** Returns the classes of the report: those of {@code queries}, and one for the queries that hold a poison row. */
+    public List<String> getClassNames() {
+        return Stream.concat(
+                        queries.stream().map(QueryClass::name),
+                        Stream.ofNullable(cost.poisonRows() == null ? null : "poison_rows"))
+                .toList();
+    }
+
+    public int getPoisonClassIndex() {
+        return queries.size();
+    }
+
     public long getMaxDeadlineNanos() {
         return queries.stream()
                 .mapToLong(query -> (long) Math.ceil(query.deadlineNanos().high()))

@@ -92,7 +92,8 @@ public final class DecisionsCommand implements Callable<Integer> {
                         decision.queryId(),
                         decision.ruleVersion(),
                         ImpactPreview.formatMatch(decision.match())));
-        printLine("  scores=" + decision.scores() + " scan="
+        printLine("  scores=" + decision.scores()
+                + (decision.scorerDigest() == null ? "" : " scorer_digest=" + decision.scorerDigest()) + " scan="
                 + JsonOutput.format(json -> ScanJson.write(json, decision.scan())));
     }
 

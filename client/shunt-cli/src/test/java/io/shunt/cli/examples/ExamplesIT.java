@@ -35,9 +35,8 @@ class ExamplesIT {
 
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(TestCluster.createSmallSpec()
-            .setScorers(List.of(new ScorerConfig(
+            .setScorers(List.of(ScorerConfig.createForClass(
                     "density",
-                    null,
                     ValueDensityScorer.class.getName(),
                     List.of(EXAMPLES_JAR),
                     Map.of("max_cents_per_gram", "200")))));

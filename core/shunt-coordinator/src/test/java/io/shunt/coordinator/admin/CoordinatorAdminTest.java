@@ -270,6 +270,16 @@ class CoordinatorAdminTest {
     private record TestQuery(long getQueryId, long getElapsedNanos, int getReplanCount, ErrorCode code)
             implements EndedQuery {
         @Override
+        public long getScorerDigest() {
+            return 0;
+        }
+
+        @Override
+        public List<String> getScorerNames() {
+            return List.of();
+        }
+
+        @Override
         public boolean isSweep() {
             return false;
         }

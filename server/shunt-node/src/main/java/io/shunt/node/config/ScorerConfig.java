@@ -7,12 +7,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One scorer: a stand-in with a cost, or a class that implements {@link io.shunt.api.Scorer}.
  *
+ * @param standInWaitUs the time for which a stand-in blocks on each row, without using CPU time
  * @param classPath jars and directories, relative to the cluster file
  * @param settings passed to the constructor of the class
  */
 public record ScorerConfig(
         String name,
         @Nullable Double standInCostUs,
+        @Nullable Double standInWaitUs,
         @Nullable String className,
         List<String> classPath,
         Map<String, String> settings) {
@@ -21,6 +23,11 @@ public record ScorerConfig(
         Validation.check(
                 (standInCostUs == null) != (className == null),
                 () -> "scorer " + name + " needs exactly one of stand_in_cost_us and class_name");
+        if (standInWaitUs != null) {
+            Validation.check(
+                    className == null, () -> "scorer " + name + " is no stand-in, so it takes no stand_in_wait_us");
+            Validation.checkRange("stand_in_wait_us", standInWaitUs, 0, 1_000_000);
+        }
         if (standInCostUs != null) {
             Validation.checkRange("stand_in_cost_us", standInCostUs, 0, 1_000_000);
             Validation.check(
@@ -30,6 +37,11 @@ public record ScorerConfig(
     }
 
     public static ScorerConfig createStandIn(String name, double costUs) {
-        return new ScorerConfig(name, costUs, null, List.of(), Map.of());
+        return new ScorerConfig(name, costUs, null, null, List.of(), Map.of());
+    }
+
+    public static ScorerConfig createForClass(
+            String name, String className, List<String> classPath, Map<String, String> settings) {
+        return new ScorerConfig(name, null, null, className, classPath, settings);
     }
 }

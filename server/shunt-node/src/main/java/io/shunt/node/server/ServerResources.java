@@ -6,7 +6,6 @@ import io.shunt.catalog.WitnessStore;
 import io.shunt.coordinator.QueryObserver;
 import io.shunt.decisionlog.DecisionLog;
 import io.shunt.node.config.ClusterConfig;
-import io.shunt.node.config.ScorerConfig;
 import io.shunt.node.fault.SlowDisk;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.DurableFiles;
@@ -81,8 +80,7 @@ final class ServerResources extends ThreadResources {
                 context,
                 createExecutor("decision-log"),
                 options.dataDirectory().resolve(DecisionLog.DIRECTORY_NAME),
-                (long) config.decisionLogMib() << 20,
-                config.scorers().stream().map(ScorerConfig::name).toList());
+                (long) config.decisionLogMib() << 20);
         observers.add(decisionLog);
         return observers;
     }

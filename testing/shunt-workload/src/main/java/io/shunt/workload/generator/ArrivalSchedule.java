@@ -1,5 +1,7 @@
 package io.shunt.workload.generator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shunt.workload.Range;
 import io.shunt.workload.Workload;
 import io.shunt.workload.Workload.ScreenClass;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard of the open-loop Poisson arrivals, in order of time, from the start of warm-up to the end of the run. The
@@ -65,6 +68,7 @@ public final class ArrivalSchedule implements Iterator<Query> {
             int shardKey = shardsByStation ? generator.getRates().getStationIndex(stream) : stream;
             if (shardKey % shardCount == shardIndex) {
                 addScreen(stream, workload.createRandom("screen arrivals", stream), startNanos, stream);
+                addPoisonScreens(stream);
             }
         }
     }
@@ -108,13 +112,54 @@ public final class ArrivalSchedule implements Iterator<Query> {
         long firstScanId =
                 Math.max(minScanId, generator.advanceScanId(generator.getScanId(stream, timeNanos), 1 - scanCount));
         long deadlineNanos = screenClass.deadlineNanos().drawLong(random);
+        int reportedClassIndex = classifyScreen(classIndex, firstScanId, scanCount);
         add(
-                new Query.Screen(classIndex, timeNanos, deadlineNanos, firstScanId, scanCount, false),
+                new Query.Screen(reportedClassIndex, timeNanos, deadlineNanos, firstScanId, scanCount, false),
                 () -> addScreen(stream, random, timeNanos, generator.advanceScanId(firstScanId, scanCount)));
         if (random.nextDouble() < workload.scans().resendShare()) {
             long resendNanos = timeNanos + workload.scans().resendAfterNanos().drawLong(random);
-            add(new Query.Screen(classIndex, resendNanos, deadlineNanos, firstScanId, scanCount, true), () -> {});
+            add(
+                    new Query.Screen(reportedClassIndex, resendNanos, deadlineNanos, firstScanId, scanCount, true),
+                    () -> {});
         }
+    }
+
+    private void addPoisonScreens(int stream) {
+        for (long scanId : generator.getPoisonScanIds()) {
+            if (scanId % workload.scans().streamCount() == stream) {
+                RandomGenerator random = workload.createRandom("poison screen", scanId);
+                int classIndex = drawScreenClassIndex(random);
+                long deadlineNanos = getScreenClass(classIndex).deadlineNanos().drawLong(random);
+                add(
+                        new Query.Screen(
+                                classifyScreen(classIndex, scanId, 1),
+                                generator.getTimeNanos(scanId),
+                                deadlineNanos,
+                                scanId,
+                                1,
+                                false),
+                        () -> {});
+            }
+        }
+    }
+
+    private int classifyScreen(int classIndex, long firstScanId, int scanCount) {
+        for (int offset = 0; offset < scanCount && classIndex != Query.NO_CLASS; offset++) {
+            if (generator.getPoisonScanIds().contains(generator.advanceScanId(firstScanId, offset))) {
+                return workload.getPoisonClassIndex();
+            }
+        }
+        return classIndex;
+    }
+
+    /** A sweep that selects a poison row counts as holding it, although the row may not be stored yet. */
+    private boolean selectsPoisonRow(long fromNanos, long toNanos, BitSet stationIndexes, @Nullable Long maxWeightG) {
+        return generator.getPoisonScanIds().tailSet(generator.getScanId(0, fromNanos)).stream()
+                .takeWhile(scanId -> generator.getTimeNanos(scanId) < toNanos)
+                .anyMatch(scanId -> generator.getTimeNanos(scanId) >= fromNanos
+                        && stationIndexes.get(generator.getStationIndex(scanId))
+                        && (maxWeightG == null
+                                || requireNonNull(generator.createScan(scanId).weightG()) <= maxWeightG));
     }
 
     /** Draws again at each change of the rate, which is exact because exponential gaps are memoryless. */
@@ -169,14 +214,19 @@ public final class ArrivalSchedule implements Iterator<Query> {
                 .forEach(stationIndexes::set);
         long toNanos = timeNanos - sweepClass.lagNanos().drawLong(random);
         Range selectivity = sweepClass.selectivity();
+        long deadlineNanos = sweepClass.deadlineNanos().drawLong(random);
+        long fromNanos = toNanos - sweepClass.windowNanos().drawLong(random);
+        Long maxWeightG = selectivity == null ? null : ScanGenerator.getMaxWeightG(selectivity.draw(random));
         return new Query.Sweep(
-                classIndex,
+                selectsPoisonRow(fromNanos, toNanos, stationIndexes, maxWeightG)
+                        ? workload.getPoisonClassIndex()
+                        : classIndex,
                 timeNanos,
-                sweepClass.deadlineNanos().drawLong(random),
-                toNanos - sweepClass.windowNanos().drawLong(random),
+                deadlineNanos,
+                fromNanos,
                 toNanos,
                 stationIndexes,
-                selectivity == null ? null : ScanGenerator.getMaxWeightG(selectivity.draw(random)));
+                maxWeightG);
     }
 
     private void add(Query query, Runnable addSuccessor) {

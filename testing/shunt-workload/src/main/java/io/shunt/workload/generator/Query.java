@@ -1,6 +1,7 @@
 package io.shunt.workload.generator;
 
 import io.shunt.api.Conditions;
+import io.shunt.api.OnScoreError;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.SweepRequest;
@@ -74,7 +75,12 @@ public sealed interface Query {
                             : Conditions.builder().maxWeightG(maxWeightG).build(),
                     /* includeAll= */ true,
                     Duration.ofNanos(deadlineNanos),
-                    /* explain= */ false);
+                    /* explain= */ false,
+                    /* includeScans= */ false,
+                    // A sweep for the checker alone is useful only with a result.
+                    classIndex == NO_CLASS && !generator.getPoisonScanIds().isEmpty()
+                            ? OnScoreError.LIST
+                            : OnScoreError.FAIL);
         }
     }
 }

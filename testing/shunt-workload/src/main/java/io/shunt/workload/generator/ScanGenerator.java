@@ -4,12 +4,14 @@ import io.shunt.api.Conditions;
 import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
 import io.shunt.checker.StandInScore;
+import io.shunt.node.fault.PoisonRow;
 import io.shunt.workload.Node;
 import io.shunt.workload.Role;
 import io.shunt.workload.Workload;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableSet;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,6 +35,7 @@ public final class ScanGenerator {
     private final Zipf ruleRanks;
     private final RuleGenerator rules;
     private final RuleChangePlan changePlan;
+    private final PoisonScans poisonScans;
 
     /** {@code startTime} is the wall-clock time at which warm-up starts. */
     public ScanGenerator(Workload workload, Instant startTime) {
@@ -46,6 +49,7 @@ public final class ScanGenerator {
         ruleRanks = new Zipf(workload.rules().count(), workload.scans().keyZipf());
         rules = new RuleGenerator(workload.seed());
         changePlan = new RuleChangePlan(workload);
+        poisonScans = new PoisonScans(workload, this::getScanId);
     }
 
     public Workload getWorkload() {
@@ -58,6 +62,10 @@ public final class ScanGenerator {
 
     public RuleChangePlan getChangePlan() {
         return changePlan;
+    }
+
+    NavigableSet<Long> getPoisonScanIds() {
+        return poisonScans.getScanIds();
     }
 
     public List<String> getStations() {
@@ -121,9 +129,11 @@ public final class ScanGenerator {
         String parcel = PARCEL_PREFIX + scanId;
         String hsCode = Vocabulary.getUnlistedHsCode(product);
         double costFactor = getCostFactor(scanId);
+        String counter = Integer.toString(random.nextInt(SCANNER_COUNTER_MODULUS));
+        PoisonRow poison = poisonScans.findPoison(scanId);
         Scan.Builder scan = Scan.builder(
                         stations.get(getStationIndex(scanId)),
-                        Integer.toString(random.nextInt(SCANNER_COUNTER_MODULUS)),
+                        poison == null ? counter : poison.toScanId(),
                         toInstant(timeNanos),
                         parcel)
                 .scanner("tunnel-" + scanId % streamCount / stations.size())

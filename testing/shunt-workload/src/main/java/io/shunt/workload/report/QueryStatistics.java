@@ -148,7 +148,7 @@ final class QueryStatistics {
         };
         return Report.Miss.createUntraced(
                 startSeconds,
-                workload.queries().get(query.classIndex()).name(),
+                workload.getClassNames().get(query.classIndex()),
                 Durations.toMillis(query.deadlineNanos()),
                 Durations.toMillis(outcome.latencyNanos()),
                 Durations.toMillis(sent.timeNanos() - query.scheduledNanos()),

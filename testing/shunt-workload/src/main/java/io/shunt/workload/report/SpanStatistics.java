@@ -25,7 +25,7 @@ final class SpanStatistics {
         this.workload = workload;
         this.startNanos = Math.min(startNanos, workload.durationNanos());
         this.endNanos = Math.min(endNanos, workload.durationNanos());
-        classes = workload.queries().stream()
+        classes = workload.getClassNames().stream()
                 .map(_ -> new ClassStatistics(this.startNanos, this.endNanos))
                 .toList();
     }
@@ -79,7 +79,7 @@ final class SpanStatistics {
     <T> Map<String, T> mapClasses(Function<ClassStatistics, T> mapper) {
         Map<String, T> values = new LinkedHashMap<>();
         for (int index = 0; index < classes.size(); index++) {
-            values.put(workload.queries().get(index).name(), mapper.apply(classes.get(index)));
+            values.put(workload.getClassNames().get(index), mapper.apply(classes.get(index)));
         }
         return values;
     }
