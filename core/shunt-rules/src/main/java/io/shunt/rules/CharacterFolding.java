@@ -1,30 +1,58 @@
 package io.shunt.rules;
 
-import java.text.Normalizer;
-import java.util.Locale;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.lang.UProperty;
+import com.ibm.icu.lang.UScript;
+import com.ibm.icu.text.Normalizer2;
+import org.jspecify.annotations.Nullable;
 
-/** Removes case and diacritics from one code point. */
+/** Folds one code point, as "Text matching" in docs/rules.md defines. */
 final class CharacterFolding {
-    private static final int CACHE_SIZE = 0x600;
+    /**
+     * A code point in the two readings of a text. Each has lower-case letters and digits, a space for whitespace, a comma
+     * for a comma, a hyphen for other punctuation, or nothing for a combining mark.
+     *
+     * @param plain the same for both cases of a letter
+     * @param visual what a reader sees: Greek {@code ν} is {@code v}, although its capital is {@code N}
+     */
+    record Folded(String plain, String visual) {
+        private Folded(String text) {
+            this(text, text);
+        }
 
-    /** Covers Latin, Greek and Cyrillic, whose decomposition would otherwise dominate the time per scan. */
-    private static final AtomicReferenceArray<String> CACHE = new AtomicReferenceArray<>(CACHE_SIZE);
+        private Folded append(Folded next) {
+            String text = plain.concat(next.plain);
+            String visualText = visual.concat(next.visual);
+            return text.equals(visualText) ? new Folded(text) : new Folded(text, visualText);
+        }
+
+        private Folded isolateToken() {
+            return PUNCTUATION.append(this).append(PUNCTUATION);
+        }
+    }
+
+    static final Folded AMPERSAND = new Folded("-", "-and-");
+
+    private static final Folded EMPTY = new Folded("");
+    private static final Folded WHITESPACE = new Folded(" ");
+    private static final Folded COMMA = new Folded(",");
+    private static final Folded PUNCTUATION = new Folded("-");
+    private static final int TATWEEL = 0x640;
+    private static final Normalizer2 NFKD = Normalizer2.getNFKDInstance();
+
+    /** Its elements are immutable, so a race only repeats their computation. */
+    private static final @Nullable Folded[] CACHE = new Folded[Character.MIN_SUPPLEMENTARY_CODE_POINT];
 
     private CharacterFolding() {}
 
-    /**
-     * Returns lower-case letters and digits, a space for whitespace, a hyphen for punctuation, or nothing for a combining
-     * mark. A character of a script that is written without spaces has a hyphen on each side.
-     */
-    static String fold(int codePoint) {
-        if (codePoint >= CACHE_SIZE) {
+    static Folded fold(int codePoint) {
+        if (codePoint >= CACHE.length) {
             return computeFolded(codePoint);
         }
-        String folded = CACHE.get(codePoint);
+        Folded folded = CACHE[codePoint];
         if (folded == null) {
             folded = computeFolded(codePoint);
-            CACHE.set(codePoint, folded);
+            CACHE[codePoint] = folded;
         }
         return folded;
     }
@@ -33,53 +61,70 @@ final class CharacterFolding {
         return Character.isSpaceChar(codePoint) || (codePoint >= '\t' && codePoint <= '\r') || codePoint == 0x85;
     }
 
-    private static String computeFolded(int codePoint) {
-        if (!isTokenCharacter(codePoint)) {
-            return foldSeparator(codePoint);
-        }
-        String decomposed = Normalizer.normalize(Character.toString(codePoint), Normalizer.Form.NFKD);
-        StringBuilder folded = new StringBuilder();
-        decomposed.codePoints().forEach(part -> folded.append(foldDecomposed(part)));
-        return folded.toString();
+    static boolean isInvisible(int codePoint) {
+        return UCharacter.hasBinaryProperty(codePoint, UProperty.DEFAULT_IGNORABLE_CODE_POINT);
     }
 
-    private static String foldDecomposed(int codePoint) {
-        if (!isTokenCharacter(codePoint)) {
-            return foldSeparator(codePoint);
-        }
-        String letter = Character.toString(codePoint).toUpperCase(Locale.ROOT).toLowerCase(Locale.ROOT);
-        return switch (letter) {
-            case "ß" -> "ss";
-            case "æ" -> "ae";
-            case "œ" -> "oe";
-            case "þ" -> "th";
-            case "ø" -> "o";
-            case "ł" -> "l";
-            case "đ", "ð" -> "d";
-            case "ħ" -> "h";
-            case "ŧ" -> "t";
-            case "ŋ" -> "n";
-            case "ĸ" -> "k";
-            case "ə" -> "e";
-            case "ƒ" -> "f";
-            default ->
-                switch (Character.UnicodeScript.of(codePoint)) {
-                    case HAN, HIRAGANA, KATAKANA, THAI -> "-" + letter + "-";
-                    default -> letter;
-                };
-        };
+    /** Returns whether {@code text} has a letter that only takes up space: a tatweel or a Hangul filler. */
+    static boolean hasFillerLetter(String text) {
+        return NFKD.normalize(text)
+                .codePoints()
+                .anyMatch(part -> part == TATWEEL || (Character.isLetter(part) && isInvisible(part)));
     }
 
-    private static String foldSeparator(int codePoint) {
-        return switch (Character.getType(codePoint)) {
-            case Character.NON_SPACING_MARK, Character.COMBINING_SPACING_MARK, Character.ENCLOSING_MARK -> "";
-            default -> isWhitespace(codePoint) ? " " : "-";
-        };
+    static String decompose(int codePoint) {
+        return NFKD.normalize(Character.toString(codePoint));
+    }
+
+    private static Folded computeFolded(int codePoint) {
+        String decomposed = decompose(codePoint);
+        Folded parts = decomposed
+                .codePoints()
+                .mapToObj(CharacterFolding::foldDecomposed)
+                .reduce(Folded::append)
+                .orElseThrow();
+        if (isTokenCharacter(codePoint) || isMark(codePoint)) {
+            return parts;
+        }
+        if (Character.getType(codePoint) == Character.OTHER_NUMBER) {
+            return parts.isolateToken();
+        }
+        if (decomposed.codePoints().anyMatch(CharacterFolding::isTokenCharacter)) {
+            return new Folded(PUNCTUATION.plain, parts.isolateToken().visual);
+        }
+        // A spacing accent decomposes to a space and a mark, but is no whitespace.
+        return decomposed.length() == 1 ? parts : PUNCTUATION;
+    }
+
+    private static Folded foldDecomposed(int codePoint) {
+        if (isMark(codePoint) || codePoint == TATWEEL) {
+            return EMPTY;
+        }
+        if (!isTokenCharacter(codePoint)) {
+            return switch (codePoint) {
+                case '&' -> AMPERSAND;
+                case ',', '،', '、' -> COMMA;
+                default -> isWhitespace(codePoint) ? WHITESPACE : PUNCTUATION;
+            };
+        }
+        if (Character.isDigit(codePoint)) {
+            return new Folded(Integer.toString(Character.digit(codePoint, 10)));
+        }
+        var letter = new Folded(Letters.getBaseLetter(codePoint), Letters.getVisualLetter(codePoint));
+        return UScript.breaksBetweenLetters(UScript.getScript(codePoint)) ? letter.isolateToken() : letter;
+    }
+
+    private static boolean isMark(int codePoint) {
+        int type = Character.getType(codePoint);
+        return type == Character.NON_SPACING_MARK
+                || type == Character.COMBINING_SPACING_MARK
+                || type == Character.ENCLOSING_MARK;
     }
 
     private static boolean isTokenCharacter(int codePoint) {
         boolean isApostrophe = codePoint >= 0x2B9 && codePoint <= 0x2BF;
-        return !isApostrophe
-                && (Character.isLetterOrDigit(codePoint) || Character.getType(codePoint) == Character.LETTER_NUMBER);
+        return (Character.isLetterOrDigit(codePoint) || Character.getType(codePoint) == Character.LETTER_NUMBER)
+                && !isApostrophe
+                && !isInvisible(codePoint);
     }
 }

@@ -2,7 +2,6 @@ package io.shunt.rules;
 
 import io.shunt.api.Conditions;
 import io.shunt.api.ShuntException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -13,6 +12,7 @@ final class CompiledConditions {
 
     final List<String> partyPhrases;
     final List<String> keywordPhrases;
+    final List<String> sortedExemptions;
     final long[] sortedTerms;
     final Bounds bounds;
 
@@ -23,14 +23,20 @@ final class CompiledConditions {
                 + conditions.origin().size()
                 + conditions.destination().size()
                 + conditions.missing().size();
-        int itemCount =
-                termCount + conditions.party().size() + conditions.keyword().size();
+        int itemCount = termCount
+                + conditions.party().size()
+                + conditions.exceptParty().size()
+                + conditions.keyword().size();
         if (itemCount > RuleValidator.MAX_ITEM_COUNT) {
             throw ShuntException.invalidArgument(
                     "lists have item_count=%d, expected at most %d".formatted(itemCount, RuleValidator.MAX_ITEM_COUNT));
         }
-        partyPhrases = compilePhrases(RuleField.PARTY, conditions.party());
-        keywordPhrases = compilePhrases(RuleField.KEYWORD, conditions.keyword());
+        partyPhrases = Phrases.compile(RuleField.PARTY, conditions.party());
+        keywordPhrases = Phrases.compile(RuleField.KEYWORD, conditions.keyword());
+        if (partyPhrases.isEmpty() && !conditions.exceptParty().isEmpty()) {
+            throw RuleField.EXCEPT_PARTY.createError(conditions.exceptParty().getFirst(), "requires party");
+        }
+        sortedExemptions = Exemptions.compile(conditions.exceptParty());
         sortedTerms = termCount == 0 ? NO_TERMS : new long[termCount];
         int index = addTerms(0, RuleField.UN_NUMBER, conditions.unNumber(), Terms::parseUnNumber);
         index = addTerms(index, RuleField.HS_PREFIX, conditions.hsPrefix(), Terms::parseHsPrefix);
@@ -43,26 +49,6 @@ final class CompiledConditions {
         addTerms(index, RuleField.MISSING, conditions.missing(), Terms::parseMissingField);
         Arrays.sort(sortedTerms);
         bounds = Bounds.compile(conditions, scorerNames);
-    }
-
-    private static List<String> compilePhrases(RuleField field, List<String> items) {
-        if (items.isEmpty()) {
-            return List.of();
-        }
-        List<String> phrases = new ArrayList<>(items.size());
-        for (String item : items) {
-            RuleValidator.validateText(field, item, RuleValidator.MAX_ITEM_LENGTH);
-            NormalizedText text = new NormalizedText(item);
-            if (text.length() == 0) {
-                throw field.createError(item, "has no letter or digit");
-            }
-            if (field == RuleField.PARTY) {
-                LegalForms.addVariants(text, phrases);
-            } else {
-                phrases.add(text.toString());
-            }
-        }
-        return phrases;
     }
 
     /** Stores the terms from {@code startIndex}, and returns the index after the last. */

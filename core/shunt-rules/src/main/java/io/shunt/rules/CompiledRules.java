@@ -2,6 +2,7 @@ package io.shunt.rules;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.ibm.icu.util.VersionInfo;
 import io.shunt.api.Action;
 import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
@@ -16,7 +17,7 @@ public final class CompiledRules {
      * Raise it with every change of the encoded bytes or their meaning: the layout, the normalization, the legal forms, the
      * terms or a hash. A process that used another release's compiled rules would miss matches.
      */
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
 
     final RuleStore store;
     private final List<String> scorerNames;
@@ -26,9 +27,9 @@ public final class CompiledRules {
         store = new RuleStore(expectedRuleCount);
     }
 
-    /** Returns a name that is equal in processes that compile alike. The Java release decides the Unicode tables. */
+    /** Returns a name that is equal in processes that compile alike. The releases of Java and ICU decide the Unicode tables. */
     public static String getFormat(List<String> scorerNames) {
-        return FORMAT_VERSION + "/" + Runtime.version().feature() + "/" + scorerNames;
+        return FORMAT_VERSION + "/" + Runtime.version().feature() + "/" + VersionInfo.ICU_VERSION + "/" + scorerNames;
     }
 
     /** Throws {@link ShuntException} if {@link RuleValidator} rejects {@code rule}. */

@@ -54,6 +54,11 @@ final class IntList {
         values[size++] = value;
     }
 
+    void addAll(IntList other) {
+        int start = reserve(other.size);
+        System.arraycopy(other.values, 0, values, start, other.size);
+    }
+
     /** Appends {@code count} elements and returns the index of the first. They are 0 unless the list has shrunk. */
     int reserve(int count) {
         if (size + count > values.length) {
@@ -65,6 +70,20 @@ final class IntList {
 
     void clear() {
         size = 0;
+    }
+
+    /** Returns the first index in a sorted range whose element is at least {@code value}, or else {@code end}. */
+    int findLowerBound(int start, int end, int value) {
+        int low = start;
+        for (int high = end; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (values[middle] < value) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     void sortAndDeduplicate() {

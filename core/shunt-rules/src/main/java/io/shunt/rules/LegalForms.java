@@ -1,12 +1,13 @@
 package io.shunt.rules;
 
 import java.util.BitSet;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 
-/** Removes trailing legal forms from party names. */
+/** Finds the leading and trailing legal forms of party names. */
 public final class LegalForms {
-    /** Folded and without gaps. A test compares this list with docs/rules.md. */
+    /** In lower case and without gaps. A test compares this list with docs/rules.md. */
     public static final Set<String> FORMS = Set.of("""
             ab ad ag aktiebolag aktiengesellschaft aktsionernoeobshchestvo andco andcompany anonimsirketi ao aps as
             asa asbl bhd bv bvba ca cia cie cjsc closedjointstockcompany co company corp corporation cv dd dmcc doo
@@ -23,46 +24,74 @@ public final class LegalForms {
             публичноеакционерноеобщество тов 有限会社 有限公司 有限責任公司 有限责任公司 株式会社 株式會社 股份有限公司 주식회사
             """.split("\\s"));
 
-    private static final int MAX_FORM_LENGTH =
-            FORMS.stream().mapToInt(String::length).max().orElseThrow();
+    private static final TrieNode FORWARD_TRIE = new TrieNode();
+    private static final TrieNode BACKWARD_TRIE = new TrieNode();
 
-    private LegalForms() {}
-
-    /**
-     * Adds to {@code phrases} the name with and without its legal forms. It omits a variant that can only occur where a
-     * shorter one does.
-     */
-    static void addVariants(NormalizedText name, List<String> phrases) {
-        BitSet ends = new BitSet();
-        ends.set(name.length());
-        for (int end = name.length(); end > 0; end = ends.previousSetBit(end - 1)) {
-            markFormStarts(name, end, ends);
-        }
-        String phrase = name.toString();
-        for (int end = ends.nextSetBit(0); end > 0; end = ends.nextSetBit(end + 1)) {
-            phrases.add(phrase.substring(0, end));
-            if (end < name.length() && name.charAt(end) == NormalizedText.HARD_GAP) {
-                return;
+    static {
+        for (String form : FORMS) {
+            for (NormalizedText reading : NormalizedText.createReadings(form)) {
+                FORWARD_TRIE.addForm(reading.toString());
+                BACKWARD_TRIE.addForm(new StringBuilder(reading.toString()).reverse());
             }
         }
     }
 
-    /** Sets in {@code gapIndexes} the gap before each legal form that ends at {@code end}. */
-    private static void markFormStarts(NormalizedText name, int end, BitSet gapIndexes) {
-        char[] suffix = new char[MAX_FORM_LENGTH];
-        int suffixStart = suffix.length;
-        for (int index = end - 1; index > 0; index--) {
-            char character = name.charAt(index);
-            if (NormalizedText.isGap(character)) {
-                boolean isInsideAcronym = character == NormalizedText.SOFT_GAP && name.isBetweenInitials(index);
-                if (!isInsideAcronym && FORMS.contains(new String(suffix, suffixStart, suffix.length - suffixStart))) {
-                    gapIndexes.set(index);
+    private static final class TrieNode {
+        final Map<Character, TrieNode> children = new HashMap<>();
+        boolean endsForm;
+
+        void addForm(CharSequence form) {
+            TrieNode node = this;
+            for (int index = 0; index < form.length(); index++) {
+                if (!NormalizedText.isGap(form.charAt(index))) {
+                    node = node.children.computeIfAbsent(form.charAt(index), _ -> new TrieNode());
                 }
-            } else if (suffixStart == 0) {
-                return;
-            } else {
-                suffix[--suffixStart] = character;
+            }
+            node.endsForm = true;
+        }
+    }
+
+    private LegalForms() {}
+
+    /** Returns the length of {@code name}, and each length that remains after removing trailing forms. */
+    static BitSet findEnds(NormalizedText name) {
+        var ends = new BitSet();
+        ends.set(name.length());
+        for (int end = name.length(); end > 0; end = ends.previousSetBit(end - 1)) {
+            markForms(name, end - 1, -1, ends);
+        }
+        return ends;
+    }
+
+    /** Returns 0, and each index below {@code end} at which {@code name} starts after removing leading forms. */
+    static BitSet findStarts(NormalizedText name, int end) {
+        var starts = new BitSet();
+        starts.set(0);
+        for (int start = 0; start >= 0; start = starts.nextSetBit(start + 1)) {
+            markForms(name, start, 1, starts);
+        }
+        if (starts.length() > 1) {
+            // "A & B Trading" does not start with the form "AB", and "AB and Sons" is not "and Sons".
+            starts.clear(Math.clamp(name.findConjunction(), 1, end), name.length());
+        }
+        return starts;
+    }
+
+    /** For each form that extends from {@code firstIndex} by {@code step}, sets the boundary of the rest of the name. */
+    private static void markForms(NormalizedText name, int firstIndex, int step, BitSet boundaries) {
+        TrieNode node = step > 0 ? FORWARD_TRIE : BACKWARD_TRIE;
+        for (int index = firstIndex; node != null && index >= 0 && index < name.length(); index += step) {
+            if (!NormalizedText.isGap(name.charAt(index))) {
+                node = node.children.get(name.charAt(index));
+            } else if (node.endsForm && !isInsideAcronym(name, index)) {
+                boundaries.set(step > 0 ? index + 1 : index);
             }
         }
+    }
+
+    private static boolean isInsideAcronym(NormalizedText name, int gapIndex) {
+        return name.charAt(gapIndex) == NormalizedText.SOFT_GAP
+                && name.isBetweenInitials(gapIndex)
+                && !name.isBesideIdeograph(gapIndex);
     }
 }

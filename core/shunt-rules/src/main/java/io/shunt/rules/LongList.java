@@ -51,7 +51,7 @@ final class LongList {
         return Arrays.binarySearch(values, start, end, value) >= 0;
     }
 
-    void clear() {
-        size = 0;
+    void truncate(int newSize) {
+        size = newSize;
     }
 }

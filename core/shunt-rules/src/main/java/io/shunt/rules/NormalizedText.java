@@ -1,55 +1,76 @@
 package io.shunt.rules;
 
+import io.shunt.rules.CharacterFolding.Folded;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Folded tokens with one gap character between each two. Its {@link #toString} form is called a phrase: {@code "Anglo -
- * Caribbean S. A."} becomes {@code "anglo caribbean s,a"}.
+ * Caribbean S. A."} becomes {@code "anglo caribbean s+a"}.
  */
 final class NormalizedText {
     /** Whitespace. The other side of a comparison must have a gap here too. */
     static final char HARD_GAP = ' ';
 
     /** Whitespace between two single characters. It compares like {@link #SOFT_GAP}, but can start a legal form. */
-    static final char INITIALS_GAP = ',';
+    static final char INITIALS_GAP = '+';
 
     /** Punctuation, which counts as a gap or as nothing. */
     static final char SOFT_GAP = '-';
 
+    /** No text contains it, because folding removes upper case. */
+    static final String UNMATCHABLE_PHRASE = "X";
+
+    /** Exceeds every index. */
+    private static final int NO_MATCH = Integer.MAX_VALUE;
+
+    private static final Pattern AND_TOKEN = Pattern.compile("(?<![^ +-])and(?![^ +-])");
     private static final char[] ASCII_FOLDING = new char[128];
 
     static {
         for (char character = 0; character < ASCII_FOLDING.length; character++) {
-            ASCII_FOLDING[character] = CharacterFolding.fold(character).charAt(0);
+            ASCII_FOLDING[character] = CharacterFolding.fold(character).plain().charAt(0);
         }
     }
 
     private char[] characters;
     private int length;
 
-    NormalizedText(String text) {
+    /** The indexes of the gaps that have a comma, or null if there is none. */
+    private @Nullable BitSet commaIndexes;
+
+    /** The length of the text before the first {@code &}. */
+    private int ampersandIndex = Integer.MAX_VALUE;
+
+    private boolean readingsDiffer;
+
+    private NormalizedText(String text, boolean isVisual) {
         characters = new char[text.length()];
         for (int index = 0; index < text.length(); index++) {
             char character = text.charAt(index);
-            if (character < ASCII_FOLDING.length) {
+            if (character < ASCII_FOLDING.length && character != '&') {
                 append(ASCII_FOLDING[character]);
-                continue;
-            }
-            int codePoint = text.codePointAt(index);
-            index += Character.charCount(codePoint) - 1;
-            String folded = CharacterFolding.fold(codePoint);
-            int capacity = length + folded.length() + text.length() - index - 1;
-            if (capacity > characters.length) {
-                characters = Arrays.copyOf(characters, 2 * capacity);
-            }
-            for (int foldedIndex = 0; foldedIndex < folded.length(); foldedIndex++) {
-                append(folded.charAt(foldedIndex));
+            } else {
+                int codePoint = text.codePointAt(index);
+                index += Character.charCount(codePoint) - 1;
+                appendReading(CharacterFolding.fold(codePoint), isVisual, text.length() - index - 1);
             }
         }
         if (length > 0 && isGap(characters[length - 1])) {
             length--;
         }
         markInitials();
+    }
+
+    /** Returns the plain reading of {@code text} and, if it differs, the visual one. See {@link Folded}. */
+    static NormalizedText[] createReadings(String text) {
+        var plain = new NormalizedText(text, /* isVisual= */ false);
+        return plain.readingsDiffer
+                ? new NormalizedText[] {plain, new NormalizedText(text, /* isVisual= */ true)}
+                : new NormalizedText[] {plain};
     }
 
     static boolean isGap(char character) {
@@ -71,24 +92,69 @@ final class NormalizedText {
         return (before < 0 || isGap(characters[before])) && (after == length || isGap(characters[after]));
     }
 
+    boolean isBesideIdeograph(int gapIndex) {
+        return Character.isIdeographic(Character.codePointBefore(characters, gapIndex))
+                || Character.isIdeographic(Character.codePointAt(characters, gapIndex + 1));
+    }
+
+    /** Returns the index of the first gap with a comma from {@code start}, or else the length. */
+    int findComma(int start) {
+        int index = commaIndexes == null ? -1 : commaIndexes.nextSetBit(start);
+        return index < 0 ? length : index;
+    }
+
+    /** Returns the length of the text before the first {@code &} or token {@code and}. */
+    int findConjunction() {
+        Matcher and = AND_TOKEN.matcher(toString());
+        return Math.min(ampersandIndex, and.find() ? and.start() : length);
+    }
+
     /** Returns whether the phrase in a range of {@code phrases} occurs as consecutive whole tokens. */
     boolean contains(CharSequence phrases, int phraseStart, int phraseEnd) {
         char first = phrases.charAt(phraseStart);
         for (int start = 0; start < length; start++) {
-            if (characters[start] == first
-                    && (start == 0 || isGap(characters[start - 1]))
-                    && occursAt(start, phrases, phraseStart, phraseEnd)) {
+            if (characters[start] == first && findMatchEnd(start, phrases, phraseStart, phraseEnd) <= length) {
                 return true;
             }
         }
         return false;
     }
 
-    private boolean occursAt(int start, CharSequence phrases, int phraseStart, int phraseEnd) {
+    /** Like {@link #contains}, for the phrase {@code Given Family} written as {@code Family, Given}. */
+    boolean containsInverted(CharSequence phrases, int phraseStart, int phraseEnd) {
+        for (int segmentStart = 0, comma; (comma = findComma(segmentStart)) < length; segmentStart = comma + 1) {
+            for (int gap = phraseStart; gap < phraseEnd; gap++) {
+                if (!isGap(phrases.charAt(gap))
+                        || findMatchEnd(comma + 1, phrases, phraseStart, gap) > findComma(comma + 1)) {
+                    continue;
+                }
+                for (int start = segmentStart; start < comma; start++) {
+                    if (findMatchEnd(start, phrases, gap + 1, phraseEnd) == comma) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    boolean isTokenStart(int index) {
+        return index == 0 || isGap(characters[index - 1]);
+    }
+
+    boolean isTokenEnd(int index) {
+        return index == length || isGap(characters[index]);
+    }
+
+    /** Returns the end of the whole tokens from {@code start} that equal the phrase, or else {@link #NO_MATCH}. */
+    private int findMatchEnd(int start, CharSequence phrases, int phraseStart, int phraseEnd) {
+        if (!isTokenStart(start)) {
+            return NO_MATCH;
+        }
         int index = start;
         for (int phraseIndex = phraseStart; phraseIndex < phraseEnd; ) {
             if (index == length) {
-                return false;
+                return NO_MATCH;
             }
             char actual = characters[index];
             char expected = phrases.charAt(phraseIndex);
@@ -100,17 +166,49 @@ final class NormalizedText {
             } else if (isGap(expected) && expected != HARD_GAP) {
                 phraseIndex++;
             } else {
-                return false;
+                return NO_MATCH;
             }
         }
-        return index == length || isGap(characters[index]);
+        return isTokenEnd(index) ? index : NO_MATCH;
+    }
+
+    /** Keeps capacity for {@code remainingCount} further characters. */
+    private void appendReading(Folded folded, boolean isVisual, int remainingCount) {
+        if (!folded.plain().equals(folded.visual())) {
+            readingsDiffer = true;
+            if (folded.visual().equals(CharacterFolding.AMPERSAND.visual())) {
+                ampersandIndex = Math.min(ampersandIndex, length);
+            }
+        }
+        String reading = isVisual ? folded.visual() : folded.plain();
+        int capacity = length + reading.length() + remainingCount;
+        if (capacity > characters.length) {
+            characters = Arrays.copyOf(characters, 2 * capacity);
+        }
+        for (int index = 0; index < reading.length(); index++) {
+            append(reading.charAt(index));
+        }
     }
 
     private void append(char folded) {
-        if (!isGap(folded) || (length > 0 && !isGap(characters[length - 1]))) {
+        if (!isGap(folded)) {
             characters[length++] = folded;
-        } else if (length > 0 && folded == HARD_GAP) {
+        } else if (length > 0) {
+            extendGap(folded);
+        }
+    }
+
+    private void extendGap(char separator) {
+        if (!isGap(characters[length - 1])) {
+            characters[length++] = SOFT_GAP;
+        }
+        if (separator == HARD_GAP) {
             characters[length - 1] = HARD_GAP;
+        } else if (separator == ',') {
+            if (commaIndexes == null) {
+                commaIndexes = new BitSet();
+            }
+            commaIndexes.set(length - 1);
         }
     }
 
@@ -122,8 +220,12 @@ final class NormalizedText {
         }
     }
 
+    String getPhrase(int start, int end) {
+        return new String(characters, start, end - start);
+    }
+
     @Override
     public String toString() {
-        return new String(characters, 0, length);
+        return getPhrase(0, length);
     }
 }

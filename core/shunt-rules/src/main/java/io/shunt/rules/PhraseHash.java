@@ -20,6 +20,14 @@ final class PhraseHash {
         return Terms.computeKey(kind, hash + length);
     }
 
+    static int computeKey(int kind, String phrase) {
+        var hash = new PhraseHash();
+        for (int index = 0; index < phrase.length(); index++) {
+            hash.append(phrase.charAt(index));
+        }
+        return hash.getKey(kind);
+    }
+
     /** Returns the symbols of a folded token character, with the first in the lowest byte. */
     static int getSymbols(char folded) {
         if (folded < 0x80) {
@@ -36,8 +44,19 @@ final class PhraseHash {
     void append(char folded) {
         if (!NormalizedText.isGap(folded)) {
             hash = concatenate(hash, length, getSymbols(folded));
-            length += folded < 0x80 ? 1 : MAX_SYMBOLS_PER_CHARACTER;
+            length += countSymbols(folded);
         }
+    }
+
+    void prepend(char folded) {
+        if (!NormalizedText.isGap(folded)) {
+            hash = concatenate(getSymbols(folded), countSymbols(folded), hash);
+            length += countSymbols(folded);
+        }
+    }
+
+    private static int countSymbols(char folded) {
+        return folded < 0x80 ? 1 : MAX_SYMBOLS_PER_CHARACTER;
     }
 
     /** Returns the number of symbols. */
@@ -47,5 +66,10 @@ final class PhraseHash {
 
     int getKey(int kind) {
         return computeKey(kind, hash, length);
+    }
+
+    /** Returns the key of this run followed by {@code next}. */
+    int getKey(int kind, PhraseHash next) {
+        return computeKey(kind, concatenate(hash, length, next.hash), length + next.length);
     }
 }

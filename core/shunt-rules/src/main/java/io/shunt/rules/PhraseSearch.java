@@ -1,9 +1,5 @@
 package io.shunt.rules;
 
-import static io.shunt.protocol.wire.ScanRecord.CONSIGNEE_FIELD_NUMBER;
-import static io.shunt.protocol.wire.ScanRecord.DESCRIPTION_FIELD_NUMBER;
-import static io.shunt.protocol.wire.ScanRecord.SHIPPER_FIELD_NUMBER;
-
 import io.shunt.protocol.ScanFields;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -13,7 +9,8 @@ import java.util.Arrays;
 /**
  * Finds the keys of the phrases that can occur in a scan's text. This is the only work on the text of a scan that has no
  * candidate rule, so it reads eight bytes at a time, avoids data-dependent branches, and decodes only text that is not
- * ASCII. It may take a hard gap for a soft one, or split a token with a soft gap, since either only adds keys.
+ * ASCII or can be read in several ways. It may take a hard gap for a soft one, or split a token with a soft gap,
+ * since either only adds keys.
  *
  * <p>An instance holds reusable buffers, and is not thread-safe.
  */
@@ -21,6 +18,7 @@ final class PhraseSearch {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long EACH_BYTE = 0x0101010101010101L;
     private static final long HIGH_BITS = EACH_BYTE << 7;
+    private static final long AMPERSANDS = '&' * EACH_BYTE;
 
     /** Digits have this bit too. */
     private static final long LOWER_CASE_BITS = 0x20 * EACH_BYTE;
@@ -48,34 +46,70 @@ final class PhraseSearch {
     /** Bit {@code i % 64} is set if a phrase can start with token {@code i} and the next. */
     private long runStartMask;
 
-    /** Adds to {@code keys} the key of each phrase of {@code filter} that occurs in {@code scan}, and a few others. */
-    void collectKeys(ScanFields scan, KeyFilter filter, IntList keys) {
+    /** Adds to each field's {@code phraseKeys} the key of each phrase of {@code filter} that occurs, and a few others. */
+    void collectKeys(ScanFields scan, FieldText[] fields, KeyFilter filter) {
         tokenCount = 0;
         runStartMask = 0;
-        addField(Terms.PARTY, scan, SHIPPER_FIELD_NUMBER, filter, keys);
-        addField(Terms.PARTY, scan, CONSIGNEE_FIELD_NUMBER, filter, keys);
-        int partyTokenCount = tokenCount;
-        addField(Terms.KEYWORD, scan, DESCRIPTION_FIELD_NUMBER, filter, keys);
+        int firstFieldEnd = addField(scan, fields[0], filter);
+        int secondFieldEnd = addField(scan, fields[1], filter);
+        addField(scan, fields[2], filter);
         tokens[2 * tokenCount + 1] = 0;
         for (long mask = runStartMask; mask != 0; mask &= mask - 1) {
             int start = Long.numberOfTrailingZeros(mask);
             do {
-                probeRuns(
-                        Terms.PARTY + ((partyTokenCount - 1 - start) >>> 31) * (Terms.KEYWORD - Terms.PARTY),
-                        start,
-                        filter,
-                        keys);
+                FieldText field = fields[((firstFieldEnd - 1 - start) >>> 31) + ((secondFieldEnd - 1 - start) >>> 31)];
+                probeRuns(field.kind, start, filter, field.phraseKeys);
                 start += Long.SIZE;
             } while (start < tokenCount);
         }
     }
 
-    private void addField(int kind, ScanFields scan, int fieldNumber, KeyFilter filter, IntList keys) {
+    /** Returns the index after the field's last token. */
+    private int addField(ScanFields scan, FieldText field, KeyFilter filter) {
         int firstToken = tokenCount;
-        if (!addAsciiText(kind, scan.getBytes(), scan.getStart(fieldNumber), scan.getEnd(fieldNumber), filter, keys)) {
+        int start = scan.getStart(field.fieldNumber);
+        int end = scan.getEnd(field.fieldNumber);
+        if (!addAsciiText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys)) {
             tokenCount = firstToken;
-            byte[] symbols = toSymbols(new NormalizedText(scan.getText(fieldNumber)));
+            addReadings(field.kind, field.getReadings(scan), filter, field.phraseKeys);
+        }
+        return tokenCount;
+    }
+
+    private void addReadings(int kind, NormalizedText[] readings, KeyFilter filter, IntList keys) {
+        for (NormalizedText reading : readings) {
+            byte[] symbols = toSymbols(reading);
             addAsciiText(kind, symbols, 1, symbols.length - ScanFields.PADDING_BYTES, filter, keys);
+            if (kind == Terms.PARTY) {
+                probeInvertedNames(reading, filter, keys);
+            }
+        }
+    }
+
+    /** Probes each prefix of a phrase that follows a comma, continued by the tokens that precede that comma. */
+    private static void probeInvertedNames(NormalizedText text, KeyFilter filter, IntList keys) {
+        for (int start = 0, comma; (comma = text.findComma(start)) < text.length(); start = comma + 1) {
+            var givenName = new PhraseHash();
+            int end = text.findComma(comma + 1);
+            for (int index = comma + 1; index < end && givenName.getLength() < filter.getMaxPhraseLength(); index++) {
+                givenName.append(text.charAt(index));
+                int key = givenName.getKey(Terms.PARTY);
+                if (text.isTokenEnd(index + 1) && KeyFilter.getPrefixFlag(filter.getWord(key), key) != 0) {
+                    probeFamilyNames(givenName, text, start, comma, filter, keys);
+                }
+            }
+        }
+    }
+
+    private static void probeFamilyNames(
+            PhraseHash givenName, NormalizedText text, int start, int comma, KeyFilter filter, IntList keys) {
+        var familyName = new PhraseHash();
+        int maxLength = filter.getMaxPhraseLength() - givenName.getLength();
+        for (int index = comma - 1; index >= start && familyName.getLength() < maxLength; index--) {
+            familyName.prepend(text.charAt(index));
+            if (text.isTokenStart(index)) {
+                probe(givenName.getKey(Terms.PARTY, familyName), filter, keys);
+            }
         }
     }
 
@@ -91,9 +125,13 @@ final class PhraseSearch {
         return Arrays.copyOf(symbols, end + ScanFields.PADDING_BYTES);
     }
 
-    /** Returns false if the text is not ASCII. It reads one byte before the text, and the padding after it. */
+    /**
+     * Returns false if the text is not ASCII, has an ampersand, or is a name with a comma. It reads one byte before the
+     * text, and the padding after it.
+     */
     private boolean addAsciiText(int kind, byte[] bytes, int start, int end, KeyFilter filter, IntList keys) {
         int firstToken = tokenCount;
+        long commas = kind == Terms.PARTY ? ',' * EACH_BYTE : AMPERSANDS;
         for (int window = start; window < end; window += WINDOW_LENGTH) {
             int length = Math.min(WINDOW_LENGTH, end - window);
             long allBits = 0;
@@ -102,7 +140,8 @@ final class PhraseSearch {
             int offset = 0;
             do {
                 long word = (long) WORDS.get(bytes, window + offset) & getByteMask(length - offset);
-                allBits |= word;
+                // Subtracting 1 sets the high bit of a zero byte.
+                allBits |= word | ((word ^ AMPERSANDS) - EACH_BYTE) | ((word ^ commas) - EACH_BYTE);
                 tokenMask |= findTokenBytes(word) << offset;
                 offset += Long.BYTES;
             } while ((1L << offset >>> length) == 0);

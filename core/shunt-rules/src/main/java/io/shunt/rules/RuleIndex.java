@@ -140,7 +140,7 @@ public final class RuleIndex implements RowMatcher {
     }
 
     private ScanFeatures loadFeatures(ScanFields scan, int[] scores) {
-        ScanFeatures features = ScanFeatures.load(scan, scores);
+        ScanFeatures features = ScanFeatures.load(scan, scores, filter);
         features.prepareSearch(filter, dimensionCount);
         return features;
     }

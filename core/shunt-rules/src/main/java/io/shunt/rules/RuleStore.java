@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +19,10 @@ final class RuleStore {
     private static final int FIRST_WORD = 1;
     private static final int FIRST_KEY = 2;
     private static final int PARTY_COUNT = 3;
-    private static final int FLAGS = 4;
-    private static final int ID_HASH = 5;
-    private static final int RECORD_SIZE = 6;
+    private static final int PHRASE_COUNT = 4;
+    private static final int FLAGS = 5;
+    private static final int ID_HASH = 6;
+    private static final int RECORD_SIZE = 7;
 
     // The low bits of the flags are the kinds of the rule's terms.
     private static final int TERM_KINDS = (1 << Terms.KIND_COUNT) - 1;
@@ -31,7 +34,7 @@ final class RuleStore {
     /** Ends with a record that has only the starts. */
     private final IntList records;
 
-    /** The strings of a rule are its id, its party phrases and its keyword phrases. */
+    /** The strings of a rule are its id, its party and keyword phrases in order of key, and its sorted exemptions. */
     private final StringBuilder text;
 
     private final IntList stringOffsets;
@@ -96,12 +99,9 @@ final class RuleStore {
 
     void add(String id, boolean blocks, CompiledConditions conditions) {
         addString(id);
-        for (String phrase : conditions.partyPhrases) {
-            addPhrase(Terms.PARTY, phrase);
-        }
-        for (String phrase : conditions.keywordPhrases) {
-            addPhrase(Terms.KEYWORD, phrase);
-        }
+        addPhrases(Terms.PARTY, conditions.partyPhrases);
+        addPhrases(Terms.KEYWORD, conditions.keywordPhrases);
+        conditions.sortedExemptions.forEach(this::addString);
         int flags = blocks ? BLOCKS : 0;
         if (!conditions.bounds.isUnbounded()) {
             conditions.bounds.writeTo(words);
@@ -112,7 +112,8 @@ final class RuleStore {
             keys.add(Terms.computeKey(term));
             flags |= 1 << Terms.getKind(term);
         }
-        finishRecord(conditions.partyPhrases.size(), flags, hashId(id));
+        int partyCount = conditions.partyPhrases.size();
+        finishRecord(partyCount, partyCount + conditions.keywordPhrases.size(), flags, hashId(id));
     }
 
     void addCopy(RuleStore source, int ordinal) {
@@ -131,12 +132,15 @@ final class RuleStore {
         for (int index = source.getKeyStart(ordinal); index < source.getKeyEnd(ordinal); index++) {
             keys.add(source.getKey(index));
         }
-        finishRecord(source.getField(ordinal, PARTY_COUNT), source.getField(ordinal, FLAGS), source.getIdHash(ordinal));
+        finishRecord(
+                source.getField(ordinal, PARTY_COUNT),
+                source.getField(ordinal, PHRASE_COUNT),
+                source.getField(ordinal, FLAGS),
+                source.getIdHash(ordinal));
     }
 
     String getId(int ordinal) {
-        int string = getField(ordinal, FIRST_STRING);
-        return text.substring(stringOffsets.get(string), stringOffsets.get(string + 1));
+        return getString(getField(ordinal, FIRST_STRING));
     }
 
     int getIdHash(int ordinal) {
@@ -183,7 +187,7 @@ final class RuleStore {
     /** Adds a rule's phrases or, if it has none, its terms of the first kind, which are its keys at the tree's root. */
     void addToFilter(int ordinal, KeyFilter filter) {
         int firstPhrase = getField(ordinal, FIRST_STRING) + 1;
-        int phraseCount = getField(ordinal + 1, FIRST_STRING) - firstPhrase;
+        int phraseCount = getField(ordinal, PHRASE_COUNT);
         for (int index = 0; index < phraseCount; index++) {
             filter.addPhrase(
                     Terms.getKind(keys.get(getKeyStart(ordinal) + index)),
@@ -225,17 +229,15 @@ final class RuleStore {
         return hasTwoKinds && keyCount <= MAX_PAIRED_KEY_COUNT ? keyCount * keyCount / 4 : 0;
     }
 
+    /** {@code scan} must have been loaded with a filter that has this rule. */
     boolean matches(int ordinal, ScanFeatures scan) {
         Bounds bounds = findBounds(ordinal);
-        int firstParty = getField(ordinal, FIRST_STRING) + 1;
-        int firstKeyword = firstParty + getField(ordinal, PARTY_COUNT);
-        int endKeyword = getField(ordinal + 1, FIRST_STRING);
+        int partyCount = getField(ordinal, PARTY_COUNT);
+        int phraseCount = getField(ordinal, PHRASE_COUNT);
         return (bounds == null || scan.isWithin(bounds))
                 && hasTermOfEachKind(ordinal, bounds == null ? 0 : Bounds.WORD_COUNT, scan.terms)
-                && (firstParty == firstKeyword
-                        || containsAny(scan.getShipper(), firstParty, firstKeyword)
-                        || containsAny(scan.getConsignee(), firstParty, firstKeyword))
-                && (firstKeyword == endKeyword || containsAny(scan.getDescription(), firstKeyword, endKeyword));
+                && (partyCount == 0 || isParty(ordinal, scan, scan.shipper) || isParty(ordinal, scan, scan.consignee))
+                && (partyCount == phraseCount || containsAny(ordinal, partyCount, phraseCount, scan, scan.description));
     }
 
     private boolean hasTermOfEachKind(int ordinal, int boundsWordCount, LongList terms) {
@@ -251,13 +253,45 @@ final class RuleStore {
         return unmatchedKinds == 0;
     }
 
-    private boolean containsAny(NormalizedText field, int firstString, int endString) {
-        for (int string = firstString; string < endString; string++) {
-            if (field.contains(text, stringOffsets.get(string), stringOffsets.get(string + 1))) {
+    private boolean isParty(int ordinal, ScanFeatures scan, FieldText field) {
+        return containsAny(ordinal, 0, getField(ordinal, PARTY_COUNT), scan, field) && !isExempt(ordinal, scan, field);
+    }
+
+    private boolean isExempt(int ordinal, ScanFeatures scan, FieldText field) {
+        int low = getField(ordinal, FIRST_STRING) + 1 + getField(ordinal, PHRASE_COUNT);
+        for (int high = getField(ordinal + 1, FIRST_STRING); low < high; ) {
+            int middle = (low + high) >>> 1;
+            int order = getString(middle).compareTo(field.getExemptionName(scan.fields));
+            if (order == 0) {
                 return true;
+            } else if (order < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
             }
         }
         return false;
+    }
+
+    /** Of a range of a rule's phrases, it compares only those whose key the field has. */
+    private boolean containsAny(int ordinal, int firstPhrase, int endPhrase, ScanFeatures scan, FieldText field) {
+        int start = getKeyStart(ordinal) + firstPhrase;
+        int end = getKeyStart(ordinal) + endPhrase;
+        int stringShift = getField(ordinal, FIRST_STRING) + 1 - getKeyStart(ordinal);
+        for (int fieldKeyIndex = 0; fieldKeyIndex < field.phraseKeys.size(); fieldKeyIndex++) {
+            int key = field.phraseKeys.get(fieldKeyIndex);
+            for (int index = keys.findLowerBound(start, end, key); index < end && keys.get(index) == key; index++) {
+                int string = index + stringShift;
+                if (field.contains(scan.fields, text, stringOffsets.get(string), stringOffsets.get(string + 1))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private String getString(int string) {
+        return text.substring(stringOffsets.get(string), stringOffsets.get(string + 1));
     }
 
     private int getField(int ordinal, int field) {
@@ -268,18 +302,25 @@ final class RuleStore {
         stringOffsets.add(text.append(string).length());
     }
 
-    private void addPhrase(int kind, String phrase) {
-        addString(phrase);
-        var hash = new PhraseHash();
-        for (int index = 0; index < phrase.length(); index++) {
-            hash.append(phrase.charAt(index));
+    private void addPhrases(int kind, List<String> phrases) {
+        if (phrases.isEmpty()) {
+            return;
         }
-        keys.add(hash.getKey(kind));
+        long[] keysAndIndexes = new long[phrases.size()];
+        for (int index = 0; index < phrases.size(); index++) {
+            keysAndIndexes[index] = ((long) PhraseHash.computeKey(kind, phrases.get(index)) << Integer.SIZE) | index;
+        }
+        Arrays.sort(keysAndIndexes);
+        for (long keyAndIndex : keysAndIndexes) {
+            addString(phrases.get((int) keyAndIndex));
+            keys.add((int) (keyAndIndex >> Integer.SIZE));
+        }
     }
 
-    private void finishRecord(int partyCount, int flags, int idHash) {
+    private void finishRecord(int partyCount, int phraseCount, int flags, int idHash) {
         int record = RECORD_SIZE * size++;
         records.set(record + PARTY_COUNT, partyCount);
+        records.set(record + PHRASE_COUNT, phraseCount);
         records.set(record + FLAGS, flags);
         records.set(record + ID_HASH, idHash);
         int next = records.reserve(RECORD_SIZE);

@@ -5,7 +5,6 @@ import static io.shunt.protocol.wire.ScanRecord.DESCRIPTION_FIELD_NUMBER;
 import static io.shunt.protocol.wire.ScanRecord.SHIPPER_FIELD_NUMBER;
 
 import io.shunt.protocol.ScanFields;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A scan in the form that the index and the conditions test. It normalizes a field on first use. Each thread reuses one
@@ -26,32 +25,42 @@ final class ScanFeatures {
     final IntList candidateOrdinals = new IntList();
     int[] point = {};
 
-    private final PhraseSearch phrases = new PhraseSearch();
-    private ScanFields scan;
-    private int[] scores;
-    private @Nullable NormalizedText shipper;
-    private @Nullable NormalizedText consignee;
-    private @Nullable NormalizedText description;
+    final FieldText shipper = new FieldText(SHIPPER_FIELD_NUMBER, Terms.PARTY);
+    final FieldText consignee = new FieldText(CONSIGNEE_FIELD_NUMBER, Terms.PARTY);
+    final FieldText description = new FieldText(DESCRIPTION_FIELD_NUMBER, Terms.KEYWORD);
+    ScanFields fields;
 
-    private ScanFeatures(ScanFields scan, int[] scores) {
-        this.scan = scan;
+    private final FieldText[] texts = {shipper, consignee, description};
+    private final PhraseSearch phrases = new PhraseSearch();
+    private int[] scores;
+
+    private ScanFeatures(ScanFields fields, int[] scores) {
+        this.fields = fields;
         this.scores = scores;
     }
 
-    /** Returns the features of {@code scan}, which are valid until this thread's next call. */
-    static ScanFeatures load(ScanFields scan, int[] scores) {
+    /** Returns the features of {@code scan} for the rules of {@code filter}. They are valid until this thread's next call. */
+    static ScanFeatures load(ScanFields scan, int[] scores, KeyFilter filter) {
         ScanFeatures features = INSTANCES.get();
         if (features == null) {
             features = new ScanFeatures(scan, scores);
             INSTANCES.set(features);
         }
-        features.scan = scan;
+        features.fields = scan;
         features.scores = scores;
-        features.shipper = null;
-        features.consignee = null;
-        features.description = null;
-        features.terms.clear();
-        Terms.extract(scan, features.terms);
+        features.shipper.clear();
+        features.consignee.clear();
+        features.description.clear();
+        features.terms.truncate(0);
+        ScanTerms.extract(scan, features.terms);
+        if (filter.getMaxPhraseLength() > 0) {
+            features.phrases.collectKeys(scan, features.texts, filter);
+        }
+        if (features.hasPhraseKeys()) {
+            for (FieldText text : features.texts) {
+                text.phraseKeys.sortAndDeduplicate();
+            }
+        }
         return features;
     }
 
@@ -59,7 +68,11 @@ final class ScanFeatures {
     void prepareSearch(KeyFilter filter, int dimensionCount) {
         rootKeys.clear();
         keys.clear();
-        phrases.collectKeys(scan, filter, keys);
+        if (hasPhraseKeys()) {
+            for (FieldText text : texts) {
+                keys.addAll(text.phraseKeys);
+            }
+        }
         int phraseKeyCount = keys.size();
         for (int index = 0; index < terms.size(); index++) {
             keys.add(Terms.computeKey(terms.get(index)));
@@ -77,31 +90,14 @@ final class ScanFeatures {
         if (point.length != dimensionCount) {
             point = new int[dimensionCount];
         }
-        Bounds.computePoint(scan, scores, point);
+        Bounds.computePoint(fields, scores, point);
     }
 
     boolean isWithin(Bounds bounds) {
-        return bounds.contains(scan, scores);
+        return bounds.contains(fields, scores);
     }
 
-    NormalizedText getShipper() {
-        if (shipper == null) {
-            shipper = new NormalizedText(scan.getText(SHIPPER_FIELD_NUMBER));
-        }
-        return shipper;
-    }
-
-    NormalizedText getConsignee() {
-        if (consignee == null) {
-            consignee = new NormalizedText(scan.getText(CONSIGNEE_FIELD_NUMBER));
-        }
-        return consignee;
-    }
-
-    NormalizedText getDescription() {
-        if (description == null) {
-            description = new NormalizedText(scan.getText(DESCRIPTION_FIELD_NUMBER));
-        }
-        return description;
+    private boolean hasPhraseKeys() {
+        return (shipper.phraseKeys.size() | consignee.phraseKeys.size() | description.phraseKeys.size()) != 0;
     }
 }

@@ -13,7 +13,8 @@ public final class ScanFilter {
     private ScanFilter() {}
 
     /**
-     * Returns a thread-safe predicate, which selects every scan if there is no condition.
+     * Returns a thread-safe predicate, which selects every scan if there is no condition. Its time per scan is
+     * logarithmic in the sizes of the lists.
      *
      * @throws ShuntException if a condition is invalid or tests a score
      */
@@ -24,7 +25,8 @@ public final class ScanFilter {
         try {
             var rules = new RuleStore(1);
             rules.add("where", /* blocks= */ false, new CompiledConditions(where, List.of()));
-            return scan -> rules.matches(0, ScanFeatures.load(scan, NO_SCORES));
+            KeyFilter filter = KeyFilter.create(rules, () -> {});
+            return scan -> rules.matches(0, ScanFeatures.load(scan, NO_SCORES, filter));
         } catch (ShuntException e) {
             throw new ShuntException(e.getCode(), "where: " + e.getMessage());
         }

@@ -1,14 +1,6 @@
 package io.shunt.rules;
 
-import static io.shunt.protocol.wire.ScanRecord.DESTINATION_FIELD_NUMBER;
-import static io.shunt.protocol.wire.ScanRecord.HS_CODE_FIELD_NUMBER;
-import static io.shunt.protocol.wire.ScanRecord.ORIGIN_FIELD_NUMBER;
-import static io.shunt.protocol.wire.ScanRecord.SCANNER_FIELD_NUMBER;
-import static io.shunt.protocol.wire.ScanRecord.UN_NUMBER_FIELD_NUMBER;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.shunt.api.CountryCodes;
-import io.shunt.protocol.ScanFields;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -29,14 +21,17 @@ final class Terms {
     static final int MISSING = 6;
     static final int KIND_COUNT = 7;
 
+    static final int MAX_HS_DIGITS = 10;
+
+    /** An HS prefix's digits are appended to this value, which keeps leading zeros significant. */
+    static final long EMPTY_HS_VALUE = 1;
+
     private static final int KIND_BITS = 3;
     private static final int KIND_MASK = (1 << KIND_BITS) - 1;
-    private static final int MAX_HS_DIGITS = 10;
-    private static final int MAX_UN_NUMBER = 9_999;
     private static final Pattern UN_NUMBER_PATTERN = Pattern.compile("(?i)\\h*(?:UN[\\h.-]*)?([0-9]{1,4})\\h*");
 
     /** In order of their field numbers, which are consecutive. */
-    private static final List<String> OPTIONAL_FIELDS = List.of(
+    static final List<String> OPTIONAL_FIELDS = List.of(
             "scanner",
             "shipper",
             "consignee",
@@ -48,8 +43,6 @@ final class Terms {
             "weight_g",
             "value_cents",
             "cost_factor");
-
-    private static final int OPTIONAL_FIELD_MASK = (1 << OPTIONAL_FIELDS.size()) - 1;
 
     private Terms() {}
 
@@ -77,8 +70,7 @@ final class Terms {
     }
 
     static long parseHsPrefix(String item) {
-        // The leading 1 keeps leading zeros significant.
-        long value = 1;
+        long value = EMPTY_HS_VALUE;
         int digitCount = 0;
         for (int index = 0; index < item.length(); index++) {
             char character = item.charAt(index);
@@ -113,9 +105,9 @@ final class Terms {
     static long parseCountry(int kind, String item) {
         if (!CountryCodes.isAssigned(item)) {
             throw (kind == ORIGIN ? RuleField.ORIGIN : RuleField.DESTINATION)
-                    .createError(item, "is not an ISO 3166-1 alpha-2 code");
+                    .createError(item, "is not an ISO 3166-1 alpha-2 code or a customs territory code");
         }
-        return createCountry(kind, item.charAt(0), item.charAt(1));
+        return create(kind, getCountryValue(item));
     }
 
     static long parseMissingField(String item) {
@@ -127,68 +119,17 @@ final class Terms {
         return create(MISSING, fieldIndex);
     }
 
-    /** Adds the exact terms of {@code scan} to {@code terms}, in order of kind. */
-    static void extract(ScanFields scan, LongList terms) {
-        byte[] bytes = scan.getBytes();
-        extractUnNumbers(bytes, scan.getStart(UN_NUMBER_FIELD_NUMBER), scan.getEnd(UN_NUMBER_FIELD_NUMBER), terms);
-        extractHsPrefixes(bytes, scan.getStart(HS_CODE_FIELD_NUMBER), scan.getEnd(HS_CODE_FIELD_NUMBER), terms);
-        extractCountry(ORIGIN, scan, ORIGIN_FIELD_NUMBER, terms);
-        extractCountry(DESTINATION, scan, DESTINATION_FIELD_NUMBER, terms);
-        int missingMask = (~scan.getPresenceMask() >>> SCANNER_FIELD_NUMBER) & OPTIONAL_FIELD_MASK;
-        for (; missingMask != 0; missingMask &= missingMask - 1) {
-            terms.add(create(MISSING, Integer.numberOfTrailingZeros(missingMask)));
-        }
+    /** Returns the value of a country's term, which is positive. */
+    static int getCountryValue(String code) {
+        return getCountryValue(code.charAt(0), code.charAt(1));
     }
 
-    private static void extractUnNumbers(byte[] bytes, int start, int end, LongList terms) {
-        for (int index = start; index < end; index++) {
-            int runStart = index;
-            int value = 0;
-            for (; index < end && isDigit(bytes[index]); index++) {
-                value = Math.min(value * 10 + (bytes[index] - '0'), MAX_UN_NUMBER + 1);
-            }
-            if (index > runStart) {
-                terms.add(create(UN_NUMBER, value));
-            }
-        }
-    }
-
-    private static void extractHsPrefixes(byte[] bytes, int start, int end, LongList terms) {
-        long value = 1;
-        for (int index = start, digitCount = 0; index < end && digitCount < MAX_HS_DIGITS; index++) {
-            if (isDigit(bytes[index])) {
-                value = value * 10 + (bytes[index] - '0');
-                if (++digitCount % 2 == 0) {
-                    terms.add(create(HS_PREFIX, value));
-                }
-            } else if (!isPartOfHsSeparator(bytes, index, end)) {
-                break;
-            }
-        }
-    }
-
-    /** A UTF-8 continuation byte counts as part of one, because the caller stops at any other character's first byte. */
-    private static boolean isPartOfHsSeparator(byte[] bytes, int index, int end) {
-        if (bytes[index] >= 0) {
-            return isHsSeparator((char) bytes[index]);
-        }
-        return (bytes[index] & 0xC0) == 0x80
-                || isHsSeparator(new String(bytes, index, Math.min(end - index, 4), UTF_8).charAt(0));
-    }
-
-    private static void extractCountry(int kind, ScanFields scan, int fieldNumber, LongList terms) {
-        String code = CountryCodes.extractCode(scan.getText(fieldNumber));
-        if (!code.isEmpty()) {
-            terms.add(createCountry(kind, code.charAt(0), code.charAt(1)));
-        }
-    }
-
-    private static long createCountry(int kind, int firstLetter, int secondLetter) {
+    static int getCountryValue(int firstLetter, int secondLetter) {
         // The low five bits of an ASCII letter are the same in both cases.
-        return create(kind, ((firstLetter & 31) << 5) | (secondLetter & 31));
+        return ((firstLetter & 31) << 5) | (secondLetter & 31);
     }
 
-    private static boolean isDigit(int character) {
+    static boolean isDigit(int character) {
         return character >= '0' && character <= '9';
     }
 

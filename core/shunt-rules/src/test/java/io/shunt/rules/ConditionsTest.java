@@ -24,6 +24,9 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,6 +68,48 @@ class ConditionsTest {
             Acme                       | Ａｃｍｅ™                  | true
             Acme                       | Ac\u200bme                 | true
             Acme Tools                 | Acme\u00a0Tools            | true
+            OOO Velmatek               | Velmatek OOO               | true
+            Velmatek OOO               | OOO Velmatek               | true
+            O.O.O. "Velmatek"          | Velmatek                   | true
+            ООО«Газпром»               | ГАЗПРОМ                    | true
+            JOINT STOCK COMPANY ARMA   | Arma JSC                   | true
+            OOO Co-op                  | Coop                       | true
+            S.A.M. Trading             | M Trading                  | false
+            A & B Trading              | Dov Trading                | false
+            AB and Sons                | Dov and Sons               | false
+            SAS, Ltd                   | Dover Ltd                  | false
+            Muster GmbH and Co KG      | Muster                     | true
+            华为技术有限公司                   | 華為技術                       | true
+            株式会社さくら                    | サクラ                        | true
+            TARVELLI, Osvin            | Osvin Tarvelli             | true
+            TARVELLI, Osvin            | Tarvelli Osvin             | true
+            TARVELLI, Osvin            | Osvin                      | false
+            DE LA RUE, Ana Sol, Jr.    | Ms Ana Sol de la Rue       | true
+            Osvin Tarvelli             | TARVELLI, Osvin            | true
+            Ana Sol de la Rue          | c/o DE LA RUE，Ana Sol, 1   | true
+            Osvin Tarvelli             | Tarvelli Osvin             | false
+            Osvin Tarvelli             | Tarvelli Ltd, Osvin        | false
+            Smith & Sons               | Smith and Sons             | true
+            Smith and Sons             | SMITH&SONS                 | true
+            Smith & Sons               | Smith Sons                 | true
+            A & B and C                | A and B ＆ C                | true
+            AT&T                       | ATT                        | true
+            Velmatek                   | V\u0435lmat\u0435k         | true
+            V\u0435lmatek              | VELMATEK                   | true
+            Velmatek                   | VEL\u041c\u0410\u0422EK    | true
+            Nova                       | \u039do\u03bda             | true
+            Iris                       | \u0406R\u0399S             | true
+            Velmatek                   | ᴠᴇʟᴍᴀᴛᴇᴋ                   | true
+            Velmatek                   | ⓋⒺⓁⓂⒶⓉⒺⓀ                   | true
+            ΝΙΚΗ                       | νίκη                       | true
+            Nova                       | Nona                       | false
+            Ali                        | All                        | false
+            \u06a9\u06cc\u0634         | \u0643\u064a\u0634         | true
+            \u0643\u064a\u0634         | \u0643\u0640\u064a\u0634   | true
+            \u0643\u064a\u0634         | \u0643\u064a\u0633         | false
+            Velmatek                   | Vel\u3164ma\u115ftek       | true
+            Acme Tools                 | Acme™ Tools                | true
+            \u0640                     | \u0640 x                   | false
             """)
     void matchesPartyInShipperOrConsignee(String party, String name, boolean expected) {
         Conditions conditions = Conditions.builder().party("other", party).build();
@@ -107,6 +152,48 @@ class ConditionsTest {
             "min_score": 700, "scorer": "fraud"      | "origin": "GB"                        | false
             "missing": ["hs_code", "origin"]         | "origin": "GB", "hs_code": ""         | true
             "missing": "weight_g"                    | "weight_g": 0                         | false
+            "keyword": "H2O2"                        | "description": "30% H₂O₂"             | true
+            "keyword": "H₂O₂"                        | "description": "h2o2"                 | true
+            "keyword": "H₂O₂"                        | "description": "H₂O"                  | false
+            "keyword": "ak 47"                       | "description": "AK-٤٧"                | true
+            "keyword": "bow and arrow"               | "description": "bow & arrow"          | true
+            "keyword": "rhino horn"                  | "description": "horn, rhino"          | false
+            "keyword": "ງາຊ້າງ"                      | "description": "ຂາຍງາຊ້າງແທ້"         | true
+            "keyword": "ភ្លុក"                       | "description": "លក់ភ្លុកដំរី"         | true
+            "hs_prefix": "930630"                    | "hs_code": "9306-30-00"               | true
+            "hs_prefix": "930630"                    | "hs_code": "HS 930630"                | true
+            "hs_prefix": "930630"                    | "hs_code": "HS2022: 9306/30"          | true
+            "hs_prefix": "930630"                    | "hs_code": "９３０６ー３０"                  | true
+            "hs_prefix": "930630"                    | "hs_code": "\ufeff93\u316406\u200b30" | true
+            "hs_prefix": "930630"                    | "hs_code": "8507.60, 9306.30"         | true
+            "hs_prefix": "930630"                    | "hs_code": "850760 930630"            | true
+            "hs_prefix": "30"                        | "hs_code": "9306/30/00"               | false
+            "hs_prefix": "9306"                      | "hs_code": "8507 60 9306"             | false
+            "hs_prefix": "0507"                      | "hs_code": "50710"                    | true
+            "hs_prefix": "5071"                      | "hs_code": "50710"                    | true
+            "hs_prefix": "0507100000"                | "hs_code": "５07100000"                | true
+            "hs_prefix": "0507"                      | "hs_code": "507100"                   | false
+            "un_number": "3480"                      | "un_number": "ＵＮ３４８０"                 | true
+            "un_number": "3480"                      | "un_number": "UN 34-80"               | true
+            "un_number": "3480"                      | "un_number": "UN34\u200b80"           | true
+            "un_number": "34"                        | "un_number": "UN34\u200b80"           | false
+            "un_number": "3480"                      | "un_number": "UN3480²"                | true
+            "destination": "xk"                      | "destination": "XK"                   | true
+            "destination": "GB"                      | "destination": "XI"                   | true
+            "destination": "XI"                      | "destination": "GB"                   | false
+            "origin": "XS"                           | "origin": "RS"                        | true
+            "origin": "GB"                           | "origin": " Ｇ\u200bb "                | true
+            "origin": "NA"                           | "origin": "N/A"                       | false
+            "missing": "origin"                      | "origin": "N/A"                       | true
+            "missing": "origin"                      | "origin": "NA"                        | false
+            "missing": "destination"                 | "destination": ". "                   | true
+            "missing": "hs_code"                     | "hs_code": "N/A"                      | true
+            "missing": "hs_code"                     | "hs_code": "—"                        | true
+            "missing": "hs_code"                     | "hs_code": "5"                        | false
+            "missing": "un_number"                   | "un_number": "UN"                     | true
+            "missing": "un_number"                   | "un_number": "UN0"                    | false
+            "missing": "consignee"                   | "consignee": " \u200b"                | true
+            "missing": "consignee"                   | "consignee": " é"                     | false
             """)
     void evaluatesCondition(String conditionFields, String scanFields, boolean expected) {
         Scan scan = parse("""
@@ -122,6 +209,8 @@ class ConditionsTest {
             "party": "..."                       | party="..." has no letter or digit
             "keyword": ["a", ""]                 | keyword="" has no letter or digit
             "keyword": "a\\ud800"                | unpaired surrogate
+            "except_party": "a", "origin": "GB"  | except_party="a" requires party
+            "except_party": ".", "party": "a"    | except_party="." has no letter or digit
             "hs_prefix": "507"                   | suggests a lost leading zero ("0507")
             "hs_prefix": "05x7"                  | expected 2, 4, 6, 8 or 10 digits
             "hs_prefix": "050710000000"          | expected 2, 4, 6, 8 or 10 digits
@@ -139,6 +228,50 @@ class ConditionsTest {
                 .isInstanceOf(ShuntException.class)
                 .hasMessageStartingWith("rule \"a\": ")
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Nora Lindqvist        |                | false
+            NORA  LINDQVIST.      | nora-lindqvist | false
+            Nora A\u030aberg      | Dov            | false
+            Nora Lindqvist        | Nora LLC       | true
+            Nora Aberg            |                | true
+            Nóra Lindqvist        |                | true
+            N\u043era Lindqvist   |                | true
+            Nora Lind\u200bqvist  |                | true
+            Nora Lindqvist AB     |                | true
+            Lindqvist, Nora       |                | true
+            """)
+    void exemptsOnlyAFieldThatEqualsAnExceptParty(String name, @Nullable String otherName, boolean expected) {
+        Conditions conditions = Conditions.builder()
+                .party("NORA LLC")
+                .exceptParty("Nora Zeller", "Nora Lindqvist", "Nora Åberg", "Nora Berg")
+                .build();
+        assertThat(matches(
+                        conditions,
+                        createScan().shipper(name).consignee(otherName).build()))
+                .isEqualTo(expected);
+        assertThat(matches(
+                        conditions,
+                        createScan().shipper(otherName).consignee(name).build()))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void findsEachOfThousandsOfAliasesAndExemptions() {
+        Predicate<ScanFields> filter = ScanFilter.compile(Conditions.builder()
+                .party(IntStream.range(0, 6_000)
+                        .mapToObj(n -> "Acme " + n + " Ltd")
+                        .toArray(String[]::new))
+                .exceptParty(
+                        IntStream.range(0, 3_000).mapToObj(n -> "Acme " + 2 * n).toArray(String[]::new))
+                .build());
+        for (int n = 0; n < 7_000; n++) {
+            assertThat(filter.test(
+                            locateFields(createScan().shipper("ACME " + n).build())))
+                    .isEqualTo(n < 6_000 && n % 2 == 1);
+        }
     }
 
     @Test
@@ -165,8 +298,7 @@ class ConditionsTest {
 
     @Test
     void filtersScansWithoutScores() {
-        ScanFields scan =
-                ScanCodec.locateFields(ScanCodec.encode(createScan().weightG(5L).build()));
+        ScanFields scan = locateFields(createScan().weightG(5L).build());
         assertThat(ScanFilter.compile(Conditions.builder().build())).accepts(scan);
         assertThat(ScanFilter.compile(Conditions.builder().minWeightG(5L).build()))
                 .accepts(scan);
@@ -181,8 +313,8 @@ class ConditionsTest {
     void matchesEveryCodePointWithItself() {
         for (int codePoint = 0; codePoint <= Character.MAX_CODE_POINT; codePoint++) {
             String text = "x" + Character.toString(codePoint);
-            String phrase = new NormalizedText(text).toString();
-            assertThat(new NormalizedText(text + " y").contains(phrase, 0, phrase.length()))
+            String phrase = NormalizedText.createReadings(text)[0].toString();
+            assertThat(NormalizedText.createReadings(text + " y")[0].contains(phrase, 0, phrase.length()))
                     .isTrue();
         }
     }
@@ -200,7 +332,17 @@ class ConditionsTest {
 
     private static boolean matches(Conditions conditions, Scan scan) {
         RuleIndex index = RuleIndex.build(List.of(new Rule("a", Action.BLOCK, "", conditions)), SCORERS);
-        return index.match(scan, new int[] {100, 700}).verdict() == Verdict.BLOCK;
+        boolean matches = index.match(scan, new int[] {100, 700}).verdict() == Verdict.BLOCK;
+        if (conditions.minScore() == null) {
+            assertThat(ScanFilter.compile(conditions).test(locateFields(scan)))
+                    .as("where")
+                    .isEqualTo(matches);
+        }
+        return matches;
+    }
+
+    private static ScanFields locateFields(Scan scan) {
+        return ScanCodec.locateFields(ScanCodec.encode(scan));
     }
 
     private static <T> T parse(String fields, Function<JsonInput, T> reader) {

@@ -16,9 +16,12 @@ public final class RandomRules {
     public static final List<String> SCORERS = List.of("fraud", "risk");
 
     private static final String[] TOKENS = {
-        "a", "S", "i", "o", "ab", "ba", "aB", "é", "ß", "ss", "Co", "ltd", "SA", "象", "𠀀"
+        "a", "S", "i", "o", "ab", "ba", "aB", "é", "ß", "ss", "Co", "ltd", "SA", "象", "𠀀", "and", "ООО", "ν", "Ν", "v",
+        "n", "₂", "2", "華", "华"
     };
-    private static final String[] GAPS = {" ", " ", " ", "", "", "-", ".", ". ", "'", " & ", "|", "\\", "\u00a0", "\n"};
+    private static final String[] GAPS = {
+        " ", " ", " ", "", "", "-", ".", ". ", "'", " & ", "|", "\\", "\u00a0", "\n", ", ", ",", "™", "\u3164"
+    };
     private static final long[] LARGE_NUMBERS = {Integer.MAX_VALUE, 1L << 31, 1L << 40, Long.MAX_VALUE};
 
     private final Random random;
@@ -47,8 +50,10 @@ public final class RandomRules {
                     .sorted()
                     .toArray();
             Integer minScore = drawRarely(() -> random.nextInt(-2, 10));
+            String[] party = drawItems(() -> drawText(4));
             conditions = Conditions.builder()
-                    .party(drawItems(() -> drawText(4)))
+                    .party(party)
+                    .exceptParty(party.length == 0 ? party : drawItems(() -> drawText(1) + "a"))
                     .keyword(drawItems(() -> drawText(3)))
                     .hsPrefix(drawItems(() -> drawHsCode(2 * random.nextInt(1, 6))))
                     .origin(drawItems(this::drawCountry))
@@ -72,10 +77,10 @@ public final class RandomRules {
                 .shipper(drawUsually(() -> drawText(6)))
                 .consignee(drawUsually(() -> drawText(6)))
                 .description(drawUsually(() -> drawText(12)))
-                .hsCode(drawUsually(() -> drawHsCode(random.nextInt(1, 13))))
-                .origin(drawUsually(this::drawCountry))
+                .hsCode(drawUsually(() -> insertNoise(drawHsCode(random.nextInt(13)))))
+                .origin(drawUsually(() -> pick(drawCountry(), drawCountry(), " G.B.", "N/A", ".")))
                 .destination(drawUsually(this::drawCountry))
-                .unNumber(drawUsually(() -> drawUnNumber() + pick("", "", ", UN2", "00000")))
+                .unNumber(drawUsually(() -> insertNoise(drawUnNumber() + pick("", "", ", UN2", "00000"))))
                 .weightG(drawUsually(this::drawNumber))
                 .valueCents(drawUsually(this::drawNumber))
                 .build();
@@ -101,8 +106,16 @@ public final class RandomRules {
         return code.toString();
     }
 
+    private String insertNoise(String code) {
+        var text = new StringBuilder(code);
+        while (random.nextBoolean()) {
+            text.insert(random.nextInt(text.length() + 1), pick("-", " ", "/", ", ", "HS", "\u200b", "１", "¹", "ー"));
+        }
+        return text.toString();
+    }
+
     private String drawCountry() {
-        return pick("NA", "na", "GB", "NO", "Us", "DE");
+        return pick("NA", "na", "GB", "NO", "Us", "XI");
     }
 
     private String drawUnNumber() {

@@ -170,10 +170,11 @@ class RuleIndexTest {
                 rules.stream().sorted(Comparator.comparing(Rule::id)).toList();
         var store = new RuleStore(0);
         sortedRules.forEach(rule -> store.add(rule.id(), /* blocks= */ false, RuleValidator.compile(rule, SCORERS)));
+        KeyFilter filter = KeyFilter.create(store, () -> {});
         for (int scanIndex = 0; scanIndex < scanCount; scanIndex++) {
             Scan scan = generator.createScan();
             int[] scores = generator.createScores();
-            ScanFeatures features = ScanFeatures.load(locateFields(scan), scores);
+            ScanFeatures features = ScanFeatures.load(locateFields(scan), scores, filter);
             List<Rule> matches = IntStream.range(0, store.size())
                     .filter(ordinal -> store.matches(ordinal, features))
                     .mapToObj(sortedRules::get)

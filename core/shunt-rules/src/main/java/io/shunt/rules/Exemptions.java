@@ -1,0 +1,38 @@
+package io.shunt.rules;
+
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.text.Normalizer2;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** The names of {@code except_party}. They compare far more strictly than phrases, because a match clears a parcel. */
+final class Exemptions {
+    private static final Pattern SPACING_OR_PUNCTUATION = Pattern.compile("[\\p{IsWhite_Space}\\p{P}]+");
+
+    private Exemptions() {}
+
+    /** Returns the sorted normalized names. Throws {@link io.shunt.api.ShuntException} if an item is invalid. */
+    static List<String> compile(List<String> items) {
+        if (items.isEmpty()) {
+            return List.of();
+        }
+        for (String item : items) {
+            RuleValidator.validateText(RuleField.EXCEPT_PARTY, item, RuleValidator.MAX_ITEM_LENGTH);
+            if (item.codePoints().noneMatch(Character::isLetterOrDigit)) {
+                throw RuleField.EXCEPT_PARTY.createError(item, "has no letter or digit");
+            }
+        }
+        return items.stream().map(Exemptions::normalizeName).sorted().toList();
+    }
+
+    /** Removes case, spacing and punctuation. */
+    static String normalizeName(String name) {
+        var normalized = new StringBuilder(name.length());
+        SPACING_OR_PUNCTUATION
+                .matcher(Normalizer2.getNFCInstance().normalize(name))
+                .replaceAll("")
+                .codePoints()
+                .forEach(codePoint -> normalized.appendCodePoint(UCharacter.foldCase(codePoint, true)));
+        return normalized.toString();
+    }
+}

@@ -1,0 +1,56 @@
+package io.shunt.rules;
+
+import io.shunt.protocol.ScanFields;
+import org.jspecify.annotations.Nullable;
+
+/** The normalized forms of one text field of the current scan, each computed on first use. */
+final class FieldText {
+    final int fieldNumber;
+
+    /** The kind of the phrases that are sought in this field. */
+    final int kind;
+
+    /** The keys of the phrases that may occur in this field. */
+    final IntList phraseKeys = new IntList();
+
+    private NormalizedText @Nullable [] readings;
+    private @Nullable String exemptionName;
+
+    FieldText(int fieldNumber, int kind) {
+        this.fieldNumber = fieldNumber;
+        this.kind = kind;
+    }
+
+    /** Must precede the first use with another scan. */
+    void clear() {
+        phraseKeys.clear();
+        readings = null;
+        exemptionName = null;
+    }
+
+    NormalizedText[] getReadings(ScanFields scan) {
+        if (readings == null) {
+            readings = NormalizedText.createReadings(scan.getText(fieldNumber));
+        }
+        return readings;
+    }
+
+    /** Returns the form in which {@code except_party} compares the field. */
+    String getExemptionName(ScanFields scan) {
+        if (exemptionName == null) {
+            exemptionName = Exemptions.normalizeName(scan.getText(fieldNumber));
+        }
+        return exemptionName;
+    }
+
+    /** Returns whether the phrase in a range of {@code phrases} occurs in a reading of the field. */
+    boolean contains(ScanFields scan, CharSequence phrases, int start, int end) {
+        for (NormalizedText reading : getReadings(scan)) {
+            if (reading.contains(phrases, start, end)
+                    || (kind == Terms.PARTY && reading.containsInverted(phrases, start, end))) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,83 @@
+package io.shunt.rules;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** Expands the items of {@code party} and {@code keyword} to the phrases that a scan's text is searched for. */
+final class Phrases {
+    /** No ideograph precedes this character. */
+    private static final char FIRST_CJK_CHARACTER = '\u3000';
+
+    private Phrases() {}
+
+    /** Throws {@link io.shunt.api.ShuntException} if an item is invalid. */
+    static List<String> compile(RuleField field, List<String> items) {
+        if (items.isEmpty()) {
+            return List.of();
+        }
+        List<String> phrases = new ArrayList<>(items.size());
+        for (String item : items) {
+            RuleValidator.validateText(field, item, RuleValidator.MAX_ITEM_LENGTH);
+            int previousCount = phrases.size();
+            if (hasIdeograph(item)) {
+                HanVariants.getSpellings(item).forEach(spelling -> addReadings(field, spelling, phrases));
+            } else {
+                addReadings(field, item, phrases);
+            }
+            if (phrases.size() == previousCount) {
+                if (!CharacterFolding.hasFillerLetter(item)) {
+                    throw field.createError(item, "has no letter or digit");
+                }
+                // A stored rule version can have such an item, and must still compile.
+                phrases.add(NormalizedText.UNMATCHABLE_PHRASE);
+            }
+        }
+        return phrases;
+    }
+
+    private static boolean hasIdeograph(String item) {
+        for (int index = 0; index < item.length(); index++) {
+            if (item.charAt(index) >= FIRST_CJK_CHARACTER && Character.isIdeographic(item.codePointAt(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static void addReadings(RuleField field, String item, List<String> phrases) {
+        for (NormalizedText reading : NormalizedText.createReadings(item)) {
+            if (reading.length() > 0 && field == RuleField.PARTY) {
+                addNameVariants(reading, phrases);
+            } else if (reading.length() > 0) {
+                phrases.add(reading.toString());
+            }
+        }
+    }
+
+    /** Adds the name with and without its legal forms, but no variant that can only occur where a shorter one does. */
+    private static void addNameVariants(NormalizedText name, List<String> phrases) {
+        BitSet ends = LegalForms.findEnds(name);
+        int coreEnd = ends.nextSetBit(0);
+        BitSet starts = LegalForms.findStarts(name, coreEnd);
+        int coreStart = starts.length() - 1;
+        int wordStart = coreStart;
+        while (wordStart > 0 && name.charAt(wordStart - 1) != NormalizedText.HARD_GAP) {
+            wordStart = starts.previousSetBit(wordStart - 1);
+        }
+        for (int end = coreEnd; end > 0; end = ends.nextSetBit(end + 1)) {
+            phrases.add(name.getPhrase(coreStart, end));
+            if (wordStart < coreStart) {
+                phrases.add(name.getPhrase(wordStart, end));
+            }
+            if (end < name.length() && name.charAt(end) == NormalizedText.HARD_GAP) {
+                break;
+            }
+        }
+        int comma = name.findComma(coreStart);
+        if (comma < coreEnd) {
+            String givenName = name.getPhrase(comma + 1, Math.min(coreEnd, name.findComma(comma + 1)));
+            phrases.add(givenName + NormalizedText.HARD_GAP + name.getPhrase(coreStart, comma));
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package io.shunt.rules;
+
+import static io.shunt.protocol.wire.ScanRecord.CONSIGNEE_FIELD_NUMBER;
+import static io.shunt.protocol.wire.ScanRecord.DESCRIPTION_FIELD_NUMBER;
+import static io.shunt.protocol.wire.ScanRecord.DESTINATION_FIELD_NUMBER;
+import static io.shunt.protocol.wire.ScanRecord.HS_CODE_FIELD_NUMBER;
+import static io.shunt.protocol.wire.ScanRecord.ORIGIN_FIELD_NUMBER;
+import static io.shunt.protocol.wire.ScanRecord.SCANNER_FIELD_NUMBER;
+import static io.shunt.protocol.wire.ScanRecord.SHIPPER_FIELD_NUMBER;
+import static io.shunt.protocol.wire.ScanRecord.UN_NUMBER_FIELD_NUMBER;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.shunt.api.CountryCodes;
+import io.shunt.protocol.ScanFields;
+import java.util.Map;
+
+/**
+ * Extracts the {@link Terms} of a scan. It reads a field with one ASCII code from the encoded bytes, and leaves any other
+ * to {@link WrittenCodes}.
+ */
+final class ScanTerms {
+    private static final int MAX_UN_NUMBER = 9_999;
+    private static final int OPTIONAL_FIELD_MASK = (1 << Terms.OPTIONAL_FIELDS.size()) - 1;
+
+    /** For the value of each code, that of another code whose territory includes it, or 0. */
+    private static final short[] ENCLOSING_COUNTRIES = new short[Terms.getCountryValue('Z', 'Z') + 1];
+
+    static {
+        Map.of(
+                        "ES",
+                        "EA IC XC XL",
+                        "FR",
+                        "CP",
+                        "GB",
+                        "XI XU",
+                        "GG",
+                        "CQ",
+                        "IO",
+                        "DG",
+                        "RS",
+                        "XS",
+                        "SH",
+                        "AC TA",
+                        "XS",
+                        "RS")
+                .forEach((country, territories) -> {
+                    for (String territory : territories.split(" ", -1)) {
+                        ENCLOSING_COUNTRIES[Terms.getCountryValue(territory)] = (short) Terms.getCountryValue(country);
+                    }
+                });
+    }
+
+    private ScanTerms() {}
+
+    /** Adds the terms of {@code scan} to {@code terms}, in order of kind. */
+    static void extract(ScanFields scan, LongList terms) {
+        // Each call returns its field's bit if the field has no content.
+        int absenceMask = ~scan.getPresenceMask()
+                | addUnNumbers(scan, terms)
+                | addHsPrefixes(scan, terms)
+                | addCountries(Terms.ORIGIN, scan, ORIGIN_FIELD_NUMBER, terms)
+                | addCountries(Terms.DESTINATION, scan, DESTINATION_FIELD_NUMBER, terms)
+                | getBlankBit(scan, SCANNER_FIELD_NUMBER)
+                | getBlankBit(scan, SHIPPER_FIELD_NUMBER)
+                | getBlankBit(scan, CONSIGNEE_FIELD_NUMBER)
+                | getBlankBit(scan, DESCRIPTION_FIELD_NUMBER);
+        for (int mask = (absenceMask >>> SCANNER_FIELD_NUMBER) & OPTIONAL_FIELD_MASK; mask != 0; mask &= mask - 1) {
+            terms.add(Terms.create(Terms.MISSING, Integer.numberOfTrailingZeros(mask)));
+        }
+    }
+
+    private static int addUnNumbers(ScanFields scan, LongList terms) {
+        if (!scan.has(UN_NUMBER_FIELD_NUMBER)
+                || tryAddUnNumber(
+                        scan.getBytes(),
+                        scan.getStart(UN_NUMBER_FIELD_NUMBER),
+                        scan.getEnd(UN_NUMBER_FIELD_NUMBER),
+                        terms)) {
+            return 0;
+        }
+        var codes = WrittenCodes.findUnNumbers(scan.getText(UN_NUMBER_FIELD_NUMBER));
+        codes.forEach(code -> tryAddUnNumber(code.getBytes(US_ASCII), 0, code.length(), terms));
+        return codes.isEmpty() ? 1 << UN_NUMBER_FIELD_NUMBER : 0;
+    }
+
+    /** Returns false, and adds nothing, unless the text is ASCII and ends with its only run of digits. */
+    private static boolean tryAddUnNumber(byte[] bytes, int start, int end, LongList terms) {
+        int value = -1;
+        for (int index = start; index < end; index++) {
+            if (Terms.isDigit(bytes[index])) {
+                value = Math.min(Math.max(value, 0) * 10 + (bytes[index] - '0'), MAX_UN_NUMBER + 1);
+            } else if (value >= 0 || bytes[index] < 0) {
+                return false;
+            }
+        }
+        if (value >= 0) {
+            terms.add(Terms.create(Terms.UN_NUMBER, value));
+        }
+        return value >= 0;
+    }
+
+    private static int addHsPrefixes(ScanFields scan, LongList terms) {
+        int previousSize = terms.size();
+        if (!tryAddHsCode(
+                scan.getBytes(), scan.getStart(HS_CODE_FIELD_NUMBER), scan.getEnd(HS_CODE_FIELD_NUMBER), terms)) {
+            terms.truncate(previousSize);
+            WrittenCodes.findHsCodes(scan.getText(HS_CODE_FIELD_NUMBER))
+                    .forEach(code -> tryAddHsCode(code.getBytes(US_ASCII), 0, code.length(), terms));
+        }
+        return terms.size() == previousSize ? 1 << HS_CODE_FIELD_NUMBER : 0;
+    }
+
+    /** Returns false, possibly after adding terms, unless the text is one code in ASCII. */
+    private static boolean tryAddHsCode(byte[] bytes, int start, int end, LongList terms) {
+        int digitCount = addEvenPrefixes(/* leadingZeroCount= */ 0, bytes, start, end, terms);
+        if (digitCount % 2 == 1) {
+            addEvenPrefixes(/* leadingZeroCount= */ 1, bytes, start, end, terms);
+        }
+        return digitCount >= 0 && (digitCount <= Terms.MAX_HS_DIGITS || digitCount == end - start);
+    }
+
+    /** Returns the number of digits, or -1 if the text is not ASCII or may have several codes. */
+    private static int addEvenPrefixes(int leadingZeroCount, byte[] bytes, int start, int end, LongList terms) {
+        long value = leadingZeroCount == 0 ? Terms.EMPTY_HS_VALUE : 10 * Terms.EMPTY_HS_VALUE;
+        int digitCount = leadingZeroCount;
+        int wordStart = leadingZeroCount;
+        for (int index = start; index < end; index++) {
+            int character = bytes[index];
+            if (Terms.isDigit(character)) {
+                value = value * 10 + (character - '0');
+                if (++digitCount % 2 == 0 && digitCount <= Terms.MAX_HS_DIGITS) {
+                    terms.add(Terms.create(Terms.HS_PREFIX, value));
+                }
+            } else if (character == ' ' && digitCount - wordStart < WrittenCodes.SUBHEADING_LENGTH) {
+                wordStart = digitCount;
+            } else if (character != '.' && character != '-' && (character < 0 || digitCount > leadingZeroCount)) {
+                return -1;
+            }
+        }
+        return wordStart > leadingZeroCount && digitCount - wordStart >= WrittenCodes.SUBHEADING_LENGTH
+                ? -1
+                : digitCount;
+    }
+
+    private static int addCountries(int kind, ScanFields scan, int fieldNumber, LongList terms) {
+        int country = readCountry(scan, fieldNumber);
+        if (country == 0) {
+            return 1 << fieldNumber;
+        }
+        terms.add(Terms.create(kind, country));
+        if (ENCLOSING_COUNTRIES[country] != 0) {
+            terms.add(Terms.create(kind, ENCLOSING_COUNTRIES[country]));
+        }
+        return 0;
+    }
+
+    /** Returns 0 if the field has no code. */
+    private static int readCountry(ScanFields scan, int fieldNumber) {
+        byte[] bytes = scan.getBytes();
+        int start = scan.getStart(fieldNumber);
+        if (scan.getEnd(fieldNumber) == start + 2
+                && CountryCodes.isAssigned((char) bytes[start], (char) bytes[start + 1])) {
+            return Terms.getCountryValue(bytes[start], bytes[start + 1]);
+        }
+        String code = CountryCodes.extractCode(scan.getText(fieldNumber));
+        return CountryCodes.isAssigned(code) ? Terms.getCountryValue(code) : 0;
+    }
+
+    private static int getBlankBit(ScanFields scan, int fieldNumber) {
+        boolean mayBeBlank = scan.getBytes()[scan.getStart(fieldNumber)] <= ' ' && scan.has(fieldNumber);
+        return mayBeBlank && isBlank(scan.getText(fieldNumber)) ? 1 << fieldNumber : 0;
+    }
+
+    private static boolean isBlank(String text) {
+        return text.codePoints()
+                .allMatch(codePoint ->
+                        CharacterFolding.isWhitespace(codePoint) || CharacterFolding.isInvisible(codePoint));
+    }
+}
