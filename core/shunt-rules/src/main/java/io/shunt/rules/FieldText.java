@@ -1,10 +1,15 @@
 package io.shunt.rules;
 
 import io.shunt.protocol.ScanFields;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The normalized forms of one text field of the current scan, each computed on first use. */
 final class FieldText {
+    /** A shorter field is searched faster than a result is looked up. */
+    private static final int MIN_MEMOIZED_BYTE_COUNT = 128;
+
     final int fieldNumber;
 
     /** The kind of the phrases that are sought in this field. */
@@ -16,6 +21,9 @@ final class FieldText {
     private NormalizedText @Nullable [] readings;
     private @Nullable String exemptionName;
 
+    /** Many rules can share a phrase. */
+    private @Nullable Map<String, Boolean> resultByPhrase;
+
     FieldText(int fieldNumber, int kind) {
         this.fieldNumber = fieldNumber;
         this.kind = kind;
@@ -26,6 +34,7 @@ final class FieldText {
         phraseKeys.clear();
         readings = null;
         exemptionName = null;
+        resultByPhrase = null;
     }
 
     NormalizedText[] getReadings(ScanFields scan) {
@@ -45,6 +54,17 @@ final class FieldText {
 
     /** Returns whether the phrase in a range of {@code phrases} occurs in a reading of the field. */
     boolean contains(ScanFields scan, CharSequence phrases, int start, int end) {
+        if (scan.getEnd(fieldNumber) - scan.getStart(fieldNumber) < MIN_MEMOIZED_BYTE_COUNT) {
+            return searchReadings(scan, phrases, start, end);
+        }
+        if (resultByPhrase == null) {
+            resultByPhrase = new HashMap<>();
+        }
+        return resultByPhrase.computeIfAbsent(
+                phrases.subSequence(start, end).toString(), phrase -> searchReadings(scan, phrase, 0, phrase.length()));
+    }
+
+    private boolean searchReadings(ScanFields scan, CharSequence phrases, int start, int end) {
         for (NormalizedText reading : getReadings(scan)) {
             if (reading.contains(phrases, start, end)
                     || (kind == Terms.PARTY && reading.containsInverted(phrases, start, end))) {

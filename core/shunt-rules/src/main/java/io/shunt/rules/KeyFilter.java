@@ -2,8 +2,8 @@ package io.shunt.rules;
 
 /**
  * A Bloom filter over the phrases, terms and pairs of terms that lead to a rule. It also marks prefixes: the first term of
- * a pair, and a phrase up to a gap. It fits in the second-level cache, where the tree does not, and it lets a text be
- * searched in about one probe per token.
+ * a pair, and a phrase up to a gap or to the end of a block. It fits in the second-level cache, where the tree does not,
+ * and it lets a text be searched in about one probe per token.
  *
  * <p>All versions on one base segment share a filter, and each adds its own rules. Bits are only ever set, so a reader of
  * an earlier version needs no lock: it sees at worst another false positive. Writers synchronize on the filter.
@@ -55,14 +55,19 @@ final class KeyFilter {
         words[getWordIndex(key)] |= getKeyBits(key);
     }
 
+    private void addPrefix(int key) {
+        words[getWordIndex(key)] |= getPrefixBits(key);
+    }
+
     /** Adds the phrase in a range of {@code phrases}, and its prefixes. */
     void addPhrase(int kind, CharSequence phrases, int start, int end) {
         var hash = new PhraseHash();
         for (int index = start; index < end; index++) {
             char character = phrases.charAt(index);
             if (NormalizedText.isGap(character)) {
-                int key = hash.getKey(kind);
-                words[getWordIndex(key)] |= getPrefixBits(key);
+                addPrefix(hash.getKey(kind));
+            } else if (PhraseHash.completesBlock(hash.getLength(), PhraseHash.countSymbols(character))) {
+                addPrefix(hash.getBlockKey(kind, character));
             }
             hash.append(character);
         }
@@ -72,7 +77,7 @@ final class KeyFilter {
 
     /** Adds the keys of two terms that a rule needs together. */
     void addPair(int firstKey, int secondKey) {
-        words[getWordIndex(firstKey)] |= getPrefixBits(firstKey);
+        addPrefix(firstKey);
         secondKindMasks[Terms.getKind(firstKey)] |= 1 << Terms.getKind(secondKey);
         addKey(combineKeys(firstKey, secondKey));
     }
@@ -109,6 +114,10 @@ final class KeyFilter {
 
     static boolean hasKey(long word, int key) {
         return (~word & getKeyBits(key)) == 0;
+    }
+
+    boolean hasPrefix(int key) {
+        return getPrefixFlag(getWord(key), key) != 0;
     }
 
     /** Returns 1 if the key may be a prefix, and otherwise 0. It has no branch. */

@@ -8,6 +8,12 @@ package io.shunt.rules;
 final class PhraseHash {
     static final int MAX_SYMBOLS_PER_CHARACTER = 3;
 
+    /**
+     * {@link KeyFilter} marks each prefix of a phrase whose length is a multiple of this. A search can then abandon a run of
+     * soft gaps, such as Chinese text, long before the length of the longest phrase.
+     */
+    private static final int BLOCK_LENGTH = 16;
+
     private long hash;
     private int length;
 
@@ -26,6 +32,23 @@ final class PhraseHash {
             hash.append(phrase.charAt(index));
         }
         return hash.getKey(kind);
+    }
+
+    /** Returns whether {@code nextLength} symbols, which must fit in a word, complete a block after {@code length}. */
+    static boolean completesBlock(int length, int nextLength) {
+        return (length & (BLOCK_LENGTH - 1)) + nextLength >= BLOCK_LENGTH && nextLength <= Long.BYTES;
+    }
+
+    /** Returns the key of a run and those of {@code nextSymbols} that complete its block. */
+    static int computeBlockKey(int kind, long hash, int length, long nextSymbols) {
+        int symbolCount = BLOCK_LENGTH - (length & (BLOCK_LENGTH - 1));
+        long symbols = nextSymbols & (-1L >>> (Long.SIZE - Byte.SIZE * symbolCount));
+        return computeKey(kind, concatenate(hash, length, symbols), length + symbolCount);
+    }
+
+    /** Returns at least the number of blocks in phrases that have {@code symbolCount} symbols in total. */
+    static int countBlocks(int symbolCount) {
+        return symbolCount / BLOCK_LENGTH;
     }
 
     /** Returns the symbols of a folded token character, with the first in the lowest byte. */
@@ -55,7 +78,7 @@ final class PhraseHash {
         }
     }
 
-    private static int countSymbols(char folded) {
+    static int countSymbols(char folded) {
         return folded < 0x80 ? 1 : MAX_SYMBOLS_PER_CHARACTER;
     }
 
@@ -66,6 +89,11 @@ final class PhraseHash {
 
     int getKey(int kind) {
         return computeKey(kind, hash, length);
+    }
+
+    /** Like {@link #computeBlockKey}, for this run and its next character. */
+    int getBlockKey(int kind, char next) {
+        return computeBlockKey(kind, hash, length, getSymbols(next));
     }
 
     /** Returns the key of this run followed by {@code next}. */

@@ -93,8 +93,7 @@ final class PhraseSearch {
             int end = text.findComma(comma + 1);
             for (int index = comma + 1; index < end && givenName.getLength() < filter.getMaxPhraseLength(); index++) {
                 givenName.append(text.charAt(index));
-                int key = givenName.getKey(Terms.PARTY);
-                if (text.isTokenEnd(index + 1) && KeyFilter.getPrefixFlag(filter.getWord(key), key) != 0) {
+                if (text.isTokenEnd(index + 1) && filter.hasPrefix(givenName.getKey(Terms.PARTY))) {
                     probeFamilyNames(givenName, text, start, comma, filter, keys);
                 }
             }
@@ -210,6 +209,10 @@ final class PhraseSearch {
         for (int next = start + 1; length < filter.getMaxPhraseLength(); next++) {
             int descriptor = (int) tokens[2 * next + 1];
             if ((((descriptor >> FOLLOWS_TOKEN_BIT) & isPrefix) | (descriptor >> FOLLOWS_SOFT_GAP_BIT)) == 0) {
+                return;
+            }
+            if (PhraseHash.completesBlock(length, descriptor & LENGTH_MASK)
+                    && !filter.hasPrefix(PhraseHash.computeBlockKey(kind, hash, length, tokens[2 * next]))) {
                 return;
             }
             hash = PhraseHash.concatenate(hash, length, tokens[2 * next]);

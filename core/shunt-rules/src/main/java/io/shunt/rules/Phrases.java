@@ -74,10 +74,22 @@ final class Phrases {
                 break;
             }
         }
-        int comma = name.findComma(coreStart);
-        if (comma < coreEnd) {
-            String givenName = name.getPhrase(comma + 1, Math.min(coreEnd, name.findComma(comma + 1)));
-            phrases.add(givenName + NormalizedText.HARD_GAP + name.getPhrase(coreStart, comma));
+        // What looks like a legal form can belong to a person's name, which is then inverted whole: "KIM, Se Hun".
+        boolean hasLegalForm = coreEnd - coreStart < name.length();
+        if (name.findComma(coreStart) < coreEnd) {
+            phrases.add(invertName(name, coreStart, coreEnd));
+            if (hasLegalForm) {
+                phrases.add(invertName(name, 0, name.length()));
+            }
+        } else if (hasLegalForm && name.findComma(0) == name.length()) {
+            phrases.add(name.toString());
         }
+    }
+
+    /** Returns {@code Given Family} for a range that has {@code Family, Given}. */
+    private static String invertName(NormalizedText name, int start, int end) {
+        int comma = name.findComma(start);
+        String givenName = name.getPhrase(comma + 1, Math.min(end, name.findComma(comma + 1)));
+        return givenName + NormalizedText.HARD_GAP + name.getPhrase(start, comma);
     }
 }

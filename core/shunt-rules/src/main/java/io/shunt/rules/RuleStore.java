@@ -176,10 +176,14 @@ final class RuleStore {
         int entryCount = keys.size();
         for (int ordinal = 0; ordinal < size; ordinal++) {
             entryCount += countPairs(ordinal);
+            int symbolCount = 0;
             int end = stringOffsets.get(getField(ordinal + 1, FIRST_STRING));
             for (int index = stringOffsets.get(getField(ordinal, FIRST_STRING) + 1); index < end; index++) {
-                entryCount += NormalizedText.isGap(text.charAt(index)) ? 1 : 0;
+                char character = text.charAt(index);
+                entryCount += NormalizedText.isGap(character) ? 1 : 0;
+                symbolCount += PhraseHash.countSymbols(character);
             }
+            entryCount += PhraseHash.countBlocks(symbolCount);
         }
         return entryCount;
     }

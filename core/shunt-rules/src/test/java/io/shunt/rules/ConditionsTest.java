@@ -89,6 +89,8 @@ class ConditionsTest {
             Ana Sol de la Rue          | c/o DE LA RUE，Ana Sol, 1   | true
             Osvin Tarvelli             | Tarvelli Osvin             | false
             Osvin Tarvelli             | Tarvelli Ltd, Osvin        | false
+            SA PEREIRA, Maria          | Maria Sa Pereira           | true
+            Se Hun Kim                 | KIM, Se Hun                | true
             Smith & Sons               | Smith and Sons             | true
             Smith and Sons             | SMITH&SONS                 | true
             Smith & Sons               | Smith Sons                 | true
