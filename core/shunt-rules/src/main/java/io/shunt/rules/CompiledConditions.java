@@ -6,13 +6,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
-/** Validated and normalized conditions. {@link RuleStore} stores and evaluates them. */
+/** Validated conditions with parsed terms and bounds. {@link RuleStore} normalizes their text and evaluates them. */
 final class CompiledConditions {
     private static final long[] NO_TERMS = {};
 
-    final List<String> partyPhrases;
-    final List<String> keywordPhrases;
-    final List<String> sortedExemptions;
+    final List<String> party;
+    final List<String> keyword;
+    final List<String> exceptParty;
     final long[] sortedTerms;
     final Bounds bounds;
 
@@ -31,12 +31,15 @@ final class CompiledConditions {
             throw ShuntException.invalidArgument(
                     "lists have item_count=%d, expected at most %d".formatted(itemCount, RuleValidator.MAX_ITEM_COUNT));
         }
-        partyPhrases = Phrases.compile(RuleField.PARTY, conditions.party());
-        keywordPhrases = Phrases.compile(RuleField.KEYWORD, conditions.keyword());
-        if (partyPhrases.isEmpty() && !conditions.exceptParty().isEmpty()) {
-            throw RuleField.EXCEPT_PARTY.createError(conditions.exceptParty().getFirst(), "requires party");
+        party = conditions.party();
+        exceptParty = conditions.exceptParty();
+        keyword = conditions.keyword();
+        Phrases.validate(RuleField.PARTY, party);
+        Phrases.validate(RuleField.EXCEPT_PARTY, exceptParty);
+        Phrases.validate(RuleField.KEYWORD, keyword);
+        if (party.isEmpty() && !exceptParty.isEmpty()) {
+            throw RuleField.EXCEPT_PARTY.createError(exceptParty.getFirst(), "requires party");
         }
-        sortedExemptions = Exemptions.compile(conditions.exceptParty());
         sortedTerms = termCount == 0 ? NO_TERMS : new long[termCount];
         int index = addTerms(0, RuleField.UN_NUMBER, conditions.unNumber(), Terms::parseUnNumber);
         index = addTerms(index, RuleField.HS_PREFIX, conditions.hsPrefix(), Terms::parseHsPrefix);
@@ -61,6 +64,6 @@ final class CompiledConditions {
     }
 
     boolean isEmpty() {
-        return partyPhrases.isEmpty() && keywordPhrases.isEmpty() && sortedTerms.length == 0 && bounds.isUnbounded();
+        return party.isEmpty() && keyword.isEmpty() && sortedTerms.length == 0 && bounds.isUnbounded();
     }
 }

@@ -11,18 +11,10 @@ final class Exemptions {
 
     private Exemptions() {}
 
-    /** Returns the sorted normalized names. Throws {@link io.shunt.api.ShuntException} if an item is invalid. */
-    static List<String> compile(List<String> items) {
-        if (items.isEmpty()) {
-            return List.of();
-        }
-        for (String item : items) {
-            RuleValidator.validateText(RuleField.EXCEPT_PARTY, item, RuleValidator.MAX_ITEM_LENGTH);
-            if (item.codePoints().noneMatch(Character::isLetterOrDigit)) {
-                throw RuleField.EXCEPT_PARTY.createError(item, "has no letter or digit");
-            }
-        }
-        return items.stream().map(Exemptions::normalizeName).sorted().toList();
+    static List<String> normalizeAndSort(List<String> items) {
+        return items.isEmpty()
+                ? items
+                : items.stream().map(Exemptions::normalizeName).sorted().toList();
     }
 
     /** Removes case, spacing and punctuation. */

@@ -11,29 +11,44 @@ final class Phrases {
 
     private Phrases() {}
 
-    /** Throws {@link io.shunt.api.ShuntException} if an item is invalid. */
-    static List<String> compile(RuleField field, List<String> items) {
+    /** Throws {@link io.shunt.api.ShuntException} if an item is invalid. It is much faster than {@link #expand}. */
+    static void validate(RuleField field, List<String> items) {
+        for (int index = 0; index < items.size(); index++) {
+            String item = items.get(index);
+            RuleValidator.validateText(field, item, RuleValidator.MAX_ITEM_LENGTH);
+            if (!hasToken(item) && !CharacterFolding.hasFillerLetter(item)) {
+                throw field.createError(item, "has no letter or digit");
+            }
+        }
+    }
+
+    /** Returns at least one phrase, unless {@code items} is empty. */
+    static List<String> expand(RuleField field, List<String> items) {
         if (items.isEmpty()) {
             return List.of();
         }
         List<String> phrases = new ArrayList<>(items.size());
         for (String item : items) {
-            RuleValidator.validateText(field, item, RuleValidator.MAX_ITEM_LENGTH);
-            int previousCount = phrases.size();
             if (hasIdeograph(item)) {
                 HanVariants.getSpellings(item).forEach(spelling -> addReadings(field, spelling, phrases));
             } else {
                 addReadings(field, item, phrases);
             }
-            if (phrases.size() == previousCount) {
-                if (!CharacterFolding.hasFillerLetter(item)) {
-                    throw field.createError(item, "has no letter or digit");
+        }
+        // A stored rule version can have an item of only filler letters. Its condition must not become absent.
+        return phrases.isEmpty() ? List.of(NormalizedText.UNMATCHABLE_PHRASE) : phrases;
+    }
+
+    private static boolean hasToken(String item) {
+        for (int index = 0; index < item.length(); index++) {
+            String folded = CharacterFolding.fold(item.codePointAt(index)).visual();
+            for (int foldedIndex = 0; foldedIndex < folded.length(); foldedIndex++) {
+                if (!NormalizedText.isGap(folded.charAt(foldedIndex))) {
+                    return true;
                 }
-                // A stored rule version can have such an item, and must still compile.
-                phrases.add(NormalizedText.UNMATCHABLE_PHRASE);
             }
         }
-        return phrases;
+        return false;
     }
 
     private static boolean hasIdeograph(String item) {

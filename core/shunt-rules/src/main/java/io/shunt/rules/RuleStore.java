@@ -99,9 +99,9 @@ final class RuleStore {
 
     void add(String id, boolean blocks, CompiledConditions conditions) {
         addString(id);
-        addPhrases(Terms.PARTY, conditions.partyPhrases);
-        addPhrases(Terms.KEYWORD, conditions.keywordPhrases);
-        conditions.sortedExemptions.forEach(this::addString);
+        int partyCount = addPhrases(Terms.PARTY, Phrases.expand(RuleField.PARTY, conditions.party));
+        int keywordCount = addPhrases(Terms.KEYWORD, Phrases.expand(RuleField.KEYWORD, conditions.keyword));
+        Exemptions.normalizeAndSort(conditions.exceptParty).forEach(this::addString);
         int flags = blocks ? BLOCKS : 0;
         if (!conditions.bounds.isUnbounded()) {
             conditions.bounds.writeTo(words);
@@ -112,8 +112,7 @@ final class RuleStore {
             keys.add(Terms.computeKey(term));
             flags |= 1 << Terms.getKind(term);
         }
-        int partyCount = conditions.partyPhrases.size();
-        finishRecord(partyCount, partyCount + conditions.keywordPhrases.size(), flags, hashId(id));
+        finishRecord(partyCount, partyCount + keywordCount, flags, hashId(id));
     }
 
     void addCopy(RuleStore source, int ordinal) {
@@ -306,9 +305,10 @@ final class RuleStore {
         stringOffsets.add(text.append(string).length());
     }
 
-    private void addPhrases(int kind, List<String> phrases) {
+    /** Returns the number of phrases. */
+    private int addPhrases(int kind, List<String> phrases) {
         if (phrases.isEmpty()) {
-            return;
+            return 0;
         }
         long[] keysAndIndexes = new long[phrases.size()];
         for (int index = 0; index < phrases.size(); index++) {
@@ -319,6 +319,7 @@ final class RuleStore {
             addString(phrases.get((int) keyAndIndex));
             keys.add((int) (keyAndIndex >> Integer.SIZE));
         }
+        return phrases.size();
     }
 
     private void finishRecord(int partyCount, int phraseCount, int flags, int idHash) {

@@ -19,14 +19,23 @@ public final class ScanFilter {
      * @throws ShuntException if a condition is invalid or tests a score
      */
     public static Predicate<ScanFields> compile(Conditions where) {
+        var rules = new RuleStore(1);
+        rules.add("where", /* blocks= */ false, parseConditions(where));
+        KeyFilter filter = KeyFilter.create(rules, () -> {});
+        return scan -> rules.matches(0, ScanFeatures.load(scan, NO_SCORES, filter));
+    }
+
+    /** Throws what {@link #compile} throws, in a fraction of its time. */
+    public static void validate(Conditions where) {
+        parseConditions(where);
+    }
+
+    private static CompiledConditions parseConditions(Conditions where) {
         if (where.minScore() != null || where.scorer() != null) {
             throw ShuntException.invalidArgument("where: min_score and scorer are not allowed");
         }
         try {
-            var rules = new RuleStore(1);
-            rules.add("where", /* blocks= */ false, new CompiledConditions(where, List.of()));
-            KeyFilter filter = KeyFilter.create(rules, () -> {});
-            return scan -> rules.matches(0, ScanFeatures.load(scan, NO_SCORES, filter));
+            return new CompiledConditions(where, List.of());
         } catch (ShuntException e) {
             throw new ShuntException(e.getCode(), "where: " + e.getMessage());
         }
