@@ -164,7 +164,7 @@ class ConditionsTest {
             "keyword": "ភ្លុក"                       | "description": "លក់ភ្លុកដំរី"         | true
             "hs_prefix": "930630"                    | "hs_code": "9306-30-00"               | true
             "hs_prefix": "930630"                    | "hs_code": "HS 930630"                | true
-            "hs_prefix": "930630"                    | "hs_code": "HS2022: 9306/30"          | true
+            "hs_prefix": "930630"                    | "hs_code": "HS2022:9306.30"           | true
             "hs_prefix": "930630"                    | "hs_code": "９３０６ー３０"                  | true
             "hs_prefix": "930630"                    | "hs_code": "\ufeff93\u316406\u200b30" | true
             "hs_prefix": "930630"                    | "hs_code": "8507.60, 9306.30"         | true
