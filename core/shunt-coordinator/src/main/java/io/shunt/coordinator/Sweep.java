@@ -86,7 +86,7 @@ final class Sweep extends Query {
                             .formatted(query.getWhere().getSerializedSize(), Limits.MAX_FILTER_BYTES));
         }
         if (query.hasWhere()) {
-            ScanFilter.compile(RuleCodec.decode(query.getWhere()));
+            ScanFilter.validate(RuleCodec.decode(query.getWhere()));
         }
     }
 
