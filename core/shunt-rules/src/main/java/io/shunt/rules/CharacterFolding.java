@@ -57,6 +57,13 @@ final class CharacterFolding {
         return folded;
     }
 
+    /** Returns the single ASCII character that is both readings of {@code codePoint}, or else -1. */
+    static int foldToAscii(int codePoint) {
+        Folded folded = fold(codePoint);
+        String plain = folded.plain();
+        return plain.length() == 1 && plain.charAt(0) < 0x80 && plain.equals(folded.visual()) ? plain.charAt(0) : -1;
+    }
+
     static boolean isWhitespace(int codePoint) {
         return Character.isSpaceChar(codePoint) || (codePoint >= '\t' && codePoint <= '\r') || codePoint == 0x85;
     }

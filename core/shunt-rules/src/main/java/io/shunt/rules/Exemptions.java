@@ -2,7 +2,6 @@ package io.shunt.rules;
 
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.text.Normalizer2;
-import java.util.List;
 import java.util.regex.Pattern;
 
 /** The names of {@code except_party}. They compare far more strictly than phrases, because a match clears a parcel. */
@@ -10,12 +9,6 @@ final class Exemptions {
     private static final Pattern SPACING_OR_PUNCTUATION = Pattern.compile("[\\p{IsWhite_Space}\\p{P}]+");
 
     private Exemptions() {}
-
-    static List<String> normalizeAndSort(List<String> items) {
-        return items.isEmpty()
-                ? items
-                : items.stream().map(Exemptions::normalizeName).sorted().toList();
-    }
 
     /** Removes case, spacing and punctuation. */
     static String normalizeName(String name) {

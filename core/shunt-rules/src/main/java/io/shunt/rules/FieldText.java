@@ -18,11 +18,21 @@ final class FieldText {
     /** The keys of the phrases that may occur in this field. */
     final IntList phraseKeys = new IntList();
 
-    private NormalizedText @Nullable [] readings;
-    private @Nullable String exemptionName;
+    private @Nullable Cache cache;
 
-    /** Many rules can share a phrase. */
-    private @Nullable Map<String, Boolean> resultByPhrase;
+    private static final class Cache {
+        final NormalizedText[] readings;
+
+        /** Many rules can share a phrase. */
+        final Map<String, Boolean> resultByPhrase = new HashMap<>();
+
+        @Nullable
+        String exemptionName;
+
+        Cache(String text) {
+            readings = NormalizedText.createReadings(text);
+        }
+    }
 
     FieldText(int fieldNumber, int kind) {
         this.fieldNumber = fieldNumber;
@@ -32,24 +42,20 @@ final class FieldText {
     /** Must precede the first use with another scan. */
     void clear() {
         phraseKeys.clear();
-        readings = null;
-        exemptionName = null;
-        resultByPhrase = null;
+        cache = null;
     }
 
     NormalizedText[] getReadings(ScanFields scan) {
-        if (readings == null) {
-            readings = NormalizedText.createReadings(scan.getText(fieldNumber));
-        }
-        return readings;
+        return getCache(scan).readings;
     }
 
     /** Returns the form in which {@code except_party} compares the field. */
     String getExemptionName(ScanFields scan) {
-        if (exemptionName == null) {
-            exemptionName = Exemptions.normalizeName(scan.getText(fieldNumber));
+        Cache forms = getCache(scan);
+        if (forms.exemptionName == null) {
+            forms.exemptionName = Exemptions.normalizeName(scan.getText(fieldNumber));
         }
-        return exemptionName;
+        return forms.exemptionName;
     }
 
     /** Returns whether the phrase in a range of {@code phrases} occurs in a reading of the field. */
@@ -57,11 +63,18 @@ final class FieldText {
         if (scan.getEnd(fieldNumber) - scan.getStart(fieldNumber) < MIN_MEMOIZED_BYTE_COUNT) {
             return searchReadings(scan, phrases, start, end);
         }
-        if (resultByPhrase == null) {
-            resultByPhrase = new HashMap<>();
+        return getCache(scan)
+                .resultByPhrase
+                .computeIfAbsent(
+                        phrases.subSequence(start, end).toString(),
+                        phrase -> searchReadings(scan, phrase, 0, phrase.length()));
+    }
+
+    private Cache getCache(ScanFields scan) {
+        if (cache == null) {
+            cache = new Cache(scan.getText(fieldNumber));
         }
-        return resultByPhrase.computeIfAbsent(
-                phrases.subSequence(start, end).toString(), phrase -> searchReadings(scan, phrase, 0, phrase.length()));
+        return cache;
     }
 
     private boolean searchReadings(ScanFields scan, CharSequence phrases, int start, int end) {

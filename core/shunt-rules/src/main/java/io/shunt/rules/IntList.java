@@ -55,8 +55,9 @@ final class IntList {
     }
 
     void addAll(IntList other) {
-        int start = reserve(other.size);
-        System.arraycopy(other.values, 0, values, start, other.size);
+        for (int index = 0; index < other.size; index++) {
+            add(other.values[index]);
+        }
     }
 
     /** Appends {@code count} elements and returns the index of the first. They are 0 unless the list has shrunk. */

@@ -20,6 +20,12 @@ final class KeyFilter {
     private int spareEntryCount;
     private int maxPhraseLength;
 
+    /** A bit for each field that a {@code missing} condition names. */
+    private int missingFieldMask;
+
+    /** The kinds of the terms that were added alone or as the first of a pair. */
+    private int rootKindMask;
+
     private KeyFilter(int capacity) {
         words = new long[Math.ceilDiv(capacity, ENTRIES_PER_WORD)];
         spareEntryCount = capacity;
@@ -51,7 +57,20 @@ final class KeyFilter {
         }
     }
 
-    void addKey(int key) {
+    void addTerm(int key) {
+        rootKindMask |= 1 << Terms.getKind(key);
+        addKey(key);
+    }
+
+    void addMissingField(int fieldIndex) {
+        missingFieldMask |= 1 << fieldIndex;
+    }
+
+    int getMissingFieldMask() {
+        return missingFieldMask;
+    }
+
+    private void addKey(int key) {
         words[getWordIndex(key)] |= getKeyBits(key);
     }
 
@@ -77,6 +96,7 @@ final class KeyFilter {
 
     /** Adds the keys of two terms that a rule needs together. */
     void addPair(int firstKey, int secondKey) {
+        rootKindMask |= 1 << Terms.getKind(firstKey);
         addPrefix(firstKey);
         secondKindMasks[Terms.getKind(firstKey)] |= 1 << Terms.getKind(secondKey);
         addKey(combineKeys(firstKey, secondKey));
@@ -85,6 +105,9 @@ final class KeyFilter {
     /** Returns whether a rule may need the term key at {@code index}, alone or together with a later one. */
     boolean hasTerm(IntList keys, int index) {
         int key = keys.get(index);
+        if ((rootKindMask & (1 << Terms.getKind(key))) == 0) {
+            return false;
+        }
         long word = getWord(key);
         if (hasKey(word, key)) {
             return true;

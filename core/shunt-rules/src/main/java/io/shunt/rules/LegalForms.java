@@ -1,9 +1,10 @@
 package io.shunt.rules;
 
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the leading and trailing legal forms of party names. */
 public final class LegalForms {
@@ -37,14 +38,33 @@ public final class LegalForms {
     }
 
     private static final class TrieNode {
-        final Map<Character, TrieNode> children = new HashMap<>();
-        boolean endsForm;
+        /** The character that leads to each child. */
+        private String labels = "";
+
+        private final List<TrieNode> children = new ArrayList<>(1);
+        private boolean endsForm;
+
+        @Nullable
+        TrieNode findChild(char label) {
+            int index = labels.indexOf(label);
+            return index < 0 ? null : children.get(index);
+        }
+
+        TrieNode findOrAddChild(char label) {
+            TrieNode child = findChild(label);
+            if (child == null) {
+                child = new TrieNode();
+                labels = labels.concat(String.valueOf(label));
+                children.add(child);
+            }
+            return child;
+        }
 
         void addForm(CharSequence form) {
             TrieNode node = this;
             for (int index = 0; index < form.length(); index++) {
                 if (!NormalizedText.isGap(form.charAt(index))) {
-                    node = node.children.computeIfAbsent(form.charAt(index), _ -> new TrieNode());
+                    node = node.findOrAddChild(form.charAt(index));
                 }
             }
             node.endsForm = true;
@@ -82,7 +102,7 @@ public final class LegalForms {
         TrieNode node = step > 0 ? FORWARD_TRIE : BACKWARD_TRIE;
         for (int index = firstIndex; node != null && index >= 0 && index < name.length(); index += step) {
             if (!NormalizedText.isGap(name.charAt(index))) {
-                node = node.children.get(name.charAt(index));
+                node = node.findChild(name.charAt(index));
             } else if (node.endsForm && !isInsideAcronym(name, index)) {
                 boundaries.set(step > 0 ? index + 1 : index);
             }

@@ -16,6 +16,7 @@ final class PhraseHash {
 
     private long hash;
     private int length;
+    private int gapCount;
 
     /** Returns the hash of two adjacent runs. */
     static long concatenate(long firstHash, int firstLength, long secondHash) {
@@ -26,12 +27,12 @@ final class PhraseHash {
         return Terms.computeKey(kind, hash + length);
     }
 
-    static int computeKey(int kind, String phrase) {
+    static PhraseHash of(String phrase) {
         var hash = new PhraseHash();
         for (int index = 0; index < phrase.length(); index++) {
             hash.append(phrase.charAt(index));
         }
-        return hash.getKey(kind);
+        return hash;
     }
 
     /** Returns whether {@code nextLength} symbols, which must fit in a word, complete a block after {@code length}. */
@@ -44,11 +45,6 @@ final class PhraseHash {
         int symbolCount = BLOCK_LENGTH - (length & (BLOCK_LENGTH - 1));
         long symbols = nextSymbols & (-1L >>> (Long.SIZE - Byte.SIZE * symbolCount));
         return computeKey(kind, concatenate(hash, length, symbols), length + symbolCount);
-    }
-
-    /** Returns at least the number of blocks in phrases that have {@code symbolCount} symbols in total. */
-    static int countBlocks(int symbolCount) {
-        return symbolCount / BLOCK_LENGTH;
     }
 
     /** Returns the symbols of a folded token character, with the first in the lowest byte. */
@@ -65,7 +61,9 @@ final class PhraseHash {
 
     /** Appends one character of a phrase. */
     void append(char folded) {
-        if (!NormalizedText.isGap(folded)) {
+        if (NormalizedText.isGap(folded)) {
+            gapCount++;
+        } else {
             hash = concatenate(hash, length, getSymbols(folded));
             length += countSymbols(folded);
         }
@@ -85,6 +83,11 @@ final class PhraseHash {
     /** Returns the number of symbols. */
     int getLength() {
         return length;
+    }
+
+    /** Returns the number of prefixes that {@link KeyFilter} marks for the appended characters. */
+    int countPrefixes() {
+        return gapCount + length / BLOCK_LENGTH;
     }
 
     int getKey(int kind) {

@@ -1,5 +1,6 @@
 package io.shunt.rules;
 
+import io.shunt.api.Limits;
 import io.shunt.protocol.ScanFields;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -26,6 +27,8 @@ final class PhraseSearch {
     /** The bytes that one mask classifies. The mask needs a zero bit after them. */
     private static final int WINDOW_LENGTH = 56;
 
+    private static final int MAX_LATIN_TEXT_BYTES = 2 * Limits.MAX_SCAN_FIELD_LENGTH;
+
     /** Element {@code i} selects the first {@code i - 8} bytes of a word. */
     private static final long[] BYTE_MASKS = new long[128];
 
@@ -37,6 +40,8 @@ final class PhraseSearch {
     static {
         Arrays.setAll(BYTE_MASKS, index -> index >= 16 ? -1L : (1L << (Byte.SIZE * Math.max(0, index - 8))) - 1);
     }
+
+    private final byte[] latinText = new byte[1 + MAX_LATIN_TEXT_BYTES + ScanFields.PADDING_BYTES];
 
     /** The hash and the descriptor of each token. */
     private long[] tokens = new long[128];
@@ -66,14 +71,32 @@ final class PhraseSearch {
 
     /** Returns the index after the field's last token. */
     private int addField(ScanFields scan, FieldText field, KeyFilter filter) {
-        int firstToken = tokenCount;
         int start = scan.getStart(field.fieldNumber);
         int end = scan.getEnd(field.fieldNumber);
-        if (!addAsciiText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys)) {
-            tokenCount = firstToken;
+        if (!addAsciiText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys)
+                && !addLatinText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys)) {
             addReadings(field.kind, field.getReadings(scan), filter, field.phraseKeys);
         }
         return tokenCount;
+    }
+
+    /** Like {@link #addAsciiText}, but also takes two-byte characters that read as one ASCII character, such as "é". */
+    private boolean addLatinText(int kind, byte[] bytes, int start, int end, KeyFilter filter, IntList keys) {
+        if (end - start > MAX_LATIN_TEXT_BYTES) {
+            return false;
+        }
+        int asciiEnd = 1;
+        for (int index = start; index < end; index++) {
+            int character = bytes[index];
+            if ((character & 0xE0) == 0xC0) {
+                character = CharacterFolding.foldToAscii((character & 0x1F) << 6 | (bytes[++index] & 0x3F));
+            }
+            if (character < 0) {
+                return false;
+            }
+            latinText[asciiEnd++] = (byte) character;
+        }
+        return addAsciiText(kind, latinText, 1, asciiEnd, filter, keys);
     }
 
     private void addReadings(int kind, NormalizedText[] readings, KeyFilter filter, IntList keys) {
@@ -125,8 +148,8 @@ final class PhraseSearch {
     }
 
     /**
-     * Returns false if the text is not ASCII, has an ampersand, or is a name with a comma. It reads one byte before the
-     * text, and the padding after it.
+     * Returns false, and adds no token, if the text is not ASCII, has an ampersand, or is a name with a comma. It reads one
+     * byte before the text, and the padding after it.
      */
     private boolean addAsciiText(int kind, byte[] bytes, int start, int end, KeyFilter filter, IntList keys) {
         int firstToken = tokenCount;
@@ -145,6 +168,7 @@ final class PhraseSearch {
                 offset += Long.BYTES;
             } while ((1L << offset >>> length) == 0);
             if ((allBits & HIGH_BITS) != 0) {
+                tokenCount = firstToken;
                 return false;
             }
             addTokens(kind, bytes, window, tokenMask, tokenCount > firstToken ? 1 : 0, filter, keys);

@@ -103,7 +103,8 @@ public final class RuleIndex implements RowMatcher {
             delta.markRule(id, idHash, deletedDeltaOrdinals);
         };
         deletedIds.forEach(id -> deleteRule.accept(id, RuleStore.hashId(id)));
-        for (int ordinal = 0; ordinal < rules.size(); ordinal++) {
+        int replacingCount = getRuleCount() == 0 ? 0 : rules.size();
+        for (int ordinal = 0; ordinal < replacingCount; ordinal++) {
             deleteRule.accept(rules.getId(ordinal), rules.getIdHash(ordinal));
         }
 

@@ -22,7 +22,8 @@ final class RuleStore {
     private static final int PHRASE_COUNT = 4;
     private static final int FLAGS = 5;
     private static final int ID_HASH = 6;
-    private static final int RECORD_SIZE = 7;
+    private static final int PREFIX_COUNT = 7;
+    private static final int RECORD_SIZE = 8;
 
     // The low bits of the flags are the kinds of the rule's terms.
     private static final int TERM_KINDS = (1 << Terms.KIND_COUNT) - 1;
@@ -99,9 +100,15 @@ final class RuleStore {
 
     void add(String id, boolean blocks, CompiledConditions conditions) {
         addString(id);
-        int partyCount = addPhrases(Terms.PARTY, Phrases.expand(RuleField.PARTY, conditions.party));
-        int keywordCount = addPhrases(Terms.KEYWORD, Phrases.expand(RuleField.KEYWORD, conditions.keyword));
-        Exemptions.normalizeAndSort(conditions.exceptParty).forEach(this::addString);
+        addPhrases(Terms.PARTY, Phrases.expand(RuleField.PARTY, conditions.party));
+        addToNewRecord(PARTY_COUNT, getField(size, PHRASE_COUNT));
+        addPhrases(Terms.KEYWORD, Phrases.expand(RuleField.KEYWORD, conditions.keyword));
+        if (!conditions.exceptParty.isEmpty()) {
+            conditions.exceptParty.stream()
+                    .map(Exemptions::normalizeName)
+                    .sorted()
+                    .forEach(this::addString);
+        }
         int flags = blocks ? BLOCKS : 0;
         if (!conditions.bounds.isUnbounded()) {
             conditions.bounds.writeTo(words);
@@ -112,7 +119,9 @@ final class RuleStore {
             keys.add(Terms.computeKey(term));
             flags |= 1 << Terms.getKind(term);
         }
-        finishRecord(partyCount, partyCount + keywordCount, flags, hashId(id));
+        addToNewRecord(FLAGS, flags);
+        addToNewRecord(ID_HASH, hashId(id));
+        finishRecord();
     }
 
     void addCopy(RuleStore source, int ordinal) {
@@ -131,11 +140,10 @@ final class RuleStore {
         for (int index = source.getKeyStart(ordinal); index < source.getKeyEnd(ordinal); index++) {
             keys.add(source.getKey(index));
         }
-        finishRecord(
-                source.getField(ordinal, PARTY_COUNT),
-                source.getField(ordinal, PHRASE_COUNT),
-                source.getField(ordinal, FLAGS),
-                source.getIdHash(ordinal));
+        for (int field = PARTY_COUNT; field < RECORD_SIZE; field++) {
+            addToNewRecord(field, source.getField(ordinal, field));
+        }
+        finishRecord();
     }
 
     String getId(int ordinal) {
@@ -174,15 +182,7 @@ final class RuleStore {
     int countFilterEntries() {
         int entryCount = keys.size();
         for (int ordinal = 0; ordinal < size; ordinal++) {
-            entryCount += countPairs(ordinal);
-            int symbolCount = 0;
-            int end = stringOffsets.get(getField(ordinal + 1, FIRST_STRING));
-            for (int index = stringOffsets.get(getField(ordinal, FIRST_STRING) + 1); index < end; index++) {
-                char character = text.charAt(index);
-                entryCount += NormalizedText.isGap(character) ? 1 : 0;
-                symbolCount += PhraseHash.countSymbols(character);
-            }
-            entryCount += PhraseHash.countBlocks(symbolCount);
+            entryCount += countPairs(ordinal) + getField(ordinal, PREFIX_COUNT);
         }
         return entryCount;
     }
@@ -201,6 +201,11 @@ final class RuleStore {
         if (phraseCount == 0) {
             addTermsToFilter(ordinal, filter);
         }
+        for (int index = getTermStart(ordinal); index < getField(ordinal + 1, FIRST_WORD); index++) {
+            if (Terms.getKind(words.get(index)) == Terms.MISSING) {
+                filter.addMissingField((int) Terms.getValue(words.get(index)));
+            }
+        }
     }
 
     private void addTermsToFilter(int ordinal, KeyFilter filter) {
@@ -215,7 +220,7 @@ final class RuleStore {
                 continue;
             }
             if (!addsPairs) {
-                filter.addKey(keys.get(first));
+                filter.addTerm(keys.get(first));
             }
             for (int second = start; addsPairs && second < end; second++) {
                 if (Terms.getKind(keys.get(second)) == secondKind) {
@@ -238,13 +243,18 @@ final class RuleStore {
         int partyCount = getField(ordinal, PARTY_COUNT);
         int phraseCount = getField(ordinal, PHRASE_COUNT);
         return (bounds == null || scan.isWithin(bounds))
-                && hasTermOfEachKind(ordinal, bounds == null ? 0 : Bounds.WORD_COUNT, scan.terms)
+                && hasTermOfEachKind(ordinal, scan.terms)
                 && (partyCount == 0 || isParty(ordinal, scan, scan.shipper) || isParty(ordinal, scan, scan.consignee))
                 && (partyCount == phraseCount || containsAny(ordinal, partyCount, phraseCount, scan, scan.description));
     }
 
-    private boolean hasTermOfEachKind(int ordinal, int boundsWordCount, LongList terms) {
-        int start = getField(ordinal, FIRST_WORD) + boundsWordCount;
+    /** Returns the index of a rule's first term in {@link #words}. */
+    private int getTermStart(int ordinal) {
+        return getField(ordinal, FIRST_WORD) + ((getField(ordinal, FLAGS) & HAS_BOUNDS) == 0 ? 0 : Bounds.WORD_COUNT);
+    }
+
+    private boolean hasTermOfEachKind(int ordinal, LongList terms) {
+        int start = getTermStart(ordinal);
         int unmatchedKinds = getField(ordinal, FLAGS) & TERM_KINDS;
         for (int index = 0; unmatchedKinds != 0 && index < terms.size(); index++) {
             int kindBit = 1 << Terms.getKind(terms.get(index));
@@ -305,29 +315,31 @@ final class RuleStore {
         stringOffsets.add(text.append(string).length());
     }
 
-    /** Returns the number of phrases. */
-    private int addPhrases(int kind, List<String> phrases) {
+    private void addPhrases(int kind, List<String> phrases) {
         if (phrases.isEmpty()) {
-            return 0;
+            return;
         }
         long[] keysAndIndexes = new long[phrases.size()];
         for (int index = 0; index < phrases.size(); index++) {
-            keysAndIndexes[index] = ((long) PhraseHash.computeKey(kind, phrases.get(index)) << Integer.SIZE) | index;
+            var hash = PhraseHash.of(phrases.get(index));
+            addToNewRecord(PREFIX_COUNT, hash.countPrefixes());
+            keysAndIndexes[index] = ((long) hash.getKey(kind) << Integer.SIZE) | index;
         }
         Arrays.sort(keysAndIndexes);
         for (long keyAndIndex : keysAndIndexes) {
             addString(phrases.get((int) keyAndIndex));
             keys.add((int) (keyAndIndex >> Integer.SIZE));
         }
-        return phrases.size();
+        addToNewRecord(PHRASE_COUNT, phrases.size());
     }
 
-    private void finishRecord(int partyCount, int phraseCount, int flags, int idHash) {
-        int record = RECORD_SIZE * size++;
-        records.set(record + PARTY_COUNT, partyCount);
-        records.set(record + PHRASE_COUNT, phraseCount);
-        records.set(record + FLAGS, flags);
-        records.set(record + ID_HASH, idHash);
+    /** Adds {@code value} to a field of the rule that is being added. The fields after the starts are initially 0. */
+    private void addToNewRecord(int field, int value) {
+        records.set(size * RECORD_SIZE + field, getField(size, field) + value);
+    }
+
+    private void finishRecord() {
+        size++;
         int next = records.reserve(RECORD_SIZE);
         records.set(next + FIRST_STRING, stringOffsets.size() - 1);
         records.set(next + FIRST_WORD, words.size());

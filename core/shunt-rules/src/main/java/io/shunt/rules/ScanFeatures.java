@@ -16,7 +16,7 @@ final class ScanFeatures {
 
     final LongList terms = new LongList(0);
 
-    /** The keys of all terms, and of the phrases that may occur. */
+    /** The keys of the phrases that may occur and, after {@link #prepareSearch}, of all terms. */
     final IntList keys = new IntList();
 
     /** The keys that passed the filter. */
@@ -52,27 +52,17 @@ final class ScanFeatures {
         features.consignee.clear();
         features.description.clear();
         features.terms.truncate(0);
-        ScanTerms.extract(scan, features.terms);
+        ScanTerms.extract(scan, filter.getMissingFieldMask(), features.terms);
+        features.keys.clear();
         if (filter.getMaxPhraseLength() > 0) {
-            features.phrases.collectKeys(scan, features.texts, filter);
-        }
-        if (features.hasPhraseKeys()) {
-            for (FieldText text : features.texts) {
-                text.phraseKeys.sortAndDeduplicate();
-            }
+            features.collectPhraseKeys(filter);
         }
         return features;
     }
 
-    /** Computes {@link #keys}, {@link #rootKeys} and {@link #point}. */
+    /** Adds the terms to {@link #keys}, and computes {@link #rootKeys} and {@link #point}. */
     void prepareSearch(KeyFilter filter, int dimensionCount) {
         rootKeys.clear();
-        keys.clear();
-        if (hasPhraseKeys()) {
-            for (FieldText text : texts) {
-                keys.addAll(text.phraseKeys);
-            }
-        }
         int phraseKeyCount = keys.size();
         for (int index = 0; index < terms.size(); index++) {
             keys.add(Terms.computeKey(terms.get(index)));
@@ -97,7 +87,13 @@ final class ScanFeatures {
         return bounds.contains(fields, scores);
     }
 
-    private boolean hasPhraseKeys() {
-        return (shipper.phraseKeys.size() | consignee.phraseKeys.size() | description.phraseKeys.size()) != 0;
+    private void collectPhraseKeys(KeyFilter filter) {
+        phrases.collectKeys(fields, texts, filter);
+        if ((shipper.phraseKeys.size() | consignee.phraseKeys.size() | description.phraseKeys.size()) != 0) {
+            for (FieldText text : texts) {
+                text.phraseKeys.sortAndDeduplicate();
+                keys.addAll(text.phraseKeys);
+            }
+        }
     }
 }

@@ -20,7 +20,10 @@ import java.util.Map;
  */
 final class ScanTerms {
     private static final int MAX_UN_NUMBER = 9_999;
-    private static final int OPTIONAL_FIELD_MASK = (1 << Terms.OPTIONAL_FIELDS.size()) - 1;
+    private static final int TEXT_FIELD_MASK = 1 << SCANNER_FIELD_NUMBER
+            | 1 << SHIPPER_FIELD_NUMBER
+            | 1 << CONSIGNEE_FIELD_NUMBER
+            | 1 << DESCRIPTION_FIELD_NUMBER;
 
     /** For the value of each code, that of another code whose territory includes it, or 0. */
     private static final short[] ENCLOSING_COUNTRIES = new short[Terms.getCountryValue('Z', 'Z') + 1];
@@ -52,19 +55,23 @@ final class ScanTerms {
 
     private ScanTerms() {}
 
-    /** Adds the terms of {@code scan} to {@code terms}, in order of kind. */
-    static void extract(ScanFields scan, LongList terms) {
+    /**
+     * Adds the terms of {@code scan} to {@code terms}, in order of kind.
+     *
+     * @param missingFieldMask a bit for each of {@link Terms#OPTIONAL_FIELDS} whose absence a rule tests
+     */
+    static void extract(ScanFields scan, int missingFieldMask, LongList terms) {
         // Each call returns its field's bit if the field has no content.
         int absenceMask = ~scan.getPresenceMask()
                 | addUnNumbers(scan, terms)
                 | addHsPrefixes(scan, terms)
                 | addCountries(Terms.ORIGIN, scan, ORIGIN_FIELD_NUMBER, terms)
-                | addCountries(Terms.DESTINATION, scan, DESTINATION_FIELD_NUMBER, terms)
-                | getBlankBit(scan, SCANNER_FIELD_NUMBER)
-                | getBlankBit(scan, SHIPPER_FIELD_NUMBER)
-                | getBlankBit(scan, CONSIGNEE_FIELD_NUMBER)
-                | getBlankBit(scan, DESCRIPTION_FIELD_NUMBER);
-        for (int mask = (absenceMask >>> SCANNER_FIELD_NUMBER) & OPTIONAL_FIELD_MASK; mask != 0; mask &= mask - 1) {
+                | addCountries(Terms.DESTINATION, scan, DESTINATION_FIELD_NUMBER, terms);
+        int testedTextMask = (missingFieldMask << SCANNER_FIELD_NUMBER) & TEXT_FIELD_MASK;
+        for (int mask = testedTextMask; mask != 0; mask &= mask - 1) {
+            absenceMask |= getBlankBit(scan, Integer.numberOfTrailingZeros(mask));
+        }
+        for (int mask = (absenceMask >>> SCANNER_FIELD_NUMBER) & missingFieldMask; mask != 0; mask &= mask - 1) {
             terms.add(Terms.create(Terms.MISSING, Integer.numberOfTrailingZeros(mask)));
         }
     }

@@ -50,6 +50,10 @@ final class Terms {
         return (value << KIND_BITS) | kind;
     }
 
+    static long getValue(long term) {
+        return term >>> KIND_BITS;
+    }
+
     /** Returns the kind of a term or of an index key. */
     static int getKind(long termOrKey) {
         return (int) termOrKey & KIND_MASK;
