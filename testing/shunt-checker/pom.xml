@@ -17,5 +17,9 @@
       <groupId>io.shunt</groupId>
       <artifactId>shunt-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.ibm.icu</groupId>
+      <artifactId>icu4j</artifactId>
+    </dependency>
   </dependencies>
 </project>

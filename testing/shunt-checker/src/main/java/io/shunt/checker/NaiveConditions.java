@@ -1,5 +1,8 @@
 package io.shunt.checker;
 
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.text.Normalizer2;
+import com.ibm.icu.text.UnicodeSet;
 import io.shunt.api.Conditions;
 import io.shunt.api.Scan;
 import java.util.List;
@@ -7,22 +10,34 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The conditions of one rule or filter, tested one after another as docs/rules.md states them. */
 record NaiveConditions(
-        Conditions source, List<Text> parties, List<Text> keywords, List<String> hsPrefixes, List<String> unNumbers) {
+        Conditions source,
+        List<Text> parties,
+        List<String> exemptNames,
+        List<Text> keywords,
+        List<String> hsPrefixes,
+        List<String> unNumbers) {
+
+    private static final UnicodeSet PUNCTUATION = new UnicodeSet("[:P:]").freeze();
 
     static NaiveConditions parse(Conditions conditions) {
         return new NaiveConditions(
                 conditions,
                 conditions.party().stream()
-                        .flatMap(item -> PartyName.expandVariants(item).stream())
+                        .flatMap(Text::parseItem)
+                        .flatMap(PartyName::expandVariants)
                         .toList(),
-                conditions.keyword().stream().map(Text::parse).toList(),
-                conditions.hsPrefix().stream().map(ParsedScan::parseHsCode).toList(),
+                conditions.exceptParty().stream()
+                        .map(NaiveConditions::foldExemptName)
+                        .toList(),
+                conditions.keyword().stream().flatMap(Text::parseItem).toList(),
+                conditions.hsPrefix().stream().map(NaiveCodes::keepDigits).toList(),
                 conditions.unNumber().stream()
-                        .flatMap(item -> ParsedScan.parseUnNumbers(item).stream())
+                        .flatMap(item -> NaiveCodes.parseUnNumbers(item).stream())
                         .toList());
     }
 
@@ -30,17 +45,32 @@ record NaiveConditions(
         Scan scan = parsed.scan();
         return isWithin(scan.weightG(), source.minWeightG(), source.maxWeightG())
                 && isWithin(scan.valueCents(), source.minValueCents(), source.maxValueCents())
-                && holds(source.origin(), code -> code.equalsIgnoreCase(scan.origin()))
-                && holds(source.destination(), code -> code.equalsIgnoreCase(scan.destination()))
-                && holds(hsPrefixes, prefix -> parsed.hsCode().startsWith(prefix))
+                && holds(source.origin(), code -> parsed.origins().contains(code.toUpperCase(Locale.ROOT)))
+                && holds(source.destination(), code -> parsed.destinations().contains(code.toUpperCase(Locale.ROOT)))
+                && holds(hsPrefixes, prefix -> parsed.hsCodes().stream().anyMatch(code -> code.startsWith(prefix)))
                 && holds(unNumbers, number -> parsed.unNumbers().contains(number))
-                && holds(source.missing(), field -> getField(scan, field) == null)
-                && holds(keywords, keyword -> parsed.description().contains(keyword))
+                && holds(source.missing(), field -> isMissing(parsed, field))
+                && holds(keywords, keyword -> parsed.description().stream().anyMatch(text -> text.contains(keyword)))
                 && holds(
                         parties,
-                        name -> parsed.shipper().contains(name)
-                                || parsed.consignee().contains(name))
+                        name -> hasParty(scan.shipper(), parsed.shipper(), name)
+                                || hasParty(scan.consignee(), parsed.consignee(), name))
                 && reachesMinScore(scores);
+    }
+
+    private boolean hasParty(@Nullable String field, List<Text> readings, Text name) {
+        return field != null
+                && readings.stream().anyMatch(text -> text.contains(name) || text.containsInverted(name))
+                && !exemptNames.contains(foldExemptName(field));
+    }
+
+    private static String foldExemptName(String name) {
+        return Normalizer2.getNFCInstance()
+                .normalize(name)
+                .codePoints()
+                .filter(codePoint -> !Reading.WHITESPACE.contains(codePoint) && !PUNCTUATION.contains(codePoint))
+                .mapToObj(codePoint -> Character.toString(UCharacter.foldCase(codePoint, UCharacter.FOLD_CASE_DEFAULT)))
+                .collect(Collectors.joining());
     }
 
     private boolean reachesMinScore(Map<String, Integer> scores) {
@@ -64,19 +94,27 @@ record NaiveConditions(
         return (min == null || (value != null && value >= min)) && (max == null || (value != null && value <= max));
     }
 
-    private static @Nullable Object getField(Scan scan, String field) {
+    private static boolean isBlank(@Nullable String text) {
+        return text == null
+                || text.codePoints()
+                        .allMatch(codePoint ->
+                                Reading.WHITESPACE.contains(codePoint) || Reading.INVISIBLE.contains(codePoint));
+    }
+
+    private static boolean isMissing(ParsedScan parsed, String field) {
+        Scan scan = parsed.scan();
         return switch (field.toLowerCase(Locale.ROOT)) {
-            case "scanner" -> scan.scanner();
-            case "shipper" -> scan.shipper();
-            case "consignee" -> scan.consignee();
-            case "origin" -> scan.origin();
-            case "destination" -> scan.destination();
-            case "hs_code" -> scan.hsCode();
-            case "un_number" -> scan.unNumber();
-            case "description" -> scan.description();
-            case "weight_g" -> scan.weightG();
-            case "value_cents" -> scan.valueCents();
-            case "cost_factor" -> scan.costFactor();
+            case "scanner" -> isBlank(scan.scanner());
+            case "shipper" -> isBlank(scan.shipper());
+            case "consignee" -> isBlank(scan.consignee());
+            case "origin" -> parsed.origins().isEmpty();
+            case "destination" -> parsed.destinations().isEmpty();
+            case "hs_code" -> parsed.hsCodes().isEmpty();
+            case "un_number" -> parsed.unNumbers().isEmpty();
+            case "description" -> isBlank(scan.description());
+            case "weight_g" -> scan.weightG() == null;
+            case "value_cents" -> scan.valueCents() == null;
+            case "cost_factor" -> scan.costFactor() == null;
             default -> throw new IllegalArgumentException("missing=" + field + " is not an optional scan field");
         };
     }

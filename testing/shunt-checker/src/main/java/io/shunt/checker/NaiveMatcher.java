@@ -11,7 +11,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rules that match a scan. Its only shortcut is to skip a rule if the scan cannot satisfy one of its list
@@ -65,15 +64,17 @@ public final class NaiveMatcher {
         ParsedScan parsed = ParsedScan.parse(scan);
         List<List<Entry>> candidates = new ArrayList<>();
         candidates.add(unkeyedEntries);
-        parsed.shipper().forEachTokenRun(maxKeyLength, run -> addCandidates(byParty, run, candidates));
-        parsed.consignee().forEachTokenRun(maxKeyLength, run -> addCandidates(byParty, run, candidates));
-        parsed.description().forEachTokenRun(maxKeyLength, run -> addCandidates(byKeyword, run, candidates));
+        addTextCandidates(byParty, parsed.shipper(), candidates);
+        addTextCandidates(byParty, parsed.consignee(), candidates);
+        addTextCandidates(byKeyword, parsed.description(), candidates);
         parsed.unNumbers().forEach(number -> addCandidates(byUnNumber, number, candidates));
-        for (int length = 1; length <= Math.min(parsed.hsCode().length(), maxKeyLength); length++) {
-            addCandidates(byHsPrefix, parsed.hsCode().substring(0, length), candidates);
+        for (String code : parsed.hsCodes()) {
+            for (int length = 1; length <= Math.min(code.length(), maxKeyLength); length++) {
+                addCandidates(byHsPrefix, code.substring(0, length), candidates);
+            }
         }
-        addCandidates(byOrigin, foldCountry(scan.origin()), candidates);
-        addCandidates(byDestination, foldCountry(scan.destination()), candidates);
+        parsed.origins().forEach(code -> addCandidates(byOrigin, code, candidates));
+        parsed.destinations().forEach(code -> addCandidates(byDestination, code, candidates));
 
         List<Rule> matches = new ArrayList<>();
         for (List<Entry> entries : candidates) {
@@ -87,6 +88,12 @@ public final class NaiveMatcher {
         return List.copyOf(matches);
     }
 
+    private void addTextCandidates(
+            Map<String, List<Entry>> entriesByKey, List<Text> readings, List<List<Entry>> candidates) {
+        readings.forEach(
+                text -> text.forEachTokenRun(maxKeyLength, run -> addCandidates(entriesByKey, run, candidates)));
+    }
+
     private static void addCandidates(Map<String, List<Entry>> entriesByKey, String key, List<List<Entry>> candidates) {
         List<Entry> entries = entriesByKey.get(key);
         if (entries != null) {
@@ -94,8 +101,8 @@ public final class NaiveMatcher {
         }
     }
 
-    private static String foldCountry(@Nullable String code) {
-        return code == null ? "" : code.toUpperCase(Locale.ROOT);
+    private static String foldCountry(String code) {
+        return code.toUpperCase(Locale.ROOT);
     }
 
     private record Entry(Rule rule, NaiveConditions conditions) {}

@@ -1,120 +1,101 @@
 package io.shunt.checker;
 
-import java.text.Normalizer;
-import java.util.Arrays;
+import com.ibm.icu.lang.UScript;
+import com.ibm.icu.text.Transliterator;
 import java.util.BitSet;
-import java.util.EnumSet;
-import java.util.Map;
-import java.util.Set;
+import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Folded text, as docs/rules.md defines it.
+ * One reading of a text, as docs/rules.md defines it. Each set holds offsets in {@code characters}.
  *
  * @param characters the tokens, concatenated
- * @param boundaries the offsets at which a token starts or ends
- * @param spaces the boundaries between two tokens that had whitespace between them
+ * @param boundaries where a token starts or ends
  */
-record Text(String characters, BitSet boundaries, BitSet spaces) {
-    private static final Map<Integer, String> REPLACEMENTS = Arrays.stream(
-                    "ßss æae œoe þth øo łl đd ðd ħh ŧt ŋn ĸk əe ƒf".split(" "))
-            .collect(Collectors.toMap(pair -> pair.codePointAt(0), pair -> pair.substring(1)));
+record Text(String characters, BitSet boundaries, BitSet hardGaps, BitSet spaces, BitSet commas, BitSet ampersands) {
+    private static final List<String> HAN_TRANSFORM_IDS = List.of("Hant-Hans", "Hans-Hant");
 
-    private static final Set<Character.UnicodeScript> UNSPACED_SCRIPTS = EnumSet.of(
-            Character.UnicodeScript.HAN,
-            Character.UnicodeScript.HIRAGANA,
-            Character.UnicodeScript.KATAKANA,
-            Character.UnicodeScript.THAI);
+    /** Returns the distinct readings of a scan's field. */
+    static List<Text> parseField(String source) {
+        String plain = Reading.PLAIN.foldText(source);
+        String visual = Reading.VISUAL.foldText(source);
+        return plain.equals(visual) ? List.of(splitTokens(plain)) : List.of(splitTokens(plain), splitTokens(visual));
+    }
 
-    static Text parse(String source) {
-        StringBuilder characters = new StringBuilder();
-        BitSet boundaries = new BitSet();
-        BitSet spaces = new BitSet();
-        String folded = fold(source);
-        for (int index = 0; index < folded.length(); ) {
-            int codePoint = folded.codePointAt(index);
-            index += Character.charCount(codePoint);
-            if (!isAlphanumeric(codePoint)) {
-                boundaries.set(characters.length());
-                if (isWhitespace(codePoint)) {
-                    spaces.set(characters.length());
-                }
-            } else if (codePoint > 127 && UNSPACED_SCRIPTS.contains(Character.UnicodeScript.of(codePoint))) {
-                boundaries.set(characters.length());
-                boundaries.set(characters.appendCodePoint(codePoint).length());
-            } else {
-                characters.appendCodePoint(codePoint);
+    /** Returns the readings of a list item that have a token. */
+    static Stream<Text> parseItem(String source) {
+        boolean hasHan = source.codePoints().anyMatch(codePoint -> UScript.getScript(codePoint) == UScript.HAN);
+        Stream<String> transformed = hasHan
+                ? HAN_TRANSFORM_IDS.stream()
+                        .map(id -> Transliterator.getInstance(id).transliterate(source))
+                : Stream.empty();
+        return Stream.concat(Stream.of(source), transformed)
+                .flatMap(spelling -> parseField(spelling).stream())
+                .filter(text -> !text.characters.isEmpty())
+                .distinct();
+    }
+
+    private static Text splitTokens(String folded) {
+        var characters = new StringBuilder();
+        var boundaries = new BitSet();
+        var spaces = new BitSet();
+        var commas = new BitSet();
+        var ampersands = new BitSet();
+        for (int index = 0; index < folded.length(); index++) {
+            switch (folded.charAt(index)) {
+                case ' ' -> spaces.set(characters.length());
+                case ',' -> commas.set(characters.length());
+                case '&' -> ampersands.set(characters.length());
+                case '.' -> boundaries.set(characters.length());
+                default -> characters.append(folded.charAt(index));
             }
         }
-        boundaries.set(0);
-        boundaries.set(characters.length());
-        spaces.clear(0);
-        spaces.clear(characters.length());
-        return new Text(characters.toString(), boundaries, spaces);
-    }
-
-    private static String fold(String source) {
-        StringBuilder folded = new StringBuilder();
-        for (int index = 0; index < source.length(); ) {
-            int codePoint = source.codePointAt(index);
-            index += Character.charCount(codePoint);
-            if (codePoint < 128) {
-                folded.append(Character.toLowerCase((char) codePoint));
-            } else if (isAlphanumeric(codePoint)) {
-                Normalizer.normalize(Character.toString(codePoint), Normalizer.Form.NFKD)
-                        .codePoints()
-                        .filter(part -> !isMark(part))
-                        .map(part -> Character.toLowerCase(Character.toUpperCase(part)))
-                        .forEach(part -> folded.append(REPLACEMENTS.getOrDefault(part, Character.toString(part))));
-            } else if (!isMark(codePoint)) {
-                folded.appendCodePoint(codePoint);
-            }
+        List.of(spaces, commas, ampersands).forEach(boundaries::or);
+        for (int edge : new int[] {0, characters.length()}) {
+            boundaries.set(edge);
+            spaces.clear(edge);
+            commas.clear(edge);
         }
-        return folded.toString();
+        var text = new Text(characters.toString(), boundaries, new BitSet(), spaces, commas, ampersands);
+        spaces.stream()
+                .filter(offset -> !text.isBetweenSingleCharacters(offset))
+                .forEach(text.hardGaps::set);
+        return text;
     }
 
-    private static boolean isAlphanumeric(int codePoint) {
-        return (Character.isLetterOrDigit(codePoint) || Character.getType(codePoint) == Character.LETTER_NUMBER)
-                && (codePoint < 0x2B9 || codePoint > 0x2BF);
-    }
-
-    private static boolean isMark(int codePoint) {
-        int type = Character.getType(codePoint);
-        return type == Character.NON_SPACING_MARK
-                || type == Character.COMBINING_SPACING_MARK
-                || type == Character.ENCLOSING_MARK;
-    }
-
-    static boolean isWhitespace(int codePoint) {
-        return Character.isSpaceChar(codePoint) || (codePoint >= 0x9 && codePoint <= 0xD) || codePoint == 0x85;
+    int getLength() {
+        return characters.length();
     }
 
     /** Returns whether {@code item} occurs in this text as consecutive whole tokens. */
     boolean contains(Text item) {
-        int length = item.characters.length();
-        for (int start = 0; start >= 0; start = boundaries.nextSetBit(start + 1)) {
-            if (characters.startsWith(item.characters, start)
-                    && boundaries.get(start + length)
-                    && hasCompatibleGaps(item, start)) {
-                return true;
-            }
-        }
-        return false;
+        return boundaries.stream().anyMatch(start -> hasAt(item, start));
     }
 
-    private boolean hasCompatibleGaps(Text item, int start) {
-        for (int offset = 1; offset < item.characters.length(); offset++) {
-            if ((item.isHardGap(offset) && !boundaries.get(start + offset))
-                    || (isHardGap(start + offset) && !item.boundaries.get(offset))) {
-                return false;
-            }
-        }
-        return true;
+    /** Returns whether the two halves of {@code name} occur in reverse order around a comma. */
+    boolean containsInverted(Text name) {
+        return commas.stream()
+                .anyMatch(comma -> name.boundaries.stream()
+                        .filter(cut -> cut > 0 && cut < name.getLength())
+                        .anyMatch(cut -> hasHalfAt(name.slice(0, cut), comma)
+                                && hasHalfAt(name.slice(cut, name.getLength()), comma - (name.getLength() - cut))));
     }
 
-    private boolean isHardGap(int offset) {
-        return spaces.get(offset) && !isBetweenSingleCharacters(offset);
+    private boolean hasHalfAt(Text half, int start) {
+        return hasAt(half, start) && commas.previousSetBit(start + half.getLength() - 1) <= start;
+    }
+
+    private boolean hasAt(Text item, int start) {
+        if (!characters.startsWith(item.characters, start)
+                || !boundaries.get(start)
+                || !boundaries.get(start + item.getLength())) {
+            return false;
+        }
+        return IntStream.range(1, item.getLength())
+                .noneMatch(offset -> (item.hardGaps.get(offset) && !boundaries.get(start + offset))
+                        || (hardGaps.get(start + offset) && !item.boundaries.get(offset)));
     }
 
     /** Returns whether both tokens beside the inner boundary at {@code offset} have one character. */
@@ -122,17 +103,44 @@ record Text(String characters, BitSet boundaries, BitSet spaces) {
         return characters.codePointCount(boundaries.previousSetBit(offset - 1), boundaries.nextSetBit(offset + 1)) == 2;
     }
 
-    /** Returns the tokens before the boundary at {@code offset}. */
-    Text truncate(int offset) {
-        return new Text(characters.substring(0, offset), boundaries.get(0, offset + 1), spaces.get(0, offset));
+    /** Returns the tokens between two boundaries. */
+    Text slice(int start, int end) {
+        return new Text(
+                characters.substring(start, end),
+                boundaries.get(start, end + 1),
+                hardGaps.get(start, end),
+                spaces.get(start, end),
+                commas.get(start, end),
+                ampersands.get(start, end));
     }
 
-    /** Passes the concatenation of each run of consecutive tokens, up to {@code maxLength} characters. */
+    /** Returns the tokens after the boundary at {@code cut}, a hard gap, and the tokens before it. */
+    Text swapHalves(int cut) {
+        var swapped = new Text(
+                characters.substring(cut) + characters.substring(0, cut),
+                new BitSet(),
+                new BitSet(),
+                new BitSet(),
+                new BitSet(),
+                new BitSet());
+        boundaries.stream().forEach(offset -> swapped.boundaries.set(Math.floorMod(offset - cut, getLength())));
+        hardGaps.stream().forEach(offset -> swapped.hardGaps.set(Math.floorMod(offset - cut, getLength())));
+        swapped.boundaries.set(getLength());
+        swapped.hardGaps.set(getLength() - cut);
+        return swapped;
+    }
+
+    /** Passes the concatenation of each run of tokens up to {@code maxLength} characters, also inverted at each comma. */
     void forEachTokenRun(int maxLength, Consumer<String> action) {
         for (int start = 0; start >= 0; start = boundaries.nextSetBit(start + 1)) {
             int end = boundaries.nextSetBit(start + 1);
             for (; end >= 0 && end - start <= maxLength; end = boundaries.nextSetBit(end + 1)) {
                 action.accept(characters.substring(start, end));
+                for (int comma = commas.previousSetBit(end - 1);
+                        comma > start;
+                        comma = commas.previousSetBit(comma - 1)) {
+                    action.accept(characters.substring(comma, end) + characters.substring(start, comma));
+                }
             }
         }
     }

@@ -39,6 +39,22 @@ class NaiveMatcherTest {
             Müller                 | Muller             | true
             Müller                 | Mueller            | false
             中兴                   | 深圳中兴通讯       | true
+            中興有限公司           | 中兴               | true
+            OOO Velmatek           | Velmatek OOO       | true
+            OOO Velmatek           | V\u0435lmatek      | true
+            OOO Velmatek           | Vel\u200Bmatek     | true
+            OOO Velmatek           | Velmatec           | false
+            AB & Sons              | Sons               | false
+            TARVELLI, Osvin        | Osvin Tarvelli     | true
+            Osvin Tarvelli         | Mr TARVELLI, Osvin | true
+            TARVELLI, Osvin        | Osvin P. Tarvelli  | false
+            Großmann & Søn         | GROSSMANN AND SON  | true
+            Grossmann and Son      | Großmann & Søn     | true
+            Großmann & Søn         | Grossmann Son      | true
+            H2O2                   | H₂O₂               | true
+            H2O2                   | H₂O                | false
+            \u06A9\u06CC\u0634 | \u0643\u0640\u064A\u0634 | true
+            ລາວ                    | ເບຍລາວ             | true
             """)
     void matchesPartyInShipperOrConsignee(String party, String name, boolean expected) {
         Conditions.Builder conditions = Conditions.builder().party(party);
@@ -63,7 +79,7 @@ class NaiveMatcherTest {
         assertThat(matches(Conditions.builder().hsPrefix("05.07"), startScan().hsCode("0 507.10")))
                 .isTrue();
         assertThat(matches(Conditions.builder().hsPrefix("0507"), startScan().hsCode("50710")))
-                .isFalse();
+                .isTrue();
         assertThat(matches(Conditions.builder().unNumber("UN0004"), startScan().unNumber("un 4")))
                 .isTrue();
         assertThat(matches(Conditions.builder().unNumber("348"), startScan().unNumber("UN3480")))
@@ -72,6 +88,50 @@ class NaiveMatcherTest {
                 .isTrue();
         assertThat(matches(Conditions.builder().destination("NA"), startScan().origin("NA")))
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            9306-30-00            | true
+            HS 930630             | true
+            ９３０６３０          | true
+            8507.60, 9306.30      | true
+            8507600000 9306300000 | true
+            93 kg 0630            | false
+            HS6 930630            | true
+            85 93 06 30           | false
+            """)
+    void readsHsCodesAsPeopleWriteThem(String hsCode, boolean expected) {
+        assertThat(matches(Conditions.builder().hsPrefix("930630"), startScan().hsCode(hsCode)))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void treatsACodeFieldWithoutACodeAsMissing() {
+        Scan.Builder scan =
+                startScan().hsCode("N/A").unNumber(".").origin("N/A").destination("NA");
+        assertThat(List.of("hs_code", "un_number", "origin", "destination"))
+                .filteredOn(field -> matches(Conditions.builder().missing(field), scan))
+                .containsExactly("hs_code", "un_number", "origin");
+    }
+
+    @Test
+    void matchesATerritoryWithItsCountryButNotTheReverse() {
+        assertThat(matches(Conditions.builder().origin("GB"), startScan().origin("x.i.")))
+                .isTrue();
+        assertThat(matches(Conditions.builder().origin("XI"), startScan().origin("GB")))
+                .isFalse();
+    }
+
+    @Test
+    void exemptsOnlyTheFieldThatEqualsTheName() {
+        Conditions.Builder conditions = Conditions.builder().party("NORA LLC").exceptParty("Nora Lindqvist");
+        assertThat(matches(conditions, startScan().shipper("NORA  LINDQVIST."))).isFalse();
+        assertThat(matches(conditions, startScan().shipper("Nóra Lindqvist"))).isTrue();
+        assertThat(matches(conditions, startScan().shipper("Nora Lindqvist AB")))
+                .isTrue();
+        assertThat(matches(conditions, startScan().shipper("Nora Lindqvist").consignee("Nora")))
+                .isTrue();
     }
 
     @Test

@@ -1,0 +1,124 @@
+package io.shunt.checker;
+
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.lang.UCharacterCategory;
+import com.ibm.icu.text.Normalizer2;
+import com.ibm.icu.text.UnicodeSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringTokenizer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Reads the codes in a scan's fields, as docs/rules.md defines them. */
+final class NaiveCodes {
+    private static final UnicodeSet PIECE_SEPARATORS = new UnicodeSet("[[:L:]-[:Lm:]]").freeze();
+    private static final UnicodeSet PART_SEPARATORS =
+            new UnicodeSet("[,;:|/+\\&\\u0009-\\u000D\\u0085\\u2028\\u2029]").freeze();
+    private static final Pattern NOT_APPLICABLE = Pattern.compile("N[^A-Z]*[/.][^A-Z]*A");
+    private static final Map<String, String> COUNTRY_BY_TERRITORY = Stream.of(
+                    "XI:GB XU:GB EA:ES IC:ES XC:ES XL:ES AC:SH TA:SH CP:FR CQ:GG DG:IO XS:RS RS:XS".split(" "))
+            .collect(Collectors.toMap(pair -> pair.substring(0, 2), pair -> pair.substring(3)));
+
+    private NaiveCodes() {}
+
+    /** Returns the codes, and each one of odd length also with a leading zero. */
+    static List<String> parseHsCodes(String field) {
+        String text = classifyCharacters(field);
+        List<String> pieces = splitText(text, "x");
+        List<String> parts = splitText(text, "x,");
+        List<String> words = parts.stream()
+                .flatMap(part -> splitText(part, " ").stream()
+                        .filter(word ->
+                                keepDigits(word).length() >= (keepDigits(part).length() > 10 ? 4 : 6)))
+                .toList();
+        return Stream.concat(
+                        pieces.stream()
+                                .map(NaiveCodes::keepDigits)
+                                .filter(code -> !code.isEmpty())
+                                .limit(1),
+                        Stream.of(pieces, parts, words)
+                                .flatMap(List::stream)
+                                .map(NaiveCodes::keepDigits)
+                                .filter(code -> code.length() >= 4))
+                .flatMap(code -> code.length() % 2 == 0 ? Stream.of(code) : Stream.of(code, "0" + code))
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the codes without leading zeros. */
+    static List<String> parseUnNumbers(String field) {
+
+        String text = classifyCharacters(field);
+        return Stream.concat(
+                        splitText(text, "x, .").stream(),
+                        Stream.of(splitText(text, "x"), splitText(text, "x,"))
+                                .flatMap(List::stream)
+                                .map(NaiveCodes::keepDigits)
+                                .filter(code -> code.length() == 4))
+                .map(digits -> digits.replaceFirst("^0+(?=.)", ""))
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the code in upper case, and the country whose rules it matches too. */
+    static List<String> parseCountries(String field) {
+        String text = Normalizer2.getNFKCInstance().normalize(field).toUpperCase(Locale.ROOT);
+        String code = keepRange(text, 'A', 'Z');
+        if (code.isEmpty() || NOT_APPLICABLE.matcher(text).find()) {
+            return List.of();
+        }
+        String country = COUNTRY_BY_TERRITORY.get(code);
+        return country == null ? List.of(code) : List.of(code, country);
+    }
+
+    static String keepDigits(String text) {
+        return keepRange(text, '0', '9');
+    }
+
+    private static String keepRange(String text, char first, char last) {
+        var kept = new StringBuilder();
+        text.chars()
+                .filter(character -> first <= character && character <= last)
+                .forEach(kept::appendCodePoint);
+        return kept.toString();
+    }
+
+    /** Returns ASCII digits, {@code x} between pieces, a comma between parts, spaces, and a period for all else. */
+    private static String classifyCharacters(String field) {
+        var text = new StringBuilder();
+        field.codePoints().forEach(codePoint -> {
+            String delimiter = UCharacter.getType(codePoint) == UCharacterCategory.OTHER_NUMBER ? "." : "";
+            text.append(delimiter);
+            Normalizer2.getNFKDInstance()
+                    .normalize(Character.toString(codePoint))
+                    .codePoints()
+                    .filter(part -> !Reading.INVISIBLE.contains(part))
+                    .forEach(part -> text.append(classifyCharacter(part)));
+            text.append(delimiter);
+        });
+        return text.toString();
+    }
+
+    private static char classifyCharacter(int codePoint) {
+        if (UCharacter.isDigit(codePoint)) {
+            return Character.forDigit(UCharacter.digit(codePoint), 10);
+        }
+        if (PIECE_SEPARATORS.contains(codePoint)) {
+            return 'x';
+        }
+        if (PART_SEPARATORS.contains(codePoint)) {
+            return ',';
+        }
+        return Reading.WHITESPACE.contains(codePoint) ? ' ' : '.';
+    }
+
+    private static List<String> splitText(String text, String separators) {
+        return Collections.list(new StringTokenizer(text, separators)).stream()
+                .map(String.class::cast)
+                .toList();
+    }
+}
