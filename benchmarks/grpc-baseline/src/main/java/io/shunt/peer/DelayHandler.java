@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 
-/** Delays the bytes that one connection sends, in order. It injects round trips and the {@code delay} fault. */
+/** Delays the bytes that one connection sends, in order. It injects round trips and the faults {@code delay} and {@code connection_stall}. */
 final class DelayHandler extends ChannelOutboundHandlerAdapter {
     private record Write(Object message, ChannelPromise promise) {}
 
@@ -27,27 +27,29 @@ final class DelayHandler extends ChannelOutboundHandlerAdapter {
 
     @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-        if (delayedFlushes.isEmpty() && unflushedWrites.isEmpty() && delayNanos.getAsLong() == 0) {
-            var _ = context.write(message, promise);
-        } else {
-            unflushedWrites.add(new Write(message, promise));
-        }
+        unflushedWrites.add(new Write(message, promise));
     }
 
     @Override
     public void flush(ChannelHandlerContext context) {
-        context.flush();
         if (unflushedWrites.isEmpty()) {
             return;
         }
         delayedFlushes.add(unflushedWrites);
         unflushedWrites = new ArrayList<>();
-        lastDueNanos = Math.max(lastDueNanos, loop.nanoTime() + delayNanos.getAsLong());
-        loop.schedule(lastDueNanos - loop.nanoTime(), () -> {
-            for (Write write : delayedFlushes.remove()) {
-                var _ = context.write(write.message(), write.promise());
-            }
-            context.flush();
-        });
+        long nowNanos = loop.nanoTime();
+        lastDueNanos = Math.max(lastDueNanos, nowNanos + delayNanos.getAsLong());
+        if (lastDueNanos == nowNanos) {
+            sendOldestFlush(context);
+        } else {
+            loop.schedule(lastDueNanos - nowNanos, () -> sendOldestFlush(context));
+        }
+    }
+
+    private void sendOldestFlush(ChannelHandlerContext context) {
+        for (Write write : delayedFlushes.remove()) {
+            var _ = context.write(write.message(), write.promise());
+        }
+        context.flush();
     }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.protobuf.ProtoUtils;
+import io.shunt.peer.wire.JoinResponse;
 import io.shunt.peer.wire.Publication;
 import io.shunt.peer.wire.QueryBatch;
 import io.shunt.peer.wire.ResponseBatch;
@@ -19,9 +20,10 @@ final class Methods {
             define("Screen", MethodType.UNARY, QueryBatch.getDefaultInstance(), ResponseBatch.getDefaultInstance());
     static final MethodDescriptor<QueryBatch, ResponseBatch> SWEEP =
             define("Sweep", MethodType.UNARY, QueryBatch.getDefaultInstance(), ResponseBatch.getDefaultInstance());
-    static final MethodDescriptor<Task, TaskOutput> JOIN_SCREEN = defineTask("JoinScreen");
-    static final MethodDescriptor<Task, TaskOutput> JOIN_SWEEP = defineTask("JoinSweep");
-    static final MethodDescriptor<Task, TaskOutput> READ = defineTask("Read");
+    static final MethodDescriptor<Task, JoinResponse> JOIN_SCREEN = defineJoin("JoinScreen");
+    static final MethodDescriptor<Task, JoinResponse> JOIN_SWEEP = defineJoin("JoinSweep");
+    static final MethodDescriptor<Task, TaskOutput> READ =
+            define("Read", MethodType.UNARY, Task.getDefaultInstance(), TaskOutput.getDefaultInstance());
     static final MethodDescriptor<Publication, Publication> PUBLISH =
             define("Publish", MethodType.UNARY, Publication.getDefaultInstance(), Publication.getDefaultInstance());
     static final MethodDescriptor<StoreMessage, StoreMessage> STORE = define(
@@ -29,8 +31,8 @@ final class Methods {
 
     private Methods() {}
 
-    private static MethodDescriptor<Task, TaskOutput> defineTask(String name) {
-        return define(name, MethodType.UNARY, Task.getDefaultInstance(), TaskOutput.getDefaultInstance());
+    private static MethodDescriptor<Task, JoinResponse> defineJoin(String name) {
+        return define(name, MethodType.UNARY, Task.getDefaultInstance(), JoinResponse.getDefaultInstance());
     }
 
     private static <Q extends Message, R extends Message> MethodDescriptor<Q, R> define(

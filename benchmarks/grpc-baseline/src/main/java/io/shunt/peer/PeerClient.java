@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.shunt.api.ErrorCode;
 import io.shunt.client.ClientEngine;
 import io.shunt.client.ShuntClient;
@@ -131,7 +132,10 @@ final class PeerClient implements Peer {
             if (failure == null) {
                 responses.getResponsesList().forEach(this::deliverResponse);
             } else {
-                requests.forEach(request -> deliverFailure(request, ErrorCode.DEADLINE_EXCEEDED, failure.toString()));
+                ErrorCode code = Status.fromThrowable(failure).getCode() == Status.Code.RESOURCE_EXHAUSTED
+                        ? ErrorCode.OVERLOADED
+                        : ErrorCode.DEADLINE_EXCEEDED;
+                requests.forEach(request -> deliverFailure(request, code, failure.toString()));
             }
         });
     }

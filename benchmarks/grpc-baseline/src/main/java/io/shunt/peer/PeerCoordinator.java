@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.grpc.Context;
+import io.grpc.Status;
 import io.shunt.api.Conditions;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RowKey;
@@ -78,6 +79,7 @@ final class PeerCoordinator {
     private final long joinCpuNanos;
     private final Batcher<ScreenCall> screens;
     private final ScanParser parser = new ScanParser();
+    private final SweepShedder shedder;
     private long ruleVersion;
 
     PeerCoordinator(
@@ -95,6 +97,7 @@ final class PeerCoordinator {
                         replicaById.put(member.id(), new QuorumRead.Replica(channelByNodeId.apply(member.id()))));
         scoreCpuNanos = Math.round(requireNonNull(config.scorers().getFirst().standInCostUs()) * 1_000);
         joinCpuNanos = Math.round(config.joinCostUs() * 1_000) + BASE_ROW_CPU_NANOS;
+        shedder = new SweepShedder(loop::nanoTime, PeerTuning.SHED_WAIT_MS.getNanos());
         screens = new Batcher<>(loop, PeerTuning.COORDINATOR_BATCH_MS.getNanos(), this::startScreens);
     }
 
@@ -174,6 +177,11 @@ final class PeerCoordinator {
 
     CompletableFuture<ResponseBatch> sweep(QueryBatch batch, Context context) {
         activateVersion(batch.getMinRuleVersion());
+        if (shedder.isShedding()) {
+            throw Status.RESOURCE_EXHAUSTED
+                    .withDescription("the join workers are overloaded")
+                    .asRuntimeException();
+        }
         long version = ruleVersion;
         Request request = batch.getRequests(0);
         Map<Integer, ScanRange.Builder> rangeByGroupId = new HashMap<>();
@@ -258,7 +266,10 @@ final class PeerCoordinator {
                             joinWorkers,
                             isSweep ? Methods.JOIN_SWEEP : Methods.JOIN_SCREEN,
                             task.build())
-                    .thenAccept(output -> applyOutput(chunk, output)));
+                    .thenAccept(response -> {
+                        shedder.recordWait(response.getSweepWaitNanos());
+                        applyOutput(chunk, response.getOutput());
+                    }));
         }
         return CompletableFuture.allOf(chunks.toArray(CompletableFuture[]::new));
     }

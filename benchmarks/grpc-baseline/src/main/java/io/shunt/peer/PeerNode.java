@@ -1,6 +1,7 @@
 package io.shunt.peer;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.grpc.Channel;
 import io.grpc.ConnectivityState;
@@ -20,6 +21,7 @@ import io.shunt.node.server.FaultInjector;
 import io.shunt.node.server.LogConfigurator;
 import io.shunt.node.server.NodeOptions;
 import io.shunt.node.server.StatusFile;
+import io.shunt.peer.wire.JoinResponse;
 import io.shunt.peer.wire.Publication;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.Component;
@@ -30,7 +32,6 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.Task;
-import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.storage.FileDisk;
 import io.shunt.storage.QuorumWriter;
 import io.shunt.storage.ScanReplica;
@@ -45,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
@@ -95,7 +97,7 @@ public final class PeerNode {
         channels.serve(
                 member.address(),
                 service.build(),
-                () -> faults.getSettings().sendDelayNanos()
+                () -> faults.getSettings().drawSendDelayNanos(loop.random())
                         + (member.role() == NodeRole.COORDINATOR
                                 ? faults.getSettings().crossRackRttNanos()
                                 : 0));
@@ -150,7 +152,7 @@ public final class PeerNode {
         var version = new AtomicLong();
         metrics.registerGauge("rule_version", version::get);
         var indexer = new BackgroundThread("rule-index", loop);
-        ServerCallHandler<Task, TaskOutput> join = Calls.createHandler(task -> worker.run(task, Context.current()));
+        ServerCallHandler<Task, JoinResponse> join = Calls.createHandler(task -> worker.join(task, Context.current()));
         service.addMethod(Methods.JOIN_SCREEN, join)
                 .addMethod(Methods.JOIN_SWEEP, join)
                 .addMethod(Methods.PUBLISH, Calls.createHandler(publication -> {
@@ -174,11 +176,16 @@ public final class PeerNode {
 
     private PeerWorker createWorker(RulerMatcher matcher) throws IOException {
         double cores = member.cores() == null ? Runtime.getRuntime().availableProcessors() : member.cores();
-        Processor processor = FaultDecorators.create(faults::getSettings)
-                .decorateProcessor(new ThreadProcessor(loop, cores <= 1 ? 0 : (int) Math.ceil(cores)), cores, context);
+        FaultDecorators decorators = FaultDecorators.create(faults::getSettings);
+        Processor processor = decorators.decorateProcessor(
+                new ThreadProcessor(loop, cores <= 1 ? 0 : (int) Math.ceil(cores)), cores, context);
+        boolean scorerBlocks = requireNonNullElse(config.scorers().getFirst().standInWaitUs(), 0.0) > 0;
         return new PeerWorker(
+                loop,
                 processor,
-                Scorers.createAll(clusterFile, processor).getFirst(),
+                decorators.decorateScorer(
+                        Scorers.createAll(clusterFile, processor).getFirst(), processor),
+                scorerBlocks ? Executors.newFixedThreadPool(PeerTuning.SCORER_THREADS.getValue()) : null,
                 matcher,
                 Math.round(config.joinCostUs() * 1_000));
     }
@@ -190,7 +197,7 @@ public final class PeerNode {
 
     private long getRequestDelayNanos(SocketAddress server) {
         FaultSettings settings = faults.getSettings();
-        return settings.sendDelayNanos()
+        return settings.drawSendDelayNanos(loop.random())
                 + (rackAddresses.contains(server) ? settings.sameRackRttNanos() : settings.crossRackRttNanos());
     }
 }

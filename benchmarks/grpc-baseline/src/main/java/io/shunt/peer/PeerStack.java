@@ -11,15 +11,16 @@ import io.shunt.protocol.Metrics;
 import io.shunt.transport.NettyEventLoop;
 import io.shunt.workload.Fault;
 import io.shunt.workload.Workload;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
 /** Runs {@code shunt bench} on the peer stack, on one host. */
 public final class PeerStack implements Stack {
-    private static final Set<String> SUPPORTED_FAULT_KINDS = Set.of("pause", "slow_cpu", "delay");
+    private static final List<String> SUPPORTED_FAULT_KINDS =
+            List.of("pause", "slow_cpu", "slow_instructions", "scorer_error", "connection_stall", "delay");
 
     private @Nullable Workload workload;
 
@@ -34,10 +35,14 @@ public final class PeerStack implements Stack {
     @Override
     public RunPlan adaptPlan(RunPlan plan) {
         workload = plan.parseWorkload();
+        if (workload.clients().clientInterface() != Workload.ClientInterface.JAVA) {
+            throw new IllegalArgumentException(
+                    "clients.interface must be java, because the peer stack has no HTTP API");
+        }
         for (Fault fault : workload.faults()) {
             if (!SUPPORTED_FAULT_KINDS.contains(fault.effect().getKind())) {
-                throw new IllegalArgumentException("fault kind=%s, expected pause, slow_cpu or delay on the peer stack"
-                        .formatted(fault.effect().getKind()));
+                throw new IllegalArgumentException("fault kind=%s, expected one of %s on the peer stack"
+                        .formatted(fault.effect().getKind(), SUPPORTED_FAULT_KINDS));
             }
         }
         Map<String, String> settings = new TreeMap<>(plan.settings());

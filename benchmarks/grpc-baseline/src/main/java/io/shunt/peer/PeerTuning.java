@@ -28,6 +28,10 @@ enum PeerTuning {
     READ_HEDGE_MS(60),
     /** A client sends at most this percentage of its recently answered sweeps, and refuses the others. */
     SWEEP_THROTTLE_PERCENT(130),
+    /** A coordinator refuses sweeps while their chunks wait this long on the join workers, on average. */
+    SHED_WAIT_MS(60),
+    /** The threads of each worker for a scorer that blocks. */
+    SCORER_THREADS(32),
     /** How long a backend is avoided after it has lost its calls to hedges. */
     EJECTION_MS(4_000),
     /** A coordinator refuses hedged screens while it has this many open calls of screens. */

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads one replica group. A gRPC hedging policy cannot ask for distinct backends, so this starts a read quorum of the
- * least busy replicas, and all others after the hedging delay. The first replica also scores its rows, and so does
+ * least busy replicas, and all others after the hedging delay or a failure. The first replica also scores its rows, and so does
  * a hedged one while the scores are missing, which spares the join workers that cost.
  */
 final class QuorumRead {
@@ -39,6 +39,7 @@ final class QuorumRead {
     private final List<TaskOutput> receivedPages = new ArrayList<>();
     private final List<Replica> completeReplicas = new ArrayList<>();
     private final int readQuorum;
+    private boolean isHedged;
 
     QuorumRead(EventLoop loop, Context queryContext, Task task, List<Replica> replicas, int readQuorum) {
         this.loop = loop;
@@ -59,11 +60,7 @@ final class QuorumRead {
                     replicas.get(index),
                     task.toBuilder().setScoreReadRows(index == 0).build());
         }
-        Cancellable hedge = loop.schedule(PeerTuning.READ_HEDGE_MS.getNanos(), () -> {
-            boolean hasScores = receivedPages.stream().anyMatch(page -> page.getScoresCount() > 0);
-            Task hedgedTask = task.toBuilder().setScoreReadRows(!hasScores).build();
-            replicas.subList(readQuorum, replicas.size()).forEach(replica -> readPage(replica, hedgedTask));
-        });
+        Cancellable hedge = loop.schedule(PeerTuning.READ_HEDGE_MS.getNanos(), this::hedgeOnce);
         return pages.whenComplete((_, _) -> {
             hedge.cancel();
             replicas.subList(0, readQuorum).stream()
@@ -73,12 +70,26 @@ final class QuorumRead {
         });
     }
 
+    private void hedgeOnce() {
+        if (isHedged || context.isCancelled()) {
+            return;
+        }
+        isHedged = true;
+        boolean hasScores = receivedPages.stream().anyMatch(page -> page.getScoresCount() > 0);
+        Task hedgedTask = task.toBuilder().setScoreReadRows(!hasScores).build();
+        replicas.subList(readQuorum, replicas.size()).forEach(replica -> readPage(replica, hedgedTask));
+    }
+
     private void readPage(Replica replica, Task pageTask) {
         replica.openReadCount++;
         var _ = Calls.start(loop, context, replica.channel, Methods.READ, pageTask)
                 .whenComplete((output, failure) -> {
                     replica.openReadCount--;
-                    if (failure != null || pages.isDone()) {
+                    if (pages.isDone()) {
+                        return;
+                    }
+                    if (failure != null) {
+                        hedgeOnce();
                         return;
                     }
                     receivedPages.add(output);

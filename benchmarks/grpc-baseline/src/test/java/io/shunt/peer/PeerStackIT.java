@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerStackIT {
     @TempDir
@@ -19,9 +21,18 @@ class PeerStackIT {
 
     private final StringWriter errors = new StringWriter();
 
-    @Test
-    void givesRightAnswersUnderFaultsAndRuleChanges() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200})
+    void givesRightAnswersUnderFaultsAndRuleChanges(int scoreWaitMicros) throws IOException {
         runBench(
+                "--set=cost.score_wait_us=" + scoreWaitMicros,
+                """
+                --set=faults=[
+                {"kind": "pause", "target": {"role": "intake", "count": 1}, "at_s": 2, "for_s": 1.5},
+                {"kind": "pause", "target": {"role": "rule", "count": 1}, "at_s": 5, "for_s": 1.5},
+                {"kind": "scorer_error", "target": {"rack": 0}, "at_s": 0, "for_s": 2},
+                {"kind": "slow_instructions", "target": {"rack": 1}, "factor": 3, "at_s": 3, "for_s": 2},
+                {"kind": "connection_stall", "target": {}, "share": 0.02, "delay_ms": 50, "at_s": 0}]""",
                 "--set=cluster={\"intake\": 4, \"rule\": 2, \"coordinators\": 1, \"catalog\": 1, \"racks\": 2,"
                         + " \"rtt_ms\": {\"same_rack\": 0.2, \"cross_rack\": 1}}",
                 "--set=warmup_s=2",

@@ -67,7 +67,7 @@ public record Policy(
                 recovery,
                 replans && !name.equals("reroute-only"),
                 tuning.takeBoolean("receiver_admission", adaptive),
-                tuning.takeBoolean("shedding", adaptive),
+                tuning.takeBoolean("shedding", true),
                 tuning.takeBoolean("shared_health", replans),
                 tuning.takeBoolean("stream_costs", recovery != Recovery.HEDGE),
                 tuning.takeBoolean("version_routing", true),

@@ -26,7 +26,6 @@ import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.VirtualScheduler;
 import io.shunt.workload.Fault;
 import io.shunt.workload.Node;
-import io.shunt.workload.Role;
 import io.shunt.workload.report.Measurements;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -82,10 +81,6 @@ final class Machine {
 
     void applySettings(FaultSettings newSettings) {
         settings = newSettings;
-        // As on a real node, slow_cpu throttles a worker's stages, and the event loop of any other role.
-        if (process != null && (node.role() == Role.COORDINATOR || node.role() == Role.CATALOG)) {
-            process.getLoop().setSlowdown(settings.cpuSlowdown());
-        }
     }
 
     void setPaused(boolean isPaused) {
@@ -107,7 +102,6 @@ final class Machine {
         SimulatedEventLoop loop = newProcess.getLoop();
         loop.setWakeUpCostNanos(Hardware.WAKE_UP_CPU_NANOS);
         process = newProcess;
-        applySettings(settings);
         resources = new Resources(newProcess);
         NodeAssembly newAssembly;
         try {

@@ -28,8 +28,8 @@ final class VirtualProcessor extends SimulatedProcessor {
             loop.consumeCpu(sliceCpuNanos);
             loop.execute(onFinished);
         } else {
-            loop.recordOtherThreadCpu(sliceCpuNanos + Hardware.WAKE_UP_CPU_NANOS);
-            loop.schedule(sliceCpuNanos + Hardware.drawHandOffNanos(loop.random()), onFinished);
+            long elapsedNanos = loop.recordOtherThreadCpu(sliceCpuNanos + Hardware.WAKE_UP_CPU_NANOS);
+            loop.schedule(elapsedNanos + Hardware.drawHandOffNanos(loop.random()), onFinished);
         }
     }
 
