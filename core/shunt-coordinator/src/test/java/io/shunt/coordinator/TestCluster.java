@@ -45,10 +45,12 @@ import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import io.shunt.rules.RuleIndex;
+import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.TimerProcessor;
 import io.shunt.testkit.VirtualScheduler;
+import io.shunt.worker.FilteredScanSource;
 import io.shunt.worker.StandInScorer;
 import io.shunt.worker.ThrottledProcessor;
 import io.shunt.worker.Worker;
@@ -276,7 +278,14 @@ final class TestCluster {
         worker.node.start(
                 topology,
                 new Worker(
-                        worker.node.getContext(), settings, processor, intake ? worker : null, intake ? null : worker));
+                        worker.node.getContext(),
+                        settings,
+                        processor,
+                        intake
+                                ? new FilteredScanSource(
+                                        worker, new SimulatedBackgroundExecutor(worker.node.getLoop(), () -> 0))
+                                : null,
+                        intake ? null : worker));
     }
 
     private ScanWriter createWriter(EventLoop loop) {

@@ -27,6 +27,7 @@ class CanonicalRuleParserTest {
                 .scorer("")
                 .minScore(Integer.MAX_VALUE)
                 .missing("hs_code")
+                .exceptParty("Nora Berg")
                 .build();
         return List.of(
                 new Rule("all", Action.BLOCK, "n".repeat(130), everyCondition),

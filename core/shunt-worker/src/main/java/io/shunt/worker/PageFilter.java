@@ -13,11 +13,11 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
 
-/** Applies a sweep's {@code where} to pages, and caches the compiled predicates. Only the event loop calls it. */
+/** Applies a sweep's {@code where} to pages, and caches the compiled predicates. Not thread-safe. */
 public final class PageFilter {
     static final int MAX_ENTRY_COUNT = 64;
 
-    private static final int MAX_ENCODED_BYTES = 2 * Limits.MAX_FILTER_BYTES;
+    private static final int MAX_ENCODED_BYTES = 8 * Limits.MAX_FILTER_BYTES;
 
     /** In order of last use. */
     private final SequencedMap<ByteString, Predicate<ScanFields>> predicateByEncoding = new LinkedHashMap<>();

@@ -43,9 +43,8 @@ public final class Worker implements Component {
 
     private static final long DRAIN_POLL_NANOS = MILLISECONDS.toNanos(10);
 
-    private final PageFilter pageFilter = new PageFilter();
     private final EventLoop loop;
-    private final @Nullable ScanSource scanSource;
+    private final @Nullable FilteredScanSource scanSource;
     private final @Nullable RuleVersions ruleVersions;
     private final TaskQueue queue = new TaskQueue();
     private final LoadEstimator estimator;
@@ -60,7 +59,7 @@ public final class Worker implements Component {
             NodeContext context,
             WorkerSettings settings,
             Processor processor,
-            @Nullable ScanSource scanSource,
+            @Nullable FilteredScanSource scanSource,
             @Nullable RuleVersions ruleVersions) {
         this.loop = context.loop();
         this.scanSource = scanSource;
@@ -174,16 +173,15 @@ public final class Worker implements Component {
             reject(task, Rejection.UNAVAILABLE);
             return;
         }
-        scanSource.read(task.request.getRange(), page -> {
+        scanSource.read(task.request, () -> !queue.contains(task), (page, retainedBytes) -> {
             if (queue.contains(task)) {
-                admitPage(task, page);
+                admitPage(task, page, retainedBytes);
             }
         });
     }
 
     /** Returns the whole page, and scores as many of its rows as finish in the allowed time. */
-    private void admitPage(ActiveTask task, ScanPage unfilteredPage) {
-        ScanPage page = pageFilter.filterPage(unfilteredPage, task.request);
+    private void admitPage(ActiveTask task, ScanPage page, int retainedBytes) {
         long nowNanos = loop.nanoTime();
         int acceptedRowCount = 0;
         if (task.request.getScoreReadRows() && queue.getHeldBytes() < MAX_QUEUED_BYTES_FOR_PAGES) {
@@ -201,7 +199,7 @@ public final class Worker implements Component {
             runner.report(task, nowNanos, 0, runner.describeLoad());
             return;
         }
-        queue.holdPage(task, unfilteredPage.getSerializedSize());
+        queue.holdPage(task, retainedBytes);
         long finishNanos = predictFinishNanos(task);
         runner.enqueue(task);
         if (finishNanos > MAX_PAGE_DELAY_NANOS) {

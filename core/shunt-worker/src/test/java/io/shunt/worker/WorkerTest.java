@@ -18,6 +18,7 @@ import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;
+import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.TimerProcessor;
@@ -63,7 +64,9 @@ class WorkerTest {
                 node.getContext(),
                 new WorkerSettings(digest -> digest == 0 ? List.of(scorer) : null, 0, 1),
                 processor,
-                (_, onPage) -> onPage.accept(createPage()),
+                new FilteredScanSource(
+                        (_, onPage) -> onPage.accept(createPage()),
+                        new SimulatedBackgroundExecutor(node.getLoop(), () -> 0)),
                 null));
         coordinator.start(new Component() {
             @Override

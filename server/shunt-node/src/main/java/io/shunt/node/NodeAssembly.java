@@ -18,7 +18,6 @@ import io.shunt.protocol.Component;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Processor;
-import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Member;
@@ -26,6 +25,7 @@ import io.shunt.protocol.wire.NodeRole;
 import io.shunt.storage.Disk;
 import io.shunt.storage.QuorumWriter;
 import io.shunt.storage.ScanReplica;
+import io.shunt.worker.FilteredScanSource;
 import io.shunt.worker.Worker;
 import io.shunt.worker.WorkerSettings;
 import java.io.IOException;
@@ -63,7 +63,7 @@ public final class NodeAssembly implements Component {
         switch (member.role()) {
             case CATALOG -> assembleCatalog();
             case COORDINATOR -> assembleCoordinator();
-            case INTAKE -> assembleWorker(member, createScanReplica(), null);
+            case INTAKE -> assembleWorker(member, createScanSource(), null);
             case RULE, MIXED -> assembleWorker(member, null, createRuleSubscription(member));
             case NODE_ROLE_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("role=" + member.role());
         }
@@ -91,10 +91,11 @@ public final class NodeAssembly implements Component {
                 context, settings, resources.getMaxHeapBytes(), catalog, catalog, writer, admin, observers))::drain;
     }
 
-    private ScanReplica createScanReplica() throws IOException {
+    private FilteredScanSource createScanSource() throws IOException {
         Disk disk = resources.openDisk();
-        return add(new ScanReplica(
+        var replica = add(new ScanReplica(
                 context, disk, resources.createExecutor("scan-write"), resources.createExecutor("scan-read")));
+        return new FilteredScanSource(replica, resources.createExecutor("scan-filter"));
     }
 
     private RuleSubscription createRuleSubscription(MemberConfig member) {
@@ -108,7 +109,8 @@ public final class NodeAssembly implements Component {
         return member.cores() == null ? resources.getProcessorCount() : member.cores();
     }
 
-    private void assembleWorker(MemberConfig member, @Nullable ScanSource scans, @Nullable RuleSubscription rules)
+    private void assembleWorker(
+            MemberConfig member, @Nullable FilteredScanSource scans, @Nullable RuleSubscription rules)
             throws IOException {
         ClusterConfig config = clusterFile.config();
         double cores = getCores(member);
