@@ -7,6 +7,7 @@ import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.RowMatcher;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -85,6 +86,7 @@ public final class DecisionLog implements QueryObserver {
                 maxBytes,
                 previousFileSize -> RecordEncoder.encodeEvent("header", System.currentTimeMillis(), json -> {
                     json.writeNumberProperty("format", RecordEncoder.FORMAT);
+                    json.writeNumberProperty("matching", RowMatcher.MATCHING_VERSION);
                     json.writeStringProperty("coordinator", context.nodeId());
                     json.writeNumberProperty("previous_file_bytes", previousFileSize);
                 }));

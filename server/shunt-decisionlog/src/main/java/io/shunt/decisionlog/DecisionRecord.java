@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * One logged verdict, with everything that determined it.
  *
  * @param type {@code screen} or {@code sweep}
+ * @param matchingVersion the {@link io.shunt.protocol.RowMatcher#MATCHING_VERSION} of the release that decided
  * @param scores in the order of the cluster's scorers
  * @param scorerDigest null in a log of format 1
  */
@@ -25,12 +26,13 @@ public record DecisionRecord(
         Instant at,
         String queryId,
         long ruleVersion,
+        int matchingVersion,
         Match match,
         Map<String, Integer> scores,
         @Nullable String scorerDigest,
         Scan scan) {
 
-    static DecisionRecord read(JsonInput input) {
+    static DecisionRecord read(JsonInput input, int matchingVersion) {
         input.beginObject();
         String type = moveToField(input, "type").readRequiredString();
         Instant at = input.requireField("at", moveToField(input, "at").readTime());
@@ -60,7 +62,15 @@ public record DecisionRecord(
             throw input.createUnknownFieldError();
         }
         return new DecisionRecord(
-                type, at, queryId, ruleVersion, new Match(verdict, ruleIds), scores, scorerDigest, scan);
+                type,
+                at,
+                queryId,
+                ruleVersion,
+                matchingVersion,
+                new Match(verdict, ruleIds),
+                scores,
+                scorerDigest,
+                scan);
     }
 
     /** The format fixes the order of the fields. */

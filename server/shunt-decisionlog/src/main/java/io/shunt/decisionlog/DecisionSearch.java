@@ -26,10 +26,11 @@ public record DecisionSearch(List<DecisionRecord> decisions, List<String> warnin
                 ("\"parcel\":" + JsonOutput.format(json -> json.writeString(parcel))).getBytes(UTF_8), ISO_8859_1);
         DecisionSearch search = new DecisionSearch(new ArrayList<>(), new ArrayList<>());
         for (Path directory : directories) {
-            LogReader.readRecords(directory, search.warnings::add, line -> {
+            LogReader.readRecords(directory, search.warnings::add, (line, matchingVersion) -> {
                 if (line.contains(pattern)) {
                     search.decisions.add(JsonInput.readDocument(
-                            new ByteArrayInputStream(line.getBytes(ISO_8859_1)), DecisionRecord::read));
+                            new ByteArrayInputStream(line.getBytes(ISO_8859_1)),
+                            input -> DecisionRecord.read(input, matchingVersion)));
                 }
             });
         }

@@ -3,13 +3,16 @@ package io.shunt.decisionlog;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.RowMatcher;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,21 +21,27 @@ import org.jspecify.annotations.Nullable;
 final class LogReader {
     private static final Pattern HEADER =
             Pattern.compile("\\{\"type\":\"header\",\"at\":\"(?<at>[^\"]*)\",\"format\":(?<format>\\d{1,9}),"
+                    + "(?:\"matching\":(?<matching>\\d{1,9}),)?"
                     + ".*?(?:\"previous_file_bytes\":(?<previousSize>\\d{1,18}))?}");
     private static final Pattern FORMAT_1_LINE = Pattern.compile("\\{\"type\":\"[^\\x00-\\x1f]*}");
 
     private final Consumer<String> onWarning;
-    private final Consumer<String> onRecord;
+    private final ObjIntConsumer<String> onRecord;
     private long previousSequenceNumber = -1;
     private long previousSize;
+    private int matchingVersion = RowMatcher.MATCHING_VERSION;
 
-    private LogReader(Consumer<String> onWarning, Consumer<String> onRecord) {
+    private LogReader(Consumer<String> onWarning, ObjIntConsumer<String> onRecord) {
         this.onWarning = onWarning;
         this.onRecord = onRecord;
     }
 
-    /** Passes each intact record to {@code onRecord} as Latin-1 text. Its {@link ShuntException} becomes a warning. */
-    static void readRecords(Path directory, Consumer<String> onWarning, Consumer<String> onRecord) throws IOException {
+    /**
+     * Passes each intact record to {@code onRecord} as Latin-1 text, with the matching version of the last header. Its
+     * {@link ShuntException} becomes a warning.
+     */
+    static void readRecords(Path directory, Consumer<String> onWarning, ObjIntConsumer<String> onRecord)
+            throws IOException {
         List<Path> files = LogFiles.list(directory);
         if (files.isEmpty()) {
             onWarning.accept(directory + ": has no decision log file");
@@ -85,10 +94,11 @@ final class LogReader {
         }
         Matcher header = HEADER.matcher(record);
         if (header.matches()) {
+            matchingVersion = Integer.parseInt(Objects.requireNonNullElse(header.group("matching"), "1"));
             return checkHeader(header, file);
         }
         try {
-            onRecord.accept(record);
+            onRecord.accept(record, matchingVersion);
             return null;
         } catch (ShuntException e) {
             return e.getMessage();

@@ -10,6 +10,7 @@ import io.shunt.coordinator.EndedQuery;
 import io.shunt.json.JsonOutput;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.RowMatcher;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
@@ -71,6 +72,7 @@ class DecisionLogTest {
                 Instant.ofEpochMilli(VirtualScheduler.START_EPOCH_MILLIS),
                 "00000000000000ff",
                 8,
+                RowMatcher.MATCHING_VERSION,
                 BLOCKED,
                 Map.of("risk", 412),
                 "00000000000000ab",
@@ -250,7 +252,9 @@ class DecisionLogTest {
                 """;
         Path file = Files.writeString(Files.createDirectory(directory).resolve("decisions-0000000000.jsonl"), content);
         writeRun(2);
-        assertThat(search("P1").decisions()).hasSize(2);
+        assertThat(search("P1").decisions())
+                .extracting(DecisionRecord::matchingVersion)
+                .containsExactlyInAnyOrder(1, RowMatcher.MATCHING_VERSION);
         assertThat(search("P1").warnings()).isEmpty();
 
         Files.writeString(file, content.replace("P1", "\0\0"));

@@ -9,6 +9,7 @@ import io.shunt.decisionlog.DecisionSearch;
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ScanJson;
 import io.shunt.launcher.ClusterDirectory;
+import io.shunt.protocol.RowMatcher;
 import io.shunt.rules.RuleIndex;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -114,12 +115,23 @@ public final class DecisionsCommand implements Callable<Integer> {
                                 .mapToInt(Integer::intValue)
                                 .toArray());
                 if (!match.equals(decision.match())) {
-                    throw new IOException("query_id=%s is not reproduced: rule_version=%d gives %s"
-                            .formatted(decision.queryId(), indexedVersion, ImpactPreview.formatMatch(match)));
+                    throw new IOException("query_id=%s is not reproduced: rule_version=%d gives %s%s"
+                            .formatted(
+                                    decision.queryId(),
+                                    indexedVersion,
+                                    ImpactPreview.formatMatch(match),
+                                    describeMatchingChange(decision)));
                 }
             }
         }
         printLine("Reproduced %d of %<d verdicts".formatted(decisions.size()));
+    }
+
+    private static String describeMatchingChange(DecisionRecord decision) {
+        return decision.matchingVersion() == RowMatcher.MATCHING_VERSION
+                ? ""
+                : " with this release's matching=%d, but a release with matching=%d logged the verdict; reproduce it with that release's `shunt rules test --draft`"
+                        .formatted(RowMatcher.MATCHING_VERSION, decision.matchingVersion());
     }
 
     private void printLine(String line) {
