@@ -1,5 +1,6 @@
 package io.shunt.client;
 
+import java.util.concurrent.Executor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.ErrorCode;
@@ -123,6 +124,10 @@ public final class ClientEngine implements Component {
 
     long nanoTime() {
         return context.getLoop().nanoTime();
+    }
+
+    Executor getExecutor() {
+        return context.getLoop()::execute;
     }
 
     Metrics getMetrics() {

@@ -25,22 +25,22 @@ import org.jspecify.annotations.Nullable;
 final class Requests {
     private Requests() {}
 
-    static Request encodeScreen(ScreenRequest request) {
+    static Request encodeScreen(ScreenRequest request, long queryId) {
         validateDeadline(request.deadline());
         return build(Request.newBuilder()
-                .setScreen(ScreenQuery.newBuilder()
+                .setScreen(ScreenQuery.newBuilder().setQueryId(queryId)
                         .addAllScans(encodeScans(request.scans()))
                         .setListFailedRows(request.onScoreError() == OnScoreError.LIST)
                         .setExplain(request.explain())));
     }
 
-    static Request encodeSweep(SweepRequest request) {
+    static Request encodeSweep(SweepRequest request, long queryId) {
         validateDeadline(request.deadline());
         if (request.stations() != null && request.stations().isEmpty()) {
             throw ShuntException.invalidArgument(
                     "stations is empty, expected at least one; omit it to sweep all stations");
         }
-        SweepQuery.Builder sweep = SweepQuery.newBuilder()
+        SweepQuery.Builder sweep = SweepQuery.newBuilder().setQueryId(queryId)
                 .setFrom(ScanCodec.encodeTime(request.from()))
                 .setTo(ScanCodec.encodeTime(request.to()))
                 .setAllStations(request.stations() == null)

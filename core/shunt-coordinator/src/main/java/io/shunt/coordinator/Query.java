@@ -33,6 +33,8 @@ import org.slf4j.LoggerFactory;
  * {@link QueryRequest}s. Subclasses supply the input.
  */
 abstract sealed class Query permits Screen, Sweep {
+    private static final long PIN_FAILURE_MARGIN_NANOS = MILLISECONDS.toNanos(15);
+
     private static final Logger LOG = LoggerFactory.getLogger(Query.class);
     /** A query with a distant deadline is still refused promptly when the catalog has no majority. */
     private static final long MAX_PIN_WAIT_NANOS = SECONDS.toNanos(2);
@@ -115,8 +117,10 @@ abstract sealed class Query permits Screen, Sweep {
 
     final void tick(long nowNanos) {
         boolean pinTimedOut = pin == null && nowNanos - arrivalNanos > MAX_PIN_WAIT_NANOS;
-        if (isRunning() && (pinTimedOut || getRequests().isAnyExpired(nowNanos))) {
-            expireRequests(pinTimedOut ? Long.MAX_VALUE : nowNanos, nowNanos);
+        // Without the margin, the caller's own timer would end the query first, and hide the cause.
+        long expiryNanos = pin == null && scheduler.isCutOffFromCatalog(nowNanos) ? nowNanos + PIN_FAILURE_MARGIN_NANOS : nowNanos;
+        if (isRunning() && (pinTimedOut || getRequests().isAnyExpired(expiryNanos))) {
+            expireRequests(pinTimedOut ? Long.MAX_VALUE : expiryNanos, nowNanos);
         }
         runStep(nowNanos, () -> {
             superviseInput(nowNanos);

@@ -25,7 +25,7 @@ final class ScreenRequest extends QueryRequest {
     private @Nullable Failure writeFailure;
 
     ScreenRequest(Screen screen, ClientRequest client, ScanDecoder decoder, boolean explain) {
-        super(screen, client, explain, /* parentQueryId= */ 0);
+        super(screen, client, explain, client.message().getScreen().getQueryId());
         this.decoder = decoder;
     }
 
@@ -40,7 +40,7 @@ final class ScreenRequest extends QueryRequest {
             writeEnded = true;
         } else if (!writeStarted) {
             writeStarted = true;
-            query.engine.scanWriter.write(
+            query.engine.scanWriter.writeWithinRetention(
                     decoder.getScans(), client.deadlineNanos() - nowNanos + WRITE_TIMEOUT_NANOS, this::onWriteEnded);
         }
     }

@@ -1,5 +1,6 @@
 package io.shunt.http;
 
+import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
@@ -31,6 +32,11 @@ final class ActiveRequest {
     private final ServerContext server;
     private final HttpRequest head;
     private @Nullable Exchange exchange;
+
+    /** Present from the headers of a query until its outcome is recorded. */
+    private @Nullable HttpQuery query;
+
+    private long timeoutNanos;
     private boolean keepAlive;
     private boolean bodyRead;
     private boolean handlerRunning;
@@ -56,6 +62,7 @@ final class ActiveRequest {
             refuseAndClose(describeMalformedMessage(head.decoderResult()));
             return;
         }
+        query = HttpQuery.createFor(head, arrivalNanos, server.outcomes());
         boolean expectsContinue = HttpUtil.is100ContinueExpected(head);
         switch (server.router().routeRequest(head, arrivalNanos)) {
             case Router.Refused(Reply refusal) when expectsContinue -> refuseAndClose(refusal);
@@ -99,14 +106,29 @@ final class ActiveRequest {
         }
         if (bodyRead) {
             connection.cancelTimer();
-            handlerRunning = true;
-            var _ = exchange.start().whenCompleteAsync(this::onHandlerFinished, channel.eventLoop());
+            startHandler(exchange);
         }
+    }
+
+    private void startHandler(Exchange complete) {
+        if (query != null) {
+            timeoutNanos = complete.getBody().peekTimeoutNanos();
+            Executor parserExecutor = complete.getBody().isLarge() ? complete.getBulkExecutor() : channel.eventLoop();
+            if (server.shedder().shouldRefuse(parserExecutor, timeoutNanos)) {
+                writeReply(LoadShedder.REFUSAL);
+                return;
+            }
+        }
+        handlerRunning = true;
+        var _ = complete.start(query == null ? 0 : query.id()).whenCompleteAsync(this::onHandlerFinished, channel.eventLoop());
     }
 
     /** Called when the connection closes before the request ended. */
     void abandon() {
         if (exchange != null) {
+            if (query != null) {
+                query.recordDisconnect(bodyRead ? timeoutNanos : exchange.getBody().peekTimeoutNanos());
+            }
             exchange.abandon();
         }
         // A running handler still holds the body.
@@ -149,7 +171,7 @@ final class ActiveRequest {
     private void writeReply(Reply reply) {
         releaseExchange();
         ReplyWriter writer = new ReplyWriter(
-                channel, reply, () -> connection.closeAfter(server.limits().transferTimeout()), () -> {
+                channel, query == null ? reply : reply.withQueryId(query.id()), () -> connection.closeAfter(server.limits().transferTimeout()), () -> {
                     replyWritten = true;
                     endIfComplete();
                 });
@@ -159,6 +181,10 @@ final class ActiveRequest {
             return;
         }
         server.countResponse(reply.status());
+        if (query != null) {
+            query.recordReply(reply);
+            query = null;
+        }
         keepAlive = writer.start(head.protocolVersion(), keepAlive);
     }
 

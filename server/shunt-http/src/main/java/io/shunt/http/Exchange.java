@@ -22,6 +22,7 @@ final class Exchange {
     private final Executor bulkExecutor;
     private final long arrivalNanos;
     private final CompletableFuture<@Nullable Void> abandonment = new CompletableFuture<>();
+    private long queryId;
 
     Exchange(
             Route route,
@@ -38,8 +39,9 @@ final class Exchange {
         this.arrivalNanos = arrivalNanos;
     }
 
-    /** Runs the route's handler on the complete request. */
-    CompletableFuture<Reply> start() {
+    /** Runs the route's handler on the complete request. {@code queryId} is 0 unless it is a query. */
+    CompletableFuture<Reply> start(long queryId) {
+        this.queryId = queryId;
         return CompletableFuture.completedFuture(this)
                 .thenComposeAsync(
                         _ -> abandonment.isDone()
@@ -58,6 +60,10 @@ final class Exchange {
         CompletableFuture<T> call = starter.apply(requireNonNull(client, "the route takes no token"));
         var _ = abandonment.thenRun(() -> call.cancel(false));
         return call;
+    }
+
+    long getQueryId() {
+        return queryId;
     }
 
     RequestBody getBody() {

@@ -55,6 +55,8 @@ public final class HttpServer implements AutoCloseable {
         this.context = new ServerContext(
                 limits,
                 new Router(backend, Router.createRoutes(backend), limits, bulkExecutor),
+                new LoadShedder(backend.getExecutor(), System::nanoTime),
+                backend.getOutcomeRecorder(),
                 new ByteBudget(limits.maxBufferedBytes()),
                 new LongAdder(),
                 metrics);

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Screening, sweeping and storing scans. */
 final class QueryRoutes {
+    static final String SCREEN_PATH = "/v1/screen";
+    static final String SWEEP_PATH = "/v1/sweep";
+
     private static final int MAX_SAMPLED_ROW_COUNT = 32;
     private static final int RULE_ID_OVERHEAD_BYTES = 48;
 
@@ -24,22 +27,22 @@ final class QueryRoutes {
 
     static List<Route> createRoutes() {
         return List.of(
-                Route.createPost("/v1/screen", TokenRole.CONTROLLER, QueryRoutes::screenScans),
-                Route.createPost("/v1/sweep", TokenRole.CONTROLLER, QueryRoutes::sweepScans),
+                Route.createPost(SCREEN_PATH, TokenRole.CONTROLLER, QueryRoutes::screenScans),
+                Route.createPost(SWEEP_PATH, TokenRole.CONTROLLER, QueryRoutes::sweepScans),
                 Route.createPost("/v1/scans", TokenRole.CONTROLLER, QueryRoutes::storeScans));
     }
 
     private static CompletableFuture<Reply> screenScans(Exchange exchange) {
         ScreenRequest request = exchange.readBody(input -> RequestJson.readScans(input, /* isQuery= */ true));
         long deadlineNanos = exchange.getArrivalNanos() + request.deadline().toNanos();
-        return exchange.call(client -> client.screen(request, exchange.getArrivalNanos()))
+        return exchange.call(client -> client.screen(request, exchange.getArrivalNanos(), exchange.getQueryId()))
                 .thenApply(screened -> createReply(screened.result(), screened.stored(), deadlineNanos));
     }
 
     private static CompletableFuture<Reply> sweepScans(Exchange exchange) {
         SweepRequest request = exchange.readBody(RequestJson::readSweep);
         long deadlineNanos = exchange.getArrivalNanos() + request.deadline().toNanos();
-        return exchange.call(client -> client.sweep(request, exchange.getArrivalNanos()))
+        return exchange.call(client -> client.sweep(request, exchange.getArrivalNanos(), exchange.getQueryId()))
                 .thenApply(result -> createReply(result, null, deadlineNanos));
     }
 
@@ -55,9 +58,7 @@ final class QueryRoutes {
 
     private static Reply createReply(QueryResult result, @Nullable Boolean stored, long deadlineNanos) {
         return new Reply(
-                200,
                 Reply.JSON_TYPE,
-                Map.of(),
                 estimateHeldBytes(result),
                 deadlineNanos,
                 target -> new ResultWriter(result, stored, target)::writePart);

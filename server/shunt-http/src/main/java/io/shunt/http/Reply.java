@@ -1,5 +1,7 @@
 package io.shunt.http;
 
+import io.shunt.protocol.wire.Failure;
+import java.util.HexFormat;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.json.JsonOutput;
@@ -23,6 +25,7 @@ import tools.jackson.core.JsonGenerator;
  *
  * @param heldBytes an estimate of the heap that the body holds until it is written
  * @param deadlineNanos the {@link System#nanoTime} after which the reply is replaced by {@code DEADLINE_EXCEEDED}
+ * @param failure the code and message of an error response
  */
 record Reply(
         int status,
@@ -30,6 +33,7 @@ record Reply(
         Map<String, String> headers,
         long heldBytes,
         @Nullable Long deadlineNanos,
+        @Nullable Failure failure,
         Body body) {
     static final String JSON_TYPE = "application/json";
 
@@ -44,8 +48,12 @@ record Reply(
         BooleanSupplier open(OutputStream target);
     }
 
+    Reply(String contentType, long heldBytes, @Nullable Long deadlineNanos, Body body) {
+        this(200, contentType, Map.of(), heldBytes, deadlineNanos, null, body);
+    }
+
     static Reply ofBytes(String contentType, byte[] content) {
-        return new Reply(200, contentType, Map.of(), 0, null, target -> () -> {
+        return new Reply(contentType, 0, null, target -> () -> {
             try {
                 target.write(content);
             } catch (IOException e) {
@@ -57,7 +65,7 @@ record Reply(
 
     /** Returns a JSON object with the fields that {@code fieldWriter} writes. */
     static Reply ofObject(Consumer<JsonGenerator> fieldWriter) {
-        return new Reply(200, JSON_TYPE, Map.of(), 0, null, target -> () -> {
+        return new Reply(JSON_TYPE, 0, null, target -> () -> {
             try (JsonGenerator json = JsonOutput.createGenerator(target)) {
                 json.writeStartObject();
                 fieldWriter.accept(json);
@@ -70,7 +78,7 @@ record Reply(
     /** Returns a JSON object with the fields that {@code fieldWriter} writes, and then an array of any length. */
     static <T> Reply ofList(
             Consumer<JsonGenerator> fieldWriter, String field, List<T> items, BiConsumer<JsonGenerator, T> itemWriter) {
-        return new Reply(200, JSON_TYPE, Map.of(), (long) items.size() * ESTIMATED_ITEM_BYTES, null, target -> {
+        return new Reply(JSON_TYPE, (long) items.size() * ESTIMATED_ITEM_BYTES, null, target -> {
             JsonGenerator json = JsonOutput.createGenerator(target);
             json.writeStartObject();
             fieldWriter.accept(json);
@@ -97,13 +105,20 @@ record Reply(
             case 429, 503 -> Map.of("Retry-After", "1");
             default -> Map.of();
         };
-        Reply error = ofObject(json -> {
+        Failure failure = Failure.newBuilder().setCode(code).setMessage(message).build();
+        return new Reply(status, JSON_TYPE, headers, 0, null, failure, createErrorBody(failure, _ -> {}));
+    }
+
+    /** A query's id is both in the error and beside it, where a result has it too. */
+    private static Body createErrorBody(Failure failure, Consumer<JsonGenerator> idWriter) {
+        return ofObject(json -> {
             json.writeObjectPropertyStart("error");
-            json.writeStringProperty("code", code);
-            json.writeStringProperty("message", message);
+            json.writeStringProperty("code", failure.getCode());
+            json.writeStringProperty("message", failure.getMessage());
+            idWriter.accept(json);
             json.writeEndObject();
-        });
-        return new Reply(status, JSON_TYPE, headers, 0, null, error.body());
+            idWriter.accept(json);
+        }).body();
     }
 
     static Reply ofError(ErrorCode code, String message) {
@@ -122,6 +137,15 @@ record Reply(
     }
 
     Reply withHeaders(Map<String, String> newHeaders) {
-        return new Reply(status, contentType, newHeaders, heldBytes, deadlineNanos, body);
+        return new Reply(status, contentType, newHeaders, heldBytes, deadlineNanos, failure, body);
+    }
+
+    /** Adds {@code queryId} to an error. A result has it already. */
+    Reply withQueryId(long queryId) {
+        if (failure == null) {
+            return this;
+        }
+        String text = HexFormat.of().toHexDigits(queryId);
+        return new Reply(status, contentType, headers, 0, null, failure, createErrorBody(failure, json -> json.writeStringProperty("query_id", text)));
     }
 }

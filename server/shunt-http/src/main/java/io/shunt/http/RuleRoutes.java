@@ -1,5 +1,6 @@
 package io.shunt.http;
 
+import io.shunt.rules.RuleSearch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -57,7 +58,7 @@ final class RuleRoutes {
         return List.of(
                 Route.createPost("/v1/rules/changes", TokenRole.ANALYST, RuleRoutes::changeRules),
                 Route.createGet("/v1/rules", this::getRules, "version"),
-                Route.createGet("/v1/rules/search", this::searchRules, "text", "version", "limit"),
+                Route.createGet("/v1/rules/search", this::searchRules, "text", "version", "offset", "limit"),
                 Route.createGet("/v1/rules/history", RuleRoutes::getHistory, "before_version", "limit"),
                 Route.createGet("/v1/rules/diff", this::compareVersions, "from", "to", "limit"));
     }
@@ -83,14 +84,14 @@ final class RuleRoutes {
     }
 
     private CompletableFuture<Reply> searchRules(Exchange exchange) {
-        String text =
-                Objects.requireNonNullElse(exchange.findParameter("text"), "").toLowerCase(Locale.ROOT);
+        RuleSearch search = new RuleSearch(Objects.requireNonNullElse(exchange.findParameter("text"), ""));
+        long offset = Objects.requireNonNullElse(exchange.findIntegerParameter("offset", 0, Long.MAX_VALUE), 0L);
         Long requestedVersion = findVersion(exchange, "version");
         int limit = getLimit(exchange);
         return runRead(1, () -> {
             EncodedRules rules = fetchRules(exchange, requestedVersion);
             List<ByteString> matches = rules.records().stream()
-                    .filter(record -> containsText(CatalogCodec.decodeRule(record), text))
+                    .filter(record -> search.test(CatalogCodec.decodeRule(record)))
                     .toList();
             long version = rules.version();
             int matchCount = matches.size();
@@ -100,15 +101,9 @@ final class RuleRoutes {
                         json.writeNumberProperty("match_count", matchCount);
                     },
                     "rules",
-                    matches.stream().limit(limit).map(CatalogCodec::decodeRule).toList(),
+                    matches.stream().skip(offset).limit(limit).map(CatalogCodec::decodeRule).toList(),
                     RuleJson::writeRule);
         });
-    }
-
-    private static boolean containsText(Rule rule, String lowerCaseText) {
-        return RuleField.ALL.stream()
-                .flatMap(field -> field.getValues(rule).stream())
-                .anyMatch(value -> value.toLowerCase(Locale.ROOT).contains(lowerCaseText));
     }
 
     private static CompletableFuture<Reply> getHistory(Exchange exchange) {

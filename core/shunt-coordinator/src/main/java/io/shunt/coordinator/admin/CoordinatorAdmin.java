@@ -1,5 +1,6 @@
 package io.shunt.coordinator.admin;
 
+import io.shunt.protocol.OutcomeRecorder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.ErrorCode;
@@ -60,6 +61,10 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
         this.recorder = new QueryRecorder(context, background);
         this.reporter = new StatusReporter(context, unreadyReason, recorder::extendReport);
         this.collector = new ReportCollector(context, reporter::buildReport);
+    }
+
+    public OutcomeRecorder getHttpOutcomes() {
+        return recorder.getHttpOutcomes();
     }
 
     @Override

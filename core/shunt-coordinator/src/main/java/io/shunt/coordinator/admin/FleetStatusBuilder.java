@@ -1,5 +1,6 @@
 package io.shunt.coordinator.admin;
 
+import java.util.HashMap;
 import io.shunt.coordinator.admin.ReportCollector.Reply;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.FleetStatus;
@@ -36,14 +37,22 @@ final class FleetStatusBuilder {
 
     private Map<String, Reply> previousReplyByNode = Map.of();
 
+    private record IntervalKey(String coordinator, long epochSecond, boolean sweep) {}
+
+    /** What each coordinator has reported, so that the history does not shrink when one stops or restarts. */
+    private final Map<IntervalKey, QueryInterval> intervals = new HashMap<>();
+
     FleetStatus buildStatus(
             String coordinator, long wallTimeMillis, Topology topology, Map<String, Reply> replyByNode) {
+        replyByNode.forEach((nodeId, reply) -> reply.report().getIntervalsList().forEach(
+                interval -> intervals.put(new IntervalKey(nodeId, interval.getEpochSecond(), interval.getSweep()), interval)));
+        intervals.keySet().removeIf(key -> Math.abs(wallTimeMillis / 1000 - key.epochSecond()) > QueryStatistics.HISTORY_SECONDS);
         FleetStatus.Builder status = FleetStatus.newBuilder()
                 .setCoordinator(coordinator)
                 .setCollectedAtMillis(wallTimeMillis)
                 .setTopologyEpoch(topology.getEpoch())
                 .addAllLatencyBoundsMs(QueryStatistics.LATENCY_BOUNDS_MS)
-                .addAllIntervals(sumIntervals(replyByNode.values()));
+                .addAllIntervals(sumIntervals());
         for (Member member : topology.getState().getMembersList()) {
             Reply reply = replyByNode.get(member.getId());
             NodeStatus node = buildNodeStatus(member, reply);
@@ -64,7 +73,7 @@ final class FleetStatusBuilder {
                 .setId(member.getId())
                 .setRole(member.getRole())
                 .setRack(member.getRack())
-                .setAddress(member.getAddress());
+                .setAddress(member.getAddress()).setHttpUrl(member.getHttpUrl());
         if (reply == null) {
             return node.setHealth(Health.UNREACHABLE).build();
         }
@@ -115,14 +124,11 @@ final class FleetStatusBuilder {
         return cpuSeconds * 1000 / Math.max(1, elapsedMillis);
     }
 
-    private static List<QueryInterval> sumIntervals(Collection<Reply> replies) {
+    private List<QueryInterval> sumIntervals() {
         Map<QueryInterval, IntervalCounts> sums = new TreeMap<>(
                 Comparator.comparingLong(QueryInterval::getEpochSecond).thenComparing(QueryInterval::getSweep));
-        for (Reply reply : replies) {
-            for (QueryInterval interval : reply.report().getIntervalsList()) {
-                sums.computeIfAbsent(interval, _ -> new IntervalCounts(interval.getEpochSecond(), interval.getSweep()))
-                        .addInterval(interval);
-            }
+        for (QueryInterval interval : intervals.values()) {
+            sums.computeIfAbsent(interval, _ -> new IntervalCounts(interval.getEpochSecond(), interval.getSweep())).addInterval(interval);
         }
         return sums.values().stream().map(IntervalCounts::buildInterval).toList();
     }

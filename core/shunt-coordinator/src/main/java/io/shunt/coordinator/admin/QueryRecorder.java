@@ -1,5 +1,6 @@
 package io.shunt.coordinator.admin;
 
+import io.shunt.protocol.OutcomeRecorder;
 import io.shunt.coordinator.EndedQuery;
 import io.shunt.coordinator.QueryObserver;
 import io.shunt.json.JsonOutput;
@@ -29,6 +30,7 @@ final class QueryRecorder implements QueryObserver {
     private final BackgroundExecutor background;
     private final QueryStatistics screens;
     private final QueryStatistics sweeps;
+    private final HttpOutcomes httpOutcomes;
     private final TraceBuffer missedQueries = new TraceBuffer();
     private final TraceBuffer replannedQueries = new TraceBuffer();
     private int pendingLogCount;
@@ -39,12 +41,24 @@ final class QueryRecorder implements QueryObserver {
         this.background = background;
         this.screens = new QueryStatistics(/* sweep= */ false, context.metrics());
         this.sweeps = new QueryStatistics(/* sweep= */ true, context.metrics());
+        this.httpOutcomes = new HttpOutcomes(context, screens, sweeps);
+    }
+
+    OutcomeRecorder getHttpOutcomes() {
+        return httpOutcomes;
     }
 
     @Override
     public void onQueryEnded(EndedQuery query) {
-        (query.isSweep() ? sweeps : screens).recordQuery(query, context.loop().wallTimeMillis());
-        if (QueryStatistics.isMissed(query)) {
+        QueryStatistics statistics = query.isSweep() ? sweeps : screens;
+        Failure failure = query.getFailure();
+        if (!httpOutcomes.isHttpQuery(query.getQueryId())) {
+            statistics.recordOutcome(query.getElapsedNanos(), failure, context.loop().wallTimeMillis());
+        }
+        if (query.getReplanCount() > 0) {
+            statistics.recordReplannedQuery(context.loop().wallTimeMillis());
+        }
+        if (failure != null && QueryStatistics.isMiss(failure)) {
             recordMiss(query);
         } else if (query.getReplanCount() > 0
                 && replannedQueries.tryAdmit(context.loop().nanoTime())) {
@@ -61,7 +75,19 @@ final class QueryRecorder implements QueryObserver {
         } else if (request.hasTraces()) {
             report.addAllQueries(missedQueries.findRecords(request.getTraces(), LISTED_COUNT_PER_KIND))
                     .addAllQueries(replannedQueries.findRecords(request.getTraces(), LISTED_COUNT_PER_KIND));
+            httpOutcomes.findMisses(request.getTraces()).forEach(miss -> addHttpMiss(miss, report));
         }
+    }
+
+    /** A traced query gets the caller's latency, and keeps a failure of its own, which names the cause. */
+    private static void addHttpMiss(QueryRecord miss, NodeReport.Builder report) {
+        report.getQueriesBuilderList().stream()
+                .filter(traced -> traced.getQueryId() == miss.getQueryId())
+                .findFirst()
+                .ifPresentOrElse(
+                        traced -> traced.setElapsedMs(miss.getElapsedMs())
+                                .setFailure(traced.hasFailure() ? traced.getFailure() : miss.getFailure()),
+                        () -> report.addQueries(miss));
     }
 
     /** Returns the newest missed and the newest answered queries among the reports, newest first. */

@@ -1,5 +1,6 @@
 package io.shunt.coordinator.admin;
 
+import org.jspecify.annotations.Nullable;
 import io.shunt.api.ErrorCode;
 import io.shunt.coordinator.EndedQuery;
 import io.shunt.protocol.Metrics;
@@ -14,7 +15,7 @@ import java.util.function.DoubleSupplier;
 
 /**
  * Counts the outcomes and latencies of one type of query: in total for Prometheus, and by second for the console.
- * Recording an answered query takes no lock and allocates nothing. Only the event loop calls it.
+ * Recording an answered query allocates nothing. Thread-safe, because HTTP threads record their own queries.
  */
 final class QueryStatistics {
     static final List<Double> LATENCY_BOUNDS_MS = List.of(
@@ -24,7 +25,7 @@ final class QueryStatistics {
     private static final long[] LATENCY_BOUNDS_NANOS = LATENCY_BOUNDS_MS.stream()
             .mapToLong(millis -> (long) (millis * 1e6))
             .toArray();
-    private static final int HISTORY_SECONDS = 120;
+    static final int HISTORY_SECONDS = 120;
 
     private final boolean sweep;
     private final long[] latencyCounts = new long[LATENCY_BOUNDS_NANOS.length + 1];
@@ -38,13 +39,13 @@ final class QueryStatistics {
         this.sweep = sweep;
         String type = "type=\"" + (sweep ? "sweep" : "screen") + '"';
         DoubleSupplier answeredCount = () -> Arrays.stream(latencyCounts).sum();
-        metrics.registerGauge("queries_total{" + type + ",outcome=\"ANSWERED\"}", answeredCount);
+        registerGauge(metrics, "queries_total{" + type + ",outcome=\"ANSWERED\"}", answeredCount);
         for (ErrorCode code : ErrorCode.values()) {
-            metrics.registerGauge(
+            registerGauge(metrics, 
                     "queries_total{" + type + ",outcome=\"" + code + "\"}", () -> failureCounts[getIndex(code)]);
         }
-        metrics.registerGauge("queries_missed_total{" + type + "}", () -> missedCount);
-        metrics.registerGauge("queries_replanned_total{" + type + "}", () -> replannedCount);
+        registerGauge(metrics, "queries_missed_total{" + type + "}", () -> missedCount);
+        registerGauge(metrics, "queries_replanned_total{" + type + "}", () -> replannedCount);
         for (int index = 0; index < latencyCounts.length; index++) {
             int bucketCount = index + 1;
             String bound = index == LATENCY_BOUNDS_NANOS.length
@@ -52,34 +53,30 @@ final class QueryStatistics {
                     : BigDecimal.valueOf(LATENCY_BOUNDS_NANOS[index], 9)
                             .stripTrailingZeros()
                             .toPlainString();
-            metrics.registerGauge(
+            registerGauge(metrics, 
                     "query_duration_seconds_bucket{" + type + ",le=\"" + bound + "\"}",
                     () -> Arrays.stream(latencyCounts, 0, bucketCount).sum());
         }
-        metrics.registerGauge("query_duration_seconds_count{" + type + "}", answeredCount);
-        metrics.registerGauge("query_duration_seconds_sum{" + type + "}", () -> latencySumNanos / 1e9);
+        registerGauge(metrics, "query_duration_seconds_count{" + type + "}", answeredCount);
+        registerGauge(metrics, "query_duration_seconds_sum{" + type + "}", () -> latencySumNanos / 1e9);
     }
 
-    /** Returns whether the query was refused or timed out for a reason other than the caller's own error. */
-    static boolean isMissed(EndedQuery query) {
-        Failure failure = query.getFailure();
-        return failure != null
-                && switch (ErrorCode.valueOf(failure.getCode())) {
-                    case INVALID_ARGUMENT, OUTSIDE_RETENTION, UNAUTHENTICATED, PERMISSION_DENIED, LIMIT_EXCEEDED ->
-                        false;
-                    default -> true;
-                };
+    /** Returns whether a query was refused or timed out for a reason other than the caller's own error. */
+    static boolean isMiss(Failure failure) {
+        return switch (ErrorCode.valueOf(failure.getCode())) {
+            case INVALID_ARGUMENT, OUTSIDE_RETENTION, UNAUTHENTICATED, PERMISSION_DENIED, LIMIT_EXCEEDED -> false;
+            default -> true;
+        };
     }
 
-    void recordQuery(EndedQuery query, long wallTimeMillis) {
+    synchronized void recordReplannedQuery(long wallTimeMillis) {
+        replannedCount++;
+        getInterval(wallTimeMillis / 1000).replannedCount++;
+    }
+
+    synchronized void recordOutcome(long elapsedNanos, @Nullable Failure failure, long wallTimeMillis) {
         IntervalCounts interval = getInterval(wallTimeMillis / 1000);
-        if (query.getReplanCount() > 0) {
-            replannedCount++;
-            interval.replannedCount++;
-        }
-        Failure failure = query.getFailure();
         if (failure == null) {
-            long elapsedNanos = query.getElapsedNanos();
             int bucket = 0;
             while (bucket < LATENCY_BOUNDS_NANOS.length && elapsedNanos > LATENCY_BOUNDS_NANOS[bucket]) {
                 bucket++;
@@ -90,14 +87,14 @@ final class QueryStatistics {
             return;
         }
         failureCounts[getIndex(ErrorCode.valueOf(failure.getCode()))]++;
-        if (isMissed(query)) {
+        if (isMiss(failure)) {
             missedCount++;
             interval.missedCount++;
         }
     }
 
     /** Returns the seconds of the last two minutes in which a query ended, without the current one. */
-    List<QueryInterval> buildIntervals(long wallTimeMillis) {
+    synchronized List<QueryInterval> buildIntervals(long wallTimeMillis) {
         long currentSecond = wallTimeMillis / 1000;
         return history.stream()
                 .filter(counts -> counts.epochSecond < currentSecond)
@@ -106,8 +103,17 @@ final class QueryStatistics {
                 .toList();
     }
 
+    private void registerGauge(Metrics metrics, String name, DoubleSupplier value) {
+        metrics.registerGauge(name, () -> {
+            synchronized (this) {
+                return value.getAsDouble();
+            }
+        });
+    }
+
     private IntervalCounts getInterval(long epochSecond) {
-        if (history.isEmpty() || history.getLast().epochSecond != epochSecond) {
+        // A thread can read the clock just before another one starts the next second.
+        if (history.isEmpty() || epochSecond > history.getLast().epochSecond || epochSecond < history.getLast().epochSecond - 1) {
             if (history.size() > HISTORY_SECONDS) {
                 history.removeFirst();
             }

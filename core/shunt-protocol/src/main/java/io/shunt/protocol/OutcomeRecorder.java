@@ -1,0 +1,28 @@
+package io.shunt.protocol;
+
+import io.shunt.protocol.wire.Failure;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts HTTP queries by what their callers got. The scheduler cannot: it sees neither the upload, nor a query that was
+ * refused or timed out before it, nor a result that became late afterwards. Thread-safe.
+ */
+public interface OutcomeRecorder {
+    /** For a server outside a coordinator. */
+    OutcomeRecorder NONE = new OutcomeRecorder() {
+        @Override
+        public long createQueryId() {
+            return ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+        }
+
+        @Override
+        public void recordOutcome(long queryId, boolean isSweep, long elapsedNanos, @Nullable Failure failure) {}
+    };
+
+    /** Returns the id of a new query, whose outcome counts only through {@link #recordOutcome}. */
+    long createQueryId();
+
+    /** Records an answer if {@code failure} is null. */
+    void recordOutcome(long queryId, boolean isSweep, long elapsedNanos, @Nullable Failure failure);
+}
