@@ -25,10 +25,10 @@ final class CodecPreloader {
                 .build();
         ByteString encoded = summary.toByteString();
         var _ = new ResultAssembler()
-                .buildResult(CatalogCodec.parse(ResultSummary.parser(), encoded))
+                .buildResult(CatalogCodec.parse(ResultSummary.parser(), encoded), 0)
                 .rows()
                 .getFirst();
         Scan scan = Scan.builder("station", "id", Instant.EPOCH, "parcel").build();
-        Requests.encodeScreen(new ScreenRequest(List.of(scan), Limits.MAX_DEADLINE));
+        Requests.encodeScreen(new ScreenRequest(List.of(scan), Limits.MAX_DEADLINE), 0);
     }
 }

@@ -76,7 +76,12 @@ abstract class QueryCall<T> extends RoutedCall<T> {
             onStaleResult(attempt, summary.getRuleVersion(), sequencer.getDeliveredVersion());
             return;
         }
-        result = assembler.buildResult(summary);
+        Request request = getRequest();
+        result = assembler.buildResult(
+                summary,
+                request.hasSweep()
+                        ? request.getSweep().getQueryId()
+                        : request.getScreen().getQueryId());
         if (sequencer != null) {
             sequencer.setLowestVersion(this, summary.getRuleVersion());
         }

@@ -28,7 +28,8 @@ final class Requests {
     static Request encodeScreen(ScreenRequest request, long queryId) {
         validateDeadline(request.deadline());
         return build(Request.newBuilder()
-                .setScreen(ScreenQuery.newBuilder().setQueryId(queryId)
+                .setScreen(ScreenQuery.newBuilder()
+                        .setQueryId(queryId)
                         .addAllScans(encodeScans(request.scans()))
                         .setListFailedRows(request.onScoreError() == OnScoreError.LIST)
                         .setExplain(request.explain())));
@@ -40,7 +41,8 @@ final class Requests {
             throw ShuntException.invalidArgument(
                     "stations is empty, expected at least one; omit it to sweep all stations");
         }
-        SweepQuery.Builder sweep = SweepQuery.newBuilder().setQueryId(queryId)
+        SweepQuery.Builder sweep = SweepQuery.newBuilder()
+                .setQueryId(queryId)
                 .setFrom(ScanCodec.encodeTime(request.from()))
                 .setTo(ScanCodec.encodeTime(request.to()))
                 .setAllStations(request.stations() == null)

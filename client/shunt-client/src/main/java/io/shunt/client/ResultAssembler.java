@@ -53,7 +53,8 @@ final class ResultAssembler {
         return storeOutcome;
     }
 
-    QueryResult buildResult(ResultSummary complete) {
+    /** {@code requestedQueryId} is the id that the request named, or 0. */
+    QueryResult buildResult(ResultSummary complete, long requestedQueryId) {
         List<ByteString> rows = complete.getRowsList();
         if (complete.getPageCount() > 0) {
             rows = new ArrayList<>();
@@ -70,7 +71,7 @@ final class ResultAssembler {
         verdictCounts.put(Verdict.INSPECT, complete.getInspectCount());
         verdictCounts.put(Verdict.BLOCK, complete.getBlockCount());
         return new QueryResult(
-                HexFormat.of().toHexDigits(complete.getQueryId()),
+                HexFormat.of().toHexDigits(requestedQueryId != 0 ? requestedQueryId : complete.getQueryId()),
                 complete.getRuleVersion(),
                 complete.getRowCount(),
                 complete.getReplanCount(),

@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -96,22 +97,32 @@ public final class ShuntClient implements AutoCloseable {
      * stored; {@link #store} is safe to call with them.
      */
     public CompletableFuture<ScreenResult> screen(ScreenRequest request) {
-        return submitScreen(request, engine.nanoTime());
+        return submitScreen(request, engine.nanoTime(), 0);
     }
 
     /** Screens with a deadline that started at {@code startNanos}, a value of {@link System#nanoTime}. */
     public CompletableFuture<ScreenResult> screen(ScreenRequest request, long startNanos) {
-        return submitScreen(request, toLoopTime.applyAsLong(startNanos));
+        return screen(request, startNanos, 0);
+    }
+
+    /** Screens under an id by which the query can be found even if it fails. With 0, the cluster chooses the id. */
+    public CompletableFuture<ScreenResult> screen(ScreenRequest request, long startNanos, long queryId) {
+        return submitScreen(request, toLoopTime.applyAsLong(startNanos), queryId);
     }
 
     /** Screens stored scans. */
     public CompletableFuture<QueryResult> sweep(SweepRequest request) {
-        return submitSweep(request, engine.nanoTime());
+        return submitSweep(request, engine.nanoTime(), 0);
     }
 
     /** Sweeps with a deadline that started at {@code startNanos}, a value of {@link System#nanoTime}. */
     public CompletableFuture<QueryResult> sweep(SweepRequest request, long startNanos) {
-        return submitSweep(request, toLoopTime.applyAsLong(startNanos));
+        return sweep(request, startNanos, 0);
+    }
+
+    /** Sweeps under an id, as {@link #screen(ScreenRequest, long, long)} does. */
+    public CompletableFuture<QueryResult> sweep(SweepRequest request, long startNanos, long queryId) {
+        return submitSweep(request, toLoopTime.applyAsLong(startNanos), queryId);
     }
 
     /** Stores scans without screening them, and resends them until the write is confirmed or {@code timeout} ends. */
@@ -200,6 +211,11 @@ public final class ShuntClient implements AutoCloseable {
         return engine.submit(context -> ReadCall.createForDiscovery(context, deadline));
     }
 
+    /** Returns the client's event loop, on which its futures complete. A task must not block. */
+    public Executor getExecutor() {
+        return engine.getExecutor();
+    }
+
     /** Returns the counters of attempts, failovers and connections. */
     public Metrics getMetrics() {
         return engine.getMetrics();
@@ -212,17 +228,17 @@ public final class ShuntClient implements AutoCloseable {
         closeTransport.run();
     }
 
-    private CompletableFuture<ScreenResult> submitScreen(ScreenRequest request, long startNanos) {
+    private CompletableFuture<ScreenResult> submitScreen(ScreenRequest request, long startNanos, long queryId) {
         return engine.submit(context -> new ScreenCall(
                 context,
-                Requests.encodeScreen(request),
+                Requests.encodeScreen(request, queryId),
                 Deadline.after(startNanos, request.deadline()),
                 Requests.findStation(request.scans())));
     }
 
-    private CompletableFuture<QueryResult> submitSweep(SweepRequest request, long startNanos) {
+    private CompletableFuture<QueryResult> submitSweep(SweepRequest request, long startNanos, long queryId) {
         return engine.submit(context -> SweepCall.create(
-                context, Requests.encodeSweep(request), Deadline.after(startNanos, request.deadline())));
+                context, Requests.encodeSweep(request, queryId), Deadline.after(startNanos, request.deadline())));
     }
 
     private CompletableFuture<CatalogResponse> submitCatalogCall(CatalogRequest request, Deadline deadline) {

@@ -35,12 +35,15 @@ final class SplitSweepCall extends Call<QueryResult> {
     SplitSweepCall(CallContext context, List<SweepSplitter.Part> parts, Deadline deadline) {
         super(context, deadline);
         this.parts = parts.stream().map(Part::new).toList();
+        queryId = parts.getFirst().query().getQueryId();
     }
 
     @Override
     void onStarted() {
         scheduleExpiry();
-        queryId = context.getLoop().random().nextLong(1, Long.MAX_VALUE);
+        if (queryId == 0) {
+            queryId = context.getLoop().random().nextLong(1, Long.MAX_VALUE);
+        }
         parts.forEach(Part::startCall);
     }
 

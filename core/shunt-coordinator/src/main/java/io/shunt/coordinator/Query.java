@@ -118,7 +118,8 @@ abstract sealed class Query permits Screen, Sweep {
     final void tick(long nowNanos) {
         boolean pinTimedOut = pin == null && nowNanos - arrivalNanos > MAX_PIN_WAIT_NANOS;
         // Without the margin, the caller's own timer would end the query first, and hide the cause.
-        long expiryNanos = pin == null && scheduler.isCutOffFromCatalog(nowNanos) ? nowNanos + PIN_FAILURE_MARGIN_NANOS : nowNanos;
+        long expiryNanos =
+                pin == null && scheduler.isCutOffFromCatalog(nowNanos) ? nowNanos + PIN_FAILURE_MARGIN_NANOS : nowNanos;
         if (isRunning() && (pinTimedOut || getRequests().isAnyExpired(expiryNanos))) {
             expireRequests(pinTimedOut ? Long.MAX_VALUE : expiryNanos, nowNanos);
         }

@@ -14,6 +14,12 @@ public interface ScanWriter {
      */
     void write(List<EncodedScan> scans, long timeoutNanos, Consumer<@Nullable Failure> onOutcome);
 
+    /** Like {@link #write}, except that a scan outside the retention does not keep the others from being stored. */
+    default void writeWithinRetention(
+            List<EncodedScan> scans, long timeoutNanos, Consumer<@Nullable Failure> onOutcome) {
+        write(scans, timeoutNanos, onOutcome);
+    }
+
     /** Sends the queued scans of all callers, as one message for each replica. */
     void flush();
 }

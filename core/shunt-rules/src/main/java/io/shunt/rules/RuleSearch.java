@@ -1,6 +1,7 @@
 package io.shunt.rules;
 
 import io.shunt.api.Conditions;
+import io.shunt.api.Limits;
 import io.shunt.api.Rule;
 import io.shunt.api.Scan;
 import io.shunt.api.ShuntException;
@@ -25,7 +26,12 @@ public final class RuleSearch implements Predicate<Rule> {
 
     public RuleSearch(String text) {
         lowerCaseText = text.strip().toLowerCase(Locale.ROOT);
-        Scan scan = createScanBuilder().shipper(text).description(text).hsCode(text).unNumber(text).build();
+        Scan scan = createScanBuilder()
+                .shipper(text)
+                .description(text)
+                .hsCode(text)
+                .unNumber(text)
+                .build();
         scanWithText = new ScanParser().locateFields(ScanCodec.encode(scan));
         textAsName = compileName(text);
     }
@@ -33,7 +39,9 @@ public final class RuleSearch implements Predicate<Rule> {
     @Override
     public boolean test(Rule rule) {
         Conditions conditions = rule.conditions();
-        return RuleField.ALL.stream().flatMap(field -> field.getValues(rule).stream()).anyMatch(this::mentionsText)
+        return RuleField.ALL.stream()
+                        .flatMap(field -> field.getValues(rule).stream())
+                        .anyMatch(this::mentionsText)
                 || matchesText(conditions.party(), Conditions.Builder::party)
                 || matchesText(conditions.keyword(), Conditions.Builder::keyword)
                 || matchesText(conditions.hsPrefix(), Conditions.Builder::hsPrefix)
@@ -41,13 +49,21 @@ public final class RuleSearch implements Predicate<Rule> {
     }
 
     private boolean mentionsText(String value) {
+        // Only a note can be longer than a scan's field.
+        String start = value.length() <= Limits.MAX_SCAN_FIELD_LENGTH
+                ? value
+                : value.substring(0, value.offsetByCodePoints(Limits.MAX_SCAN_FIELD_LENGTH, -1));
         return value.toLowerCase(Locale.ROOT).contains(lowerCaseText)
-                || textAsName.test(parser.locateFields(ScanCodec.encode(createScanBuilder().shipper(value).build())));
+                || textAsName.test(parser.locateFields(
+                        ScanCodec.encode(createScanBuilder().shipper(start).build())));
     }
 
-    private boolean matchesText(List<String> items, BiFunction<Conditions.Builder, String[], Conditions.Builder> setter) {
+    private boolean matchesText(
+            List<String> items, BiFunction<Conditions.Builder, String[], Conditions.Builder> setter) {
         return !items.isEmpty()
-                && ScanFilter.compile(setter.apply(Conditions.builder(), items.toArray(String[]::new)).build()).test(scanWithText);
+                && ScanFilter.compile(setter.apply(Conditions.builder(), items.toArray(String[]::new))
+                                .build())
+                        .test(scanWithText);
     }
 
     private static Predicate<ScanFields> compileName(String text) {

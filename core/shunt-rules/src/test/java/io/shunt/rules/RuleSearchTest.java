@@ -12,10 +12,26 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RuleSearchTest {
     private static final List<Rule> RULES = List.of(
-            new Rule("r1", Action.BLOCK, "", Conditions.builder().party("SIS d.o.o.").origin("RS").build()),
-            new Rule("r2", Action.BLOCK, "", Conditions.builder().party("Müller Trading GmbH").build()),
-            new Rule("r3", Action.BLOCK, "x".repeat(4_000) + " Défenses", Conditions.builder().hsPrefix("0507").build()),
-            new Rule("r4", Action.BLOCK, "", Conditions.builder().keyword("rhino horn").unNumber("12").build()));
+            new Rule(
+                    "r1",
+                    Action.BLOCK,
+                    "",
+                    Conditions.builder().party("SIS d.o.o.").origin("RS").build()),
+            new Rule(
+                    "r2",
+                    Action.BLOCK,
+                    "",
+                    Conditions.builder().party("Müller Trading GmbH").build()),
+            new Rule(
+                    "r3",
+                    Action.BLOCK,
+                    "Défenses " + "😀".repeat(2_000),
+                    Conditions.builder().hsPrefix("0507").build()),
+            new Rule(
+                    "r4",
+                    Action.BLOCK,
+                    "",
+                    Conditions.builder().keyword("rhino horn").unNumber("12").build()));
 
     @ParameterizedTest
     @CsvSource(textBlock = """
@@ -32,6 +48,7 @@ class RuleSearchTest {
             '',                 r1 r2 r3 r4
             """)
     void findsRulesThatMentionOrMatchTheText(String text, String expectedIds) {
-        assertThat(RULES.stream().filter(new RuleSearch(text)).map(Rule::id).collect(Collectors.joining(" "))).isEqualTo(expectedIds);
+        assertThat(RULES.stream().filter(new RuleSearch(text)).map(Rule::id).collect(Collectors.joining(" ")))
+                .isEqualTo(expectedIds);
     }
 }

@@ -16,6 +16,7 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.TimeRange;
 import io.shunt.protocol.wire.WriteAck;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -92,6 +93,23 @@ public final class QuorumWriter implements Component, ScanWriter {
                 stationByName.putIfAbsent(group.getStations(index), new Station(route, index));
             }
         }
+    }
+
+    @Override
+    public void writeWithinRetention(
+            List<EncodedScan> scans, long timeoutNanos, Consumer<@Nullable Failure> onOutcome) {
+        write(scans, timeoutNanos, refusal -> {
+            if (refusal == null || !refusal.getCode().equals(ErrorCode.OUTSIDE_RETENTION.name())) {
+                onOutcome.accept(refusal);
+                return;
+            }
+            TimeRange range = window.getRange();
+            List<EncodedScan> retained = scans.stream()
+                    .filter(scan -> RetentionWindow.contains(range, Rows.toEpochNanos(scan.scannedAt())))
+                    .toList();
+            write(retained, timeoutNanos, _ -> onOutcome.accept(refusal));
+            flush();
+        });
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Topology;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class RetentionWindow {
     /** How far {@code scanned_at} may be ahead of the present. A later scan would pin its segment for too long. */
     static final long MAX_FUTURE_MILLIS = 15 * 60_000;
+
+    private static final int RETENTION_TO_GRACE_RATIO = 128;
 
     private final EventLoop loop;
     private final long startOffsetMillis;
@@ -46,6 +49,11 @@ final class RetentionWindow {
 
     long getRetentionMillis() {
         return retentionMillis;
+    }
+
+    /** Returns how long scans stay readable after their retention, so that a sweep of the whole retention can finish. */
+    long getReadGraceMillis() {
+        return Math.min(retentionMillis / RETENTION_TO_GRACE_RATIO, Limits.MAX_DEADLINE.toMillis());
     }
 
     TimeRange getRange() {

@@ -1,5 +1,6 @@
 package io.shunt.storage;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -160,7 +161,7 @@ public final class ScanReplica implements Component, ScanSource {
             return;
         }
         long fromNanos = query.getRange().getFromNanos();
-        if (fromNanos < getAcceptedRange().getFromNanos()) {
+        if (fromNanos < getAcceptedRange().getFromNanos() - MILLISECONDS.toNanos(store.window.getReadGraceMillis())) {
             onPage.accept(createEmptyPage(ScanPage.Status.OUTSIDE_RETENTION));
             return;
         }

@@ -372,7 +372,7 @@ final class ScanStore implements SegmentWriter.Owner {
      */
     private void expireSegments() {
         Blocks.Timestamp now = getTimestamp();
-        long retentionMillis = window.getRetentionMillis();
+        long retentionMillis = window.getRetentionMillis() + window.getReadGraceMillis();
         long expiredSecond = Math.floorDiv(now.wallTimeMillis() - retentionMillis, 1_000);
         for (Iterator<Segment> iterator = segments.values().iterator(); iterator.hasNext(); ) {
             Segment segment = iterator.next();

@@ -67,6 +67,22 @@ class RetentionTest {
     }
 
     @Test
+    void storesTheOtherScansOfAScreenWithAnExpiredScan() {
+        EncodedScan valid = cluster.createScan(0, cluster.getTime());
+        EncodedScan expired = cluster.createScan(0, cluster.getTime().minus(Duration.ofHours(1)));
+        List<String> outcomes = new ArrayList<>();
+
+        cluster.coordinator
+                .getLoop()
+                .execute(() -> cluster.writer.writeWithinRetention(
+                        List.of(valid, expired), SECONDS.toNanos(1), failure -> outcomes.add(failure.getCode())));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(outcomes).containsExactly("OUTSIDE_RETENTION");
+        assertThat(cluster.readKeys(0)).containsExactly(valid.key());
+    }
+
+    @Test
     void replicasRefuseAnExpiredScanThatACoordinatorWithASlowClockAccepts() {
         cluster.coordinator.getLoop().stepWallClock(-DAY_MILLIS);
         List<String> outcomes = new ArrayList<>();

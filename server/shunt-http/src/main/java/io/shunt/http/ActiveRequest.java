@@ -1,6 +1,5 @@
 package io.shunt.http;
 
-import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
@@ -17,6 +16,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,14 +120,16 @@ final class ActiveRequest {
             }
         }
         handlerRunning = true;
-        var _ = complete.start(query == null ? 0 : query.id()).whenCompleteAsync(this::onHandlerFinished, channel.eventLoop());
+        var _ = complete.start(query == null ? 0 : query.id())
+                .whenCompleteAsync(this::onHandlerFinished, channel.eventLoop());
     }
 
     /** Called when the connection closes before the request ended. */
     void abandon() {
         if (exchange != null) {
             if (query != null) {
-                query.recordDisconnect(bodyRead ? timeoutNanos : exchange.getBody().peekTimeoutNanos());
+                query.recordDisconnect(
+                        bodyRead ? timeoutNanos : exchange.getBody().peekTimeoutNanos());
             }
             exchange.abandon();
         }
@@ -171,7 +173,10 @@ final class ActiveRequest {
     private void writeReply(Reply reply) {
         releaseExchange();
         ReplyWriter writer = new ReplyWriter(
-                channel, query == null ? reply : reply.withQueryId(query.id()), () -> connection.closeAfter(server.limits().transferTimeout()), () -> {
+                channel,
+                query == null ? reply : reply.withQueryId(query.id()),
+                () -> connection.closeAfter(server.limits().transferTimeout()),
+                () -> {
                     replyWritten = true;
                     endIfComplete();
                 });

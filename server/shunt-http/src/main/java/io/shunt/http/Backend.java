@@ -2,9 +2,11 @@ package io.shunt.http;
 
 import com.google.protobuf.ByteString;
 import io.shunt.client.ShuntClient;
+import io.shunt.protocol.OutcomeRecorder;
 import io.shunt.protocol.wire.TokenRole;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** What an {@link HttpServer} sends its requests to. The server's threads call it, so it must not block. */
@@ -18,6 +20,11 @@ public interface Backend {
 
     /** Returns true if the token is known to lack {@code role}. */
     boolean lacksRole(ByteString tokenHash, TokenRole role);
+
+    /** Returns the executor on which requests wait for this process's CPU, so that its queue can be measured. */
+    Executor getExecutor();
+
+    OutcomeRecorder getOutcomeRecorder();
 
     /** Completes with an empty value if queries can be served, and otherwise with what they are waiting for. */
     CompletableFuture<Optional<String>> checkReadiness();

@@ -6,6 +6,7 @@ import io.shunt.client.ShuntClient;
 import io.shunt.protocol.Component;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Metrics;
+import io.shunt.protocol.OutcomeRecorder;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Envelope;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -31,6 +33,7 @@ public final class CoordinatorBackend implements Backend, Component {
     private final Component coordinator;
     private final Supplier<@Nullable String> unreadyReason;
     private final Predicate<ByteString> isTokenKnown;
+    private OutcomeRecorder outcomeRecorder = OutcomeRecorder.NONE;
     private volatile Map<ByteString, Caller> callerByTokenHash = Map.of();
 
     private record Caller(ShuntClient client, List<TokenRole> roles) {}
@@ -47,6 +50,11 @@ public final class CoordinatorBackend implements Backend, Component {
         this.metrics = metrics;
         this.coordinator = coordinator;
         this.unreadyReason = unreadyReason;
+    }
+
+    /** Must precede the start of the server. */
+    public void setOutcomeRecorder(OutcomeRecorder outcomeRecorder) {
+        this.outcomeRecorder = outcomeRecorder;
     }
 
     @Override
@@ -71,6 +79,16 @@ public final class CoordinatorBackend implements Backend, Component {
     public boolean lacksRole(ByteString tokenHash, TokenRole role) {
         Caller caller = callerByTokenHash.get(tokenHash);
         return caller == null || !caller.roles().contains(role);
+    }
+
+    @Override
+    public Executor getExecutor() {
+        return loop::execute;
+    }
+
+    @Override
+    public OutcomeRecorder getOutcomeRecorder() {
+        return outcomeRecorder;
     }
 
     @Override

@@ -2,11 +2,13 @@ package io.shunt.http;
 
 import com.google.protobuf.ByteString;
 import io.shunt.client.ShuntClient;
+import io.shunt.protocol.OutcomeRecorder;
 import io.shunt.protocol.Tokens;
 import io.shunt.protocol.wire.TokenRole;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Serves HTTP requests through a remote client. Callers must present the token that the client itself uses. */
@@ -30,6 +32,16 @@ public final class GatewayBackend implements Backend {
     @Override
     public boolean lacksRole(ByteString tokenHash, TokenRole role) {
         return false;
+    }
+
+    @Override
+    public Executor getExecutor() {
+        return client.getExecutor();
+    }
+
+    @Override
+    public OutcomeRecorder getOutcomeRecorder() {
+        return OutcomeRecorder.NONE;
     }
 
     @Override

@@ -29,7 +29,9 @@ record HttpQuery(long id, boolean isSweep, long arrivalNanos, OutcomeRecorder re
                 id,
                 isSweep,
                 System.nanoTime() - arrivalNanos,
-                failure != null && isUploadTimeout ? Failures.create(ErrorCode.DEADLINE_EXCEEDED, failure.getMessage()) : failure);
+                failure != null && isUploadTimeout
+                        ? Failures.create(ErrorCode.DEADLINE_EXCEEDED, failure.getMessage())
+                        : failure);
     }
 
     /** A caller that disconnects near its deadline has timed out. One that does so earlier has cancelled the query. */

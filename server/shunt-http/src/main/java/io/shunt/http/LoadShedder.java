@@ -11,7 +11,8 @@ import java.util.function.LongSupplier;
  * keeps the queues short for the others. See journal/http-overload.md. Thread-safe.
  */
 final class LoadShedder {
-    static final Reply REFUSAL = Reply.ofError(ErrorCode.OVERLOADED, "cause=http: this server's queues are too long for deadline_ms");
+    static final Reply REFUSAL =
+            Reply.ofError(ErrorCode.OVERLOADED, "cause=http: this server's queues are too long for deadline_ms");
 
     /** A query passes each queue several times, and needs time on the workers too. */
     private static final int TIMEOUT_TO_DELAY_RATIO = 8;
@@ -27,10 +28,13 @@ final class LoadShedder {
 
     /** {@code parserExecutor} is the I/O thread or the pool that would parse the query. */
     boolean shouldRefuse(Executor parserExecutor, long timeoutNanos) {
-        return measureDelayNanos(parserExecutor) + measureDelayNanos(backendExecutor) > timeoutNanos / TIMEOUT_TO_DELAY_RATIO;
+        return measureDelayNanos(parserExecutor) + measureDelayNanos(backendExecutor)
+                > timeoutNanos / TIMEOUT_TO_DELAY_RATIO;
     }
 
     private long measureDelayNanos(Executor executor) {
-        return monitorByExecutor.computeIfAbsent(executor, _ -> new QueueMonitor(executor, clock)).measureStandingDelayNanos();
+        return monitorByExecutor
+                .computeIfAbsent(executor, _ -> new QueueMonitor(executor, clock))
+                .measureStandingDelayNanos();
     }
 }

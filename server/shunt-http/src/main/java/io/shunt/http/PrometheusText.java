@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.ResourceBundle;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,8 @@ final class PrometheusText {
 
     private static final String BUCKET_SUFFIX = "_bucket";
     private static final String BOUND_LABEL = "le=\"";
+
+    private static final ResourceBundle HELP_TEXTS = ResourceBundle.getBundle("io.shunt.http.metrics", Locale.ROOT);
 
     /** One value. {@code labels} excludes a bucket's {@code bound}, which is its last label. */
     private record Sample(
@@ -64,6 +67,9 @@ final class PrometheusText {
             String type = histogramByName.containsValue(family)
                     ? "histogram"
                     : family.endsWith("_total") ? "counter" : "gauge";
+            if (HELP_TEXTS.containsKey(family)) {
+                text.append("# HELP shunt_" + family + " " + HELP_TEXTS.getString(family) + "\n");
+            }
             text.append("# TYPE shunt_").append(family).append(' ').append(type).append('\n');
             members.sort(Comparator.comparing(Sample::labels)
                     .thenComparing(Sample::name)

@@ -11,7 +11,6 @@ import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.wire.TokenRole;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

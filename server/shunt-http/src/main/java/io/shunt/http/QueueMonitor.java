@@ -43,7 +43,8 @@ final class QueueMonitor {
             return accumulatedWaitNanos > OVERLOAD_THRESHOLD_NANOS ? elapsedNanos : 0;
         }
         if (elapsedNanos >= MIN_PROBE_INTERVAL_NANOS) {
-            accumulatedWaitNanos = Math.clamp(accumulatedWaitNanos - elapsedNanos / IDLE_DIVISOR, 0, 2 * OVERLOAD_THRESHOLD_NANOS);
+            accumulatedWaitNanos =
+                    Math.clamp(accumulatedWaitNanos - elapsedNanos / IDLE_DIVISOR, 0, 2 * OVERLOAD_THRESHOLD_NANOS);
             isProbeQueued = true;
             lastEventNanos = nowNanos;
             executor.execute(this::finishProbe);

@@ -1,13 +1,13 @@
 package io.shunt.http;
 
-import io.shunt.protocol.wire.Failure;
-import java.util.HexFormat;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.json.JsonOutput;
+import io.shunt.protocol.wire.Failure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -112,13 +112,14 @@ record Reply(
     /** A query's id is both in the error and beside it, where a result has it too. */
     private static Body createErrorBody(Failure failure, Consumer<JsonGenerator> idWriter) {
         return ofObject(json -> {
-            json.writeObjectPropertyStart("error");
-            json.writeStringProperty("code", failure.getCode());
-            json.writeStringProperty("message", failure.getMessage());
-            idWriter.accept(json);
-            json.writeEndObject();
-            idWriter.accept(json);
-        }).body();
+                    json.writeObjectPropertyStart("error");
+                    json.writeStringProperty("code", failure.getCode());
+                    json.writeStringProperty("message", failure.getMessage());
+                    idWriter.accept(json);
+                    json.writeEndObject();
+                    idWriter.accept(json);
+                })
+                .body();
     }
 
     static Reply ofError(ErrorCode code, String message) {
@@ -146,6 +147,13 @@ record Reply(
             return this;
         }
         String text = HexFormat.of().toHexDigits(queryId);
-        return new Reply(status, contentType, headers, 0, null, failure, createErrorBody(failure, json -> json.writeStringProperty("query_id", text)));
+        return new Reply(
+                status,
+                contentType,
+                headers,
+                0,
+                null,
+                failure,
+                createErrorBody(failure, json -> json.writeStringProperty("query_id", text)));
     }
 }

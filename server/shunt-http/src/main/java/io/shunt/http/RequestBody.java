@@ -1,21 +1,21 @@
 package io.shunt.http;
 
-import java.util.Deque;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import io.shunt.api.Limits;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Enumeration;
-import java.util.Queue;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Collects the body of one request within the server's limits. */
 final class RequestBody {
@@ -25,7 +25,8 @@ final class RequestBody {
     private static final int CHUNK_OVERHEAD_BYTES = 24;
 
     private static final int PEEK_BYTES = 256;
-    private static final Pattern DEADLINE_FIELD = Pattern.compile("\"deadline_ms\"\\s*:\\s*(\\d{1,5})(\\.\\d+)?[,}\\s]");
+    private static final Pattern DEADLINE_FIELD =
+            Pattern.compile("\"deadline_ms\"\\s*:\\s*(\\d{1,5})(\\.\\d+)?[,}\\s]");
 
     private final Deque<byte[]> chunks = new ArrayDeque<>(4);
     private final long maxBytes;
@@ -76,8 +77,11 @@ final class RequestBody {
             byte[] first = chunks.getFirst();
             byte[] last = chunks.getLast();
             int tailLength = Math.min(last.length, PEEK_BYTES);
-            Matcher field = DEADLINE_FIELD.matcher(new String(first, 0, Math.min(first.length, PEEK_BYTES), ISO_8859_1));
-            if (field.find() || field.reset(new String(last, last.length - tailLength, tailLength, ISO_8859_1)).find()) {
+            Matcher field =
+                    DEADLINE_FIELD.matcher(new String(first, 0, Math.min(first.length, PEEK_BYTES), ISO_8859_1));
+            if (field.find()
+                    || field.reset(new String(last, last.length - tailLength, tailLength, ISO_8859_1))
+                            .find()) {
                 return MILLISECONDS.toNanos(Long.parseLong(field.group(1)));
             }
         }

@@ -1,6 +1,5 @@
 package io.shunt.http;
 
-import io.shunt.rules.RuleSearch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -17,12 +16,11 @@ import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.TokenRole;
 import io.shunt.rules.RuleDiff;
-import io.shunt.rules.RuleField;
+import io.shunt.rules.RuleSearch;
 import io.shunt.rules.format.RuleJson;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +56,7 @@ final class RuleRoutes {
         return List.of(
                 Route.createPost("/v1/rules/changes", TokenRole.ANALYST, RuleRoutes::changeRules),
                 Route.createGet("/v1/rules", this::getRules, "version"),
-                Route.createGet("/v1/rules/search", this::searchRules, "text", "version", "offset", "limit"),
+                Route.createGet("/v1/rules/search", this::searchRules, "text", "offset", "version", "limit"),
                 Route.createGet("/v1/rules/history", RuleRoutes::getHistory, "before_version", "limit"),
                 Route.createGet("/v1/rules/diff", this::compareVersions, "from", "to", "limit"));
     }
@@ -101,7 +99,11 @@ final class RuleRoutes {
                         json.writeNumberProperty("match_count", matchCount);
                     },
                     "rules",
-                    matches.stream().skip(offset).limit(limit).map(CatalogCodec::decodeRule).toList(),
+                    matches.stream()
+                            .skip(offset)
+                            .limit(limit)
+                            .map(CatalogCodec::decodeRule)
+                            .toList(),
                     RuleJson::writeRule);
         });
     }

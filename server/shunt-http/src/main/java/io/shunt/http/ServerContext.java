@@ -1,12 +1,18 @@
 package io.shunt.http;
 
-import io.shunt.protocol.OutcomeRecorder;
 import io.shunt.protocol.Metrics;
+import io.shunt.protocol.OutcomeRecorder;
 import java.util.concurrent.atomic.LongAdder;
 
 /** What the connections of one server share. */
 record ServerContext(
-        HttpLimits limits, Router router, LoadShedder shedder, OutcomeRecorder outcomes, ByteBudget replyBudget, LongAdder activeRequestCount, Metrics metrics) {
+        HttpLimits limits,
+        Router router,
+        LoadShedder shedder,
+        OutcomeRecorder outcomes,
+        ByteBudget replyBudget,
+        LongAdder activeRequestCount,
+        Metrics metrics) {
     void countResponse(int status) {
         metrics.getCounter("http_responses_total{status=\"" + status + "\"}").increment();
     }

@@ -34,7 +34,8 @@ final class StaticRoutes {
             "console/charts.js",
             "console/fleet.js",
             "console/queries.js",
-            "console/rules.js");
+            "console/rules.js",
+            "console/warnings.js");
 
     private StaticRoutes() {}
 

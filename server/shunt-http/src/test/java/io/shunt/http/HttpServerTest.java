@@ -323,12 +323,14 @@ class HttpServerTest {
     @EnumSource(ErrorCode.class)
     void mapsEachErrorCodeToItsStatus(ErrorCode code) throws Exception {
         RawConnection connection = start(TestServer.LIMITS).send(formatPost("/v1/sweep", SWEEP_BODY));
-        server.respond(Response.newBuilder().setFailure(Failures.create(code, "cause")));
+        Request request = server.respond(Response.newBuilder().setFailure(Failures.create(code, "cause")));
 
         RawResponse response = connection.readResponse();
 
         assertThat(response.status()).isEqualTo(code.getHttpStatus());
-        assertThat(response.body()).isEqualTo("{\"error\":{\"code\":\"" + code + "\",\"message\":\"cause\"}}");
+        assertThat(response.body())
+                .isEqualTo("""
+                {"error":{"code":"%s","message":"cause","query_id":"%016x"},"query_id":"%<016x"}""".formatted(code, request.getSweep().getQueryId()));
         assertThat(response.headers().containsKey("Retry-After"))
                 .isEqualTo(response.status() == 429 || response.status() == 503);
     }

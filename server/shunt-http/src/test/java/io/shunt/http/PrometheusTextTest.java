@@ -31,9 +31,11 @@ class PrometheusTextTest {
         assertThat(PrometheusText.format(metrics.build(), true)
                         .replace("node=\"coordinator-0\",role=\"coordinator\",rack=\"0\"", "NODE"))
                 .isEqualTo("""
+                        # HELP shunt_node_up 1 if the node answered this scrape.
                         # TYPE shunt_node_up gauge
                         shunt_node_up{NODE} 1
                         shunt_node_up{node="rule-0",role="rule",rack="2"} 0
+                        # HELP shunt_tasks_total Tasks that this worker received.
                         # TYPE shunt_tasks_total counter
                         shunt_tasks_total{NODE} 12000000000
                         # TYPE shunt_wait_seconds histogram

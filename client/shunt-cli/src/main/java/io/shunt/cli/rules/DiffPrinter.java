@@ -5,8 +5,11 @@ import io.shunt.cli.TextTable;
 import io.shunt.rules.RuleDiff;
 import io.shunt.rules.RuleField;
 import java.io.PrintWriter;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Prints a diff with one line for each rule. */
 final class DiffPrinter {
@@ -46,9 +49,19 @@ final class DiffPrinter {
 
     private static String formatModification(RuleDiff.Modification change) {
         return change.findChangedFields().stream()
-                .map(field -> field + "=" + formatValues(field.getValues(change.before())) + " -> "
-                        + formatValues(field.getValues(change.after())))
+                .map(field ->
+                        field + "=" + formatChange(field.getValues(change.before()), field.getValues(change.after())))
                 .collect(Collectors.joining(", ", change.after().id() + ": ", ""));
+    }
+
+    /** Omits the items that both lists have, which would hide a change to one of many. */
+    private static String formatChange(List<String> before, List<String> after) {
+        Set<String> kept = new HashSet<>(before);
+        kept.retainAll(new HashSet<>(after));
+        return Stream.of(before, after)
+                .map(items -> formatValues(
+                        items.stream().filter(item -> !kept.contains(item)).toList()))
+                .collect(Collectors.joining(" -> ", "", kept.isEmpty() ? "" : " (" + kept.size() + " unchanged)"));
     }
 
     private static String formatValues(List<String> values) {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.logging.Level;
 import java.util.stream.Stream;
@@ -78,6 +79,34 @@ final class Browser implements AutoCloseable {
 
     void waitForText(String selector, String text) {
         createWait().until(_ -> findVisible(selector, text));
+    }
+
+    void waitForNone(String selector) {
+        createWait().until(_ -> findVisible(selector, "") == null);
+    }
+
+    String getText(String selector) {
+        return createWait()
+                .until(_ -> driver.findElement(By.cssSelector(selector)).getText());
+    }
+
+    void reload() {
+        driver.navigate().refresh();
+    }
+
+    void pressKey(Keys key) {
+        driver.switchTo().activeElement().sendKeys(key);
+    }
+
+    /** A window cannot be as narrow as a phone, so this overrides the viewport. 0 ends the override. */
+    void setViewportWidth(int width) {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", width, "height", 0, "deviceScaleFactor", 0, "mobile", false));
+    }
+
+    Object evaluateScript(String expression) {
+        return driver.executeScript("return " + expression);
     }
 
     int countElements(String selector) {

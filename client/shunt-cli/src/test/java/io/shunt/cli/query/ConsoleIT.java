@@ -28,12 +28,15 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.openqa.selenium.Keys;
 
 /** The web console in a real browser. Each case leaves a screenshot in {@code target}. */
 class ConsoleIT {
@@ -58,7 +61,10 @@ class ConsoleIT {
                 "",
                 Conditions.builder().minWeightG(30_000L).build());
         Rule blockedIvory = new Rule("ivory", Action.BLOCK, MARKUP, ivory.conditions());
-        for (List<Rule> upserts : List.of(List.of(ivory, heavy), List.of(blockedIvory))) {
+        List<Rule> firstVersion = new ArrayList<>(List.of(ivory, heavy, createPartyRule("aliases", 0, 300)));
+        IntStream.range(100, 250)
+                .forEach(number -> firstVersion.add(createPartyRule("party-" + number, number, number + 1)));
+        for (List<Rule> upserts : List.of(firstVersion, List.of(blockedIvory, createPartyRule("aliases", 1, 300)))) {
             CLUSTER.getClient()
                     .changeRules(
                             new RuleChange(upserts, List.of(), false, MARKUP, null, null, false), TestCluster.TIMEOUT)
@@ -148,6 +154,60 @@ class ConsoleIT {
         browser.submit("#token", CLUSTER.getDirectory().readToken());
     }
 
+    @Test
+    void takesAnAnalystToTheRulesAndPagesASearch() throws IOException {
+        String token = CLUSTER.run("token", "create", "ana", "--role", "analyst")
+                .output()
+                .strip();
+        browser.open(ApiCaller.getBaseUrl(CLUSTER, "coordinator-0"));
+        browser.submit("#token", "“" + token + "”");
+        browser.waitForText("#error", "This token is wrong");
+        browser.submit("#token", token);
+
+        browser.waitForText("#diff", "299 unchanged");
+        assertThat(browser.getText("#diff del")).isEqualTo("Müller 0 d.o.o.");
+        assertThat(browser.getText("#error")).isEmpty();
+        browser.submit("#search-text", "Muller");
+        browser.waitForText("#match-count", "100 of 151");
+        browser.click("#next-matches", "");
+        browser.waitForText("#match-count", "101 to 151 of 151");
+        browser.waitForText("#matches", "party-249");
+        browser.submit("#search-text", "MULLER 120 DOO");
+        browser.waitForText("#match-count", "2 of 2");
+        browser.submit("#search-version", "999");
+        browser.waitForText("#error", "INVALID_ARGUMENT");
+        assertThat(browser.getText("#matches") + browser.getText("#match-count"))
+                .isEmpty();
+        assertThat(browser.takeErrors()).allMatch(error -> error.contains("403") || error.contains("400"));
+    }
+
+    @Test
+    void fitsANarrowScreenAndKeepsTheKeyboardFocus() throws IOException {
+        String overflow = "document.documentElement.scrollWidth - document.documentElement.clientWidth";
+        browser.open(ApiCaller.getBaseUrl(CLUSTER, "coordinator-0"));
+        browser.setViewportWidth(390);
+        try {
+            browser.submit("#token", CLUSTER.getDirectory().readToken());
+            browser.waitForText("#summary", "catalog-0");
+            assertThat(browser.evaluateScript(overflow)).isEqualTo(0L);
+            browser.saveScreenshot("console-narrow-overview");
+
+            browser.waitForText(":focus", "Overview");
+            browser.pressKey(Keys.TAB);
+            browser.pressKey(Keys.ENTER);
+            browser.waitForText("#matches", "ivory");
+            assertThat(browser.evaluateScript(overflow)).isEqualTo(0L);
+            browser.click("#history td", "2");
+            browser.pressKey(Keys.TAB);
+            browser.pressKey(Keys.ENTER);
+            browser.waitForText("#diff", "heavy");
+            assertThat(browser.getText(":focus[aria-selected=true] td")).isEqualTo("1");
+            browser.saveScreenshot("console-narrow-rules");
+        } finally {
+            browser.setViewportWidth(0);
+        }
+    }
+
     /** The status is synthetic, because the test machine cannot hold 800 processes. */
     @Test
     void showsEachOf800Nodes() throws IOException {
@@ -185,6 +245,13 @@ class ConsoleIT {
                 browser.submit("#token", CLUSTER.getDirectory().readToken());
             }
         }
+    }
+
+    private static Rule createPartyRule(String id, int firstNumber, int endNumber) {
+        String[] names = IntStream.range(firstNumber, endNumber)
+                .mapToObj(number -> "Müller " + number + " d.o.o.")
+                .toArray(String[]::new);
+        return new Rule(id, Action.BLOCK, "", Conditions.builder().party(names).build());
     }
 
     /** Answers every request with one status. */

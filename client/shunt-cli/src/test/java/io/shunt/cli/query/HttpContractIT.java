@@ -12,6 +12,8 @@ import io.shunt.node.config.ClusterSpec;
 import io.shunt.node.fault.FaultSettings;
 import io.shunt.protocol.wire.NodeRole;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -164,6 +166,38 @@ class HttpContractIT {
     }
 
     @Test
+    void countsAndFindsAScreenWhoseDeadlinePassesDuringItsUpload() throws Exception {
+        String missed = "shunt_queries_missed_total{type=\"screen\"}";
+        String answered = "shunt_query_duration_seconds_count{type=\"screen\"}";
+        String latency = "shunt_query_duration_seconds_sum{type=\"screen\"}";
+        String before = api.getText("/metrics");
+
+        JsonNode timeout = screenWithSlowUpload(1);
+        JsonNode result = screenWithSlowUpload(30_000);
+
+        String after = api.getText("/metrics");
+        assertThat(result.get("row_count").asInt()).isOne();
+        assertThat(readMetric(after, missed) - readMetric(before, missed)).isOne();
+        assertThat(readMetric(after, answered) - readMetric(before, answered)).isOne();
+        assertThat(readMetric(after, latency) - readMetric(before, latency)).isGreaterThan(0.2);
+        assertThat(timeout.at("/error/query_id")).isEqualTo(timeout.get("query_id"));
+        assertThat(otherApi.get("/v1/traces?query_id=" + timeout.get("query_id").asString())
+                        .assertSuccess()
+                        .at("/queries/0/failure/code")
+                        .asString())
+                .isEqualTo("DEADLINE_EXCEEDED");
+    }
+
+    @Test
+    void storesTheOtherScansOfAScreenWithAnExpiredScan() {
+        JsonNode result =
+                screen(formatScan(-7_200, "old", ""), formatScan(41, "new", "")).assertSuccess();
+
+        assertThat(result.get("stored").asBoolean()).isFalse();
+        assertThat(sweep(41, "").assertSuccess().get("row_count").asInt()).isOne();
+    }
+
+    @Test
     void refusesTimesOutsideRetention() {
         sweep(-7_200, "").assertError(400, "OUTSIDE_RETENTION");
         api.post("/v1/scans", "{\"scans\": [" + formatScan(-7_200, "old", "") + "]}")
@@ -288,7 +322,13 @@ class HttpContractIT {
     @Test
     void exportsEveryMetricThatTheDashboardAlertsAndManualName() {
         TestCluster.waitUntilAsserted(() -> {
-            List<String> exportedNames = findMetricNames(api.getText("/metrics/cluster"));
+            String text = api.getText("/metrics/cluster");
+            List<String> exportedNames = findMetricNames(text);
+            assertThat(exportedNames.stream()
+                            .filter(name ->
+                                    text.contains("# TYPE " + name + " ") && !text.contains("# HELP " + name + " ")))
+                    .as("metrics without a line in metrics.properties")
+                    .isEmpty();
 
             for (String file :
                     List.of("deploy/grafana-dashboard.json", "deploy/prometheus-alerts.yaml", "docs/monitoring.md")) {
@@ -358,6 +398,31 @@ class HttpContractIT {
             // The node replies only after it has applied the settings.
             CLUSTER.getFaults().readMetrics(nodeId, TestCluster.TIMEOUT).join();
         }
+    }
+
+    /** Sends the body 200 ms after the server has read the headers. */
+    private static JsonNode screenWithSlowUpload(int deadlineMillis) throws IOException, InterruptedException {
+        URI url = URI.create(ApiCaller.getBaseUrl(CLUSTER, "coordinator-0"));
+        String body = "{\"deadline_ms\": %d, \"scans\": [%s]}".formatted(deadlineMillis, formatScan(40, "slow", ""));
+        try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+            socket.getOutputStream()
+                    .write(
+                            "POST /v1/screen HTTP/1.1\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nConnection: close\r\nContent-Length: %d\r\n\r\n"
+                                    .formatted(CLUSTER.getDirectory().readToken(), body.length())
+                                    .getBytes(UTF_8));
+            assertThat(socket.getInputStream().read()).isPositive();
+            Thread.sleep(200);
+            socket.getOutputStream().write(body.getBytes(UTF_8));
+            String response = new String(socket.getInputStream().readAllBytes(), UTF_8);
+            return JSON.readTree(response.substring(response.indexOf('{')));
+        }
+    }
+
+    private static double readMetric(String text, String name) {
+        return text.lines()
+                .filter(line -> line.startsWith(name))
+                .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+                .sum();
     }
 
     private static List<String> findMetricNames(String text) {

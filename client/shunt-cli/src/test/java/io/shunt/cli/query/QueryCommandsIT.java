@@ -41,7 +41,7 @@ class QueryCommandsIT {
         CommandResult swept = CLUSTER.run(
                 "sweep",
                 "--from",
-                "5m",
+                "1h",
                 "--station",
                 "intake-0",
                 "--include",

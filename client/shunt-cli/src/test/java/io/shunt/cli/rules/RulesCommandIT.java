@@ -74,10 +74,13 @@ class RulesCommandIT {
     @Test
     void comparesTwoFilesWithoutACluster() throws IOException {
         Path first = Files.writeString(directory.resolve("first.csv"), CATALOG);
-        Path second = Files.writeString(directory.resolve("second.csv"), CATALOG.replace("r100,block", "r100,inspect"));
+        Path second = Files.writeString(
+                directory.resolve("second.csv"), CATALOG.replace("r100,block,", "r100,inspect,Alias|"));
 
         assertThat(assertSucceeds(TestCluster.runCommand("rules", "diff", first.toString(), second.toString())))
-                .contains("~ r100: action=block -> inspect", "0 added, 1 modified, 0 deleted");
+                .contains(
+                        "~ r100: action=block -> inspect, party=(none) -> Alias (1 unchanged)",
+                        "0 added, 1 modified, 0 deleted");
     }
 
     @Test
@@ -207,6 +210,10 @@ class RulesCommandIT {
 
         assertThat(assertSucceeds(CLUSTER.run("decisions", "LOG-1", "--reproduce")))
                 .contains("rule_version=" + baseVersion + ": block (r100)", "Reproduced");
+        String dataDirectory =
+                CLUSTER.getDirectory().getDataDirectory("coordinator-0").toString();
+        assertThat(assertSucceeds(TestCluster.runCommand("decisions", "LOG-1", "--log", dataDirectory)))
+                .contains("block (r100)");
         assertFails(CLUSTER.run("decisions", "LOG-2"), "no record of parcel=LOG-2");
         String parcel = "@" + directory.resolve("rules.txt");
         assertFails(CLUSTER.run("decisions", parcel), "no record of parcel=" + parcel);

@@ -1,6 +1,5 @@
 package io.shunt.coordinator.admin;
 
-import io.shunt.protocol.OutcomeRecorder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.ErrorCode;
@@ -14,6 +13,7 @@ import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Component;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.OutcomeRecorder;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.AdminRequest;

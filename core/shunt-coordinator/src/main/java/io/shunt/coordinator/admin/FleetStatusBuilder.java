@@ -1,6 +1,5 @@
 package io.shunt.coordinator.admin;
 
-import java.util.HashMap;
 import io.shunt.coordinator.admin.ReportCollector.Reply;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.FleetStatus;
@@ -11,8 +10,8 @@ import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.NodeStatus;
 import io.shunt.protocol.wire.NodeStatus.Health;
 import io.shunt.protocol.wire.QueryInterval;
-import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
@@ -44,9 +43,13 @@ final class FleetStatusBuilder {
 
     FleetStatus buildStatus(
             String coordinator, long wallTimeMillis, Topology topology, Map<String, Reply> replyByNode) {
-        replyByNode.forEach((nodeId, reply) -> reply.report().getIntervalsList().forEach(
-                interval -> intervals.put(new IntervalKey(nodeId, interval.getEpochSecond(), interval.getSweep()), interval)));
-        intervals.keySet().removeIf(key -> Math.abs(wallTimeMillis / 1000 - key.epochSecond()) > QueryStatistics.HISTORY_SECONDS);
+        replyByNode.forEach((nodeId, reply) -> reply.report()
+                .getIntervalsList()
+                .forEach(interval -> intervals.put(
+                        new IntervalKey(nodeId, interval.getEpochSecond(), interval.getSweep()), interval)));
+        intervals
+                .keySet()
+                .removeIf(key -> Math.abs(wallTimeMillis / 1000 - key.epochSecond()) > QueryStatistics.HISTORY_SECONDS);
         FleetStatus.Builder status = FleetStatus.newBuilder()
                 .setCoordinator(coordinator)
                 .setCollectedAtMillis(wallTimeMillis)
@@ -73,7 +76,8 @@ final class FleetStatusBuilder {
                 .setId(member.getId())
                 .setRole(member.getRole())
                 .setRack(member.getRack())
-                .setAddress(member.getAddress()).setHttpUrl(member.getHttpUrl());
+                .setAddress(member.getAddress())
+                .setHttpUrl(member.getHttpUrl());
         if (reply == null) {
             return node.setHealth(Health.UNREACHABLE).build();
         }
@@ -128,7 +132,8 @@ final class FleetStatusBuilder {
         Map<QueryInterval, IntervalCounts> sums = new TreeMap<>(
                 Comparator.comparingLong(QueryInterval::getEpochSecond).thenComparing(QueryInterval::getSweep));
         for (QueryInterval interval : intervals.values()) {
-            sums.computeIfAbsent(interval, _ -> new IntervalCounts(interval.getEpochSecond(), interval.getSweep())).addInterval(interval);
+            sums.computeIfAbsent(interval, _ -> new IntervalCounts(interval.getEpochSecond(), interval.getSweep()))
+                    .addInterval(interval);
         }
         return sums.values().stream().map(IntervalCounts::buildInterval).toList();
     }

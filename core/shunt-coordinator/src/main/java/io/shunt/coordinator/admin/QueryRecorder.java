@@ -1,12 +1,12 @@
 package io.shunt.coordinator.admin;
 
-import io.shunt.protocol.OutcomeRecorder;
 import io.shunt.coordinator.EndedQuery;
 import io.shunt.coordinator.QueryObserver;
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ResultJson;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.OutcomeRecorder;
 import io.shunt.protocol.TraceCodec;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.Failure;
@@ -53,7 +53,8 @@ final class QueryRecorder implements QueryObserver {
         QueryStatistics statistics = query.isSweep() ? sweeps : screens;
         Failure failure = query.getFailure();
         if (!httpOutcomes.isHttpQuery(query.getQueryId())) {
-            statistics.recordOutcome(query.getElapsedNanos(), failure, context.loop().wallTimeMillis());
+            statistics.recordOutcome(
+                    query.getElapsedNanos(), failure, context.loop().wallTimeMillis());
         }
         if (query.getReplanCount() > 0) {
             statistics.recordReplannedQuery(context.loop().wallTimeMillis());

@@ -1,8 +1,6 @@
 package io.shunt.coordinator.admin;
 
-import org.jspecify.annotations.Nullable;
 import io.shunt.api.ErrorCode;
-import io.shunt.coordinator.EndedQuery;
 import io.shunt.protocol.Metrics;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.QueryInterval;
@@ -12,6 +10,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the outcomes and latencies of one type of query: in total for Prometheus, and by second for the console.
@@ -41,8 +40,10 @@ final class QueryStatistics {
         DoubleSupplier answeredCount = () -> Arrays.stream(latencyCounts).sum();
         registerGauge(metrics, "queries_total{" + type + ",outcome=\"ANSWERED\"}", answeredCount);
         for (ErrorCode code : ErrorCode.values()) {
-            registerGauge(metrics, 
-                    "queries_total{" + type + ",outcome=\"" + code + "\"}", () -> failureCounts[getIndex(code)]);
+            registerGauge(
+                    metrics,
+                    "queries_total{" + type + ",outcome=\"" + code + "\"}",
+                    () -> failureCounts[getIndex(code)]);
         }
         registerGauge(metrics, "queries_missed_total{" + type + "}", () -> missedCount);
         registerGauge(metrics, "queries_replanned_total{" + type + "}", () -> replannedCount);
@@ -53,7 +54,8 @@ final class QueryStatistics {
                     : BigDecimal.valueOf(LATENCY_BOUNDS_NANOS[index], 9)
                             .stripTrailingZeros()
                             .toPlainString();
-            registerGauge(metrics, 
+            registerGauge(
+                    metrics,
                     "query_duration_seconds_bucket{" + type + ",le=\"" + bound + "\"}",
                     () -> Arrays.stream(latencyCounts, 0, bucketCount).sum());
         }
@@ -113,7 +115,9 @@ final class QueryStatistics {
 
     private IntervalCounts getInterval(long epochSecond) {
         // A thread can read the clock just before another one starts the next second.
-        if (history.isEmpty() || epochSecond > history.getLast().epochSecond || epochSecond < history.getLast().epochSecond - 1) {
+        if (history.isEmpty()
+                || epochSecond > history.getLast().epochSecond
+                || epochSecond < history.getLast().epochSecond - 1) {
             if (history.size() > HISTORY_SECONDS) {
                 history.removeFirst();
             }

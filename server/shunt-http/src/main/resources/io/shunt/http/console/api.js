@@ -8,7 +8,13 @@ const TIMEOUT_MILLIS = 15_000;
 
 export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 
-export const signIn = token => sessionStorage.setItem(TOKEN_KEY, token);
+export function signIn(token) {
+  if (/^[ -~]+$/.test(token)) {
+    sessionStorage.setItem(TOKEN_KEY, token);
+  } else {
+    showError('This token is wrong: it has a character that no token has, such as a curly quote.');
+  }
+}
 
 /** Reloads the page, which discards the data and the running requests of the token. */
 export function signOut(reason = '') {
@@ -36,6 +42,8 @@ export async function fetchJson(path, parameters = {}) {
   const response = await fetch(`${path}?${query}`, {
     headers: {Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`},
     signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+  }).catch(error => {
+    throw new Error(`The coordinator does not answer: ${error.message}`);
   });
   const body = await response.json();
   if (!response.ok) {
@@ -43,7 +51,7 @@ export async function fetchJson(path, parameters = {}) {
     if (response.status === 401 && hasToken()) {
       signOut(message);
     }
-    throw new Error(message);
+    throw Object.assign(new Error(message), {code: body.error.code});
   }
   return body;
 }

@@ -23,6 +23,30 @@ export function createSvgElement(tag, attributes = {}, ...children) {
   return populateElement(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
 }
 
+/** Replaces an element's children, and returns the focus to the successor with the same data-key. */
+export function replaceContent(id, ...children) {
+  const container = getElement(id);
+  const focusedKey = container.contains(document.activeElement) ? document.activeElement.dataset.key : undefined;
+  container.replaceChildren(...children);
+  if (focusedKey !== undefined) {
+    container.querySelector(`[data-key="${CSS.escape(focusedKey)}"]`)?.focus({preventScroll: true});
+  }
+}
+
+/** Unlike the disabled and hidden attributes, this leaves the focus on the button. */
+export const setEnabled = (id, isEnabled) => getElement(id).setAttribute('aria-disabled', !isEnabled);
+
+export function addClickListener(id, listener) {
+  getElement(id).addEventListener('click', event => event.currentTarget.ariaDisabled !== 'true' && listener());
+}
+
+export function addSubmitListener(id, listener) {
+  getElement(id).addEventListener('submit', event => {
+    event.preventDefault();
+    listener();
+  });
+}
+
 export function createTable(headings, rows) {
   return createElement('table', {},
     createElement('thead', {}, createElement('tr', {}, headings.map(heading => createElement('th', {}, heading)))),
@@ -32,9 +56,9 @@ export function createTable(headings, rows) {
 export const createCells = (...contents) => contents.map(content => createElement('td', {}, content));
 
 /** Returns a table row that the mouse or the keyboard can select. */
-export function createSelectableRow(isSelected, onSelect, ...contents) {
+export function createSelectableRow(key, isSelected, onSelect, ...contents) {
   const keydown = event => event.key === 'Enter' && onSelect();
-  return createElement('tr', {tabindex: 0, 'aria-selected': isSelected, click: onSelect, keydown}, createCells(...contents));
+  return createElement('tr', {tabindex: 0, 'data-key': key, 'aria-selected': isSelected, click: onSelect, keydown}, createCells(...contents));
 }
 
 export const createBadge = (kind, text) => createElement('span', {class: `badge ${kind}`}, text);

@@ -2,22 +2,49 @@
 
 import {fetchJson, hasToken, reportErrors, showSignOutReason, signIn, signOut} from './api.js';
 import {renderCharts, renderSummary} from './charts.js';
-import {formatTime, getElement} from './dom.js';
+import {addSubmitListener, formatTime, getElement} from './dom.js';
 import {renderFleet} from './fleet.js';
 import {renderQueries} from './queries.js';
 import {loadRules} from './rules.js';
+import {markStale, renderWarnings} from './warnings.js';
 
 const POLL_INTERVAL_MILLIS = 1000;
+
+let isOverviewDenied = false;
 
 function getViewName() {
   if (!hasToken()) {
     return 'sign-in';
   }
-  return location.hash === '#rules' ? 'rules' : 'overview';
+  return isOverviewDenied || location.hash === '#rules' ? 'rules' : 'overview';
 }
 
 async function loadOverview() {
-  const [status, traces] = await Promise.all([fetchJson('v1/status'), fetchJson('v1/traces')]);
+  try {
+    await renderOverview(...await Promise.all([fetchJson('v1/status'), fetchJson('v1/traces')]));
+  } catch (error) {
+    if (error.code !== 'PERMISSION_DENIED') {
+      markStale();
+      throw error;
+    }
+    isOverviewDenied = true;
+    showView();
+  }
+}
+
+async function loadRulesOrSignOut() {
+  try {
+    await loadRules();
+  } catch (error) {
+    if (error.code === 'PERMISSION_DENIED' && isOverviewDenied) {
+      signOut('This token has no role that the console needs.');
+    }
+    throw error;
+  }
+}
+
+async function renderOverview(status, traces) {
+  renderWarnings(status);
   getElement('source').textContent = `${status.coordinator} · ${formatTime(status.collected_at_millis)}`;
   renderSummary(status);
   renderCharts(status);
@@ -34,9 +61,13 @@ function showView() {
   getElement('source').hidden = viewName !== 'overview';
   for (const link of getElement('navigation').children) {
     link.setAttribute('aria-current', link.hash === `#${viewName}`);
+    link.hidden = isOverviewDenied && link.hash === '#overview';
+  }
+  if (document.activeElement.offsetParent === null) {
+    document.querySelector(hasToken() ? 'nav [aria-current="true"]' : '#token').focus();
   }
   if (hasToken()) {
-    reportErrors(viewName === 'rules' ? loadRules : loadOverview);
+    reportErrors(viewName === 'rules' ? loadRulesOrSignOut : loadOverview);
   }
 }
 
@@ -47,10 +78,9 @@ async function pollOverview() {
   setTimeout(pollOverview, POLL_INTERVAL_MILLIS);
 }
 
-getElement('sign-in').addEventListener('submit', event => {
-  event.preventDefault();
+addSubmitListener('sign-in', () => {
   signIn(getElement('token').value.trim());
-  event.target.reset();
+  getElement('sign-in').reset();
   showView();
 });
 getElement('sign-out').addEventListener('click', () => signOut());

@@ -1,9 +1,9 @@
 // Recent replanned and missed queries, and the timeline of the selected one.
 
-import {fetchJson, reportErrors} from './api.js';
+import {fetchJson} from './api.js';
 import {
-  createBadge, createElement, createFacts, createPlaceholder, createSelectableRow, createSvgElement, createTable,
-  formatCount, formatMillis, formatNumber, formatTime, getElement, roundUpToStep,
+  addSubmitListener, createBadge, createElement, createFacts, createPlaceholder, createSelectableRow, createSvgElement,
+  createTable, formatCount, formatMillis, formatNumber, formatTime, getElement, replaceContent, roundUpToStep,
 } from './dom.js';
 
 const MAX_LISTED_ATTEMPT_COUNT = 200;
@@ -13,6 +13,7 @@ const AXIS_HEIGHT = 22;
 const LABEL_WIDTH = 190;
 const OUTCOME_WIDTH = 180;
 const COLOR_BY_OUTCOME = {completed: 'green', superseded: 'amber', unfinished: 'gray'};
+const LINK_PREFIX = '#query=';
 
 let recentQueries = [];
 let selectedId = null;
@@ -23,7 +24,10 @@ export async function renderQueries(queries) {
     recentQueries = queries;
     renderList();
   }
-  if (selectedId === null) {
+  const linkedId = location.hash.startsWith(LINK_PREFIX) ? location.hash.slice(LINK_PREFIX.length) : '';
+  if (linkedId !== '' && linkedId !== selectedId) {
+    await selectQuery(linkedId);
+  } else if (selectedId === null) {
     if (queries.length > 0) {
       await selectQuery(queries[0].query_id);
     } else {
@@ -37,46 +41,61 @@ function renderList() {
   const rows = recentQueries
     .filter(query => filter === 'all' || (filter === 'missed' ? query.failure : query.replan_count > 0))
     .map(query => createSelectableRow(
+      query.query_id,
       query.query_id === selectedId,
-      () => reportErrors(() => selectQuery(query.query_id)),
+      () => openQuery(query.query_id),
       formatTime(query.ended_at_millis), query.sweep ? 'sweep' : 'screen', query.coordinator,
       formatMillis(query.elapsed_ms), query.replan_count, createOutcomeBadge(query)));
-  getElement('queries').replaceChildren(rows.length > 0
+  replaceContent('queries', rows.length > 0
     ? createTable(['Time', 'Type', 'Coordinator', 'Latency', 'Replans', 'Outcome'], rows)
     : createPlaceholder('No recent query is of this kind.'));
 }
 
 const createOutcomeBadge = query => query.failure ? createBadge('red', query.failure.code) : createBadge('green', 'answered');
 
+/** Selects a query and puts it in the page's address, which can then be reloaded or shared. */
+function openQuery(queryId) {
+  history.replaceState(null, '', LINK_PREFIX + queryId);
+  selectQuery(queryId);
+}
+
 async function selectQuery(queryId) {
   selectedId = queryId;
   renderList();
-  const {queries: [query]} = await fetchJson('v1/traces', {query_id: queryId});
+  const content = await fetchJson('v1/traces', {query_id: queryId}).then(
+    ({queries: [query]}) => query ? createDetail(query) : [createPlaceholder(
+      `No reachable coordinator has query ${queryId}. Only recent missed and replanned queries are kept.`)],
+    error => [createPlaceholder(error.message)]);
   if (selectedId === queryId) {
-    getElement('timeline').replaceChildren(
-      ...(query ? createTimeline(query) : [createPlaceholder(`The trace of query ${queryId} is no longer available.`)]));
+    replaceContent('timeline', ...content);
   }
 }
 
-function createTimeline(query) {
+function createDetail(query) {
   const {explain} = query;
+  const traceFacts = explain === undefined ? [] : [
+    ['Deadline', formatMillis(explain.deadline_ms)],
+    ['Rule version', explain.pinned_ms === null ? 'not pinned' : `${query.rule_version}, pinned at ${formatMillis(explain.pinned_ms)}`],
+    ['Plan', explain.logical_plan],
+  ];
+  return [
+    createElement('h2', {}, createElement('span', {}, 'Query ', createElement('code', {}, query.query_id)), createOutcomeBadge(query)),
+    createElement('dl', {class: 'facts'},
+      createFacts([['Latency', formatMillis(query.elapsed_ms)], ...traceFacts, ['Error', query.failure?.message ?? null]])),
+    explain === undefined
+      ? createPlaceholder('This query has no timeline: it ended before it was planned, or was not sampled.')
+      : createTimeline(explain),
+  ];
+}
+
+function createTimeline(explain) {
   const attempts = selectAttempts(explain);
   const omittedCount = explain.attempts.length - attempts.length;
   const revisions = explain.revisions.slice(0, MAX_LISTED_REVISION_COUNT);
-  return [
-    createElement('h2', {}, createElement('span', {}, 'Query ', createElement('code', {}, query.query_id)), createOutcomeBadge(query)),
-    createElement('dl', {class: 'facts'}, createFacts([
-      ['Latency', formatMillis(explain.elapsed_ms)],
-      ['Deadline', formatMillis(explain.deadline_ms)],
-      ['Rule version', explain.pinned_ms === null ? 'not pinned' : `${query.rule_version}, pinned at ${formatMillis(explain.pinned_ms)}`],
-      ['Plan', explain.logical_plan],
-      ['Error', query.failure?.message ?? null],
-    ])),
-    createElement('div', {class: 'scroll'},
-      createAttemptChart(explain, attempts, revisions),
-      omittedCount > 0 ? createElement('p', {class: 'muted'}, `${formatCount(omittedCount)} more attempts are not shown.`) : null,
-      createElement('ol', {class: 'revisions'}, revisions.map(createRevisionItem))),
-  ];
+  return createElement('div', {class: 'scroll'},
+    createAttemptChart(explain, attempts, revisions),
+    omittedCount > 0 ? createElement('p', {class: 'muted'}, `${formatCount(omittedCount)} more attempts are not shown.`) : null,
+    createElement('ol', {class: 'revisions'}, revisions.map(createRevisionItem)));
 }
 
 /** Puts the attempts that a replan replaced or added first if a wide query has too many to show at a glance. */
@@ -132,3 +151,4 @@ function createRevisionItem(revision) {
 }
 
 getElement('query-filter').addEventListener('change', renderList);
+addSubmitListener('query-search', () => openQuery(encodeURIComponent(getElement('query-id').value.trim().toLowerCase() || '?')));

@@ -2,9 +2,14 @@
 
 import {fetchJson, reportErrors} from './api.js';
 import {
-  createBadge, createCells, createElement, createPlaceholder, createSelectableRow, createTable, formatCount, getElement,
+  addClickListener, addSubmitListener, createBadge, createCells, createElement, createPlaceholder, createSelectableRow,
+  createTable, formatCount, getElement, replaceContent, setEnabled,
 } from './dom.js';
 
+const PAGE_SIZE = 100;
+
+const newestRequestById = new Map();
+let search;
 let versions = [];
 let selectedVersion = null;
 
@@ -20,12 +25,13 @@ async function loadHistory() {
   const page = await fetchJson('v1/rules/history', {before_version: versions.at(-1)?.version ?? ''});
   const oldestVersion = versions.at(-1)?.version ?? Infinity;
   versions.push(...page.versions.filter(entry => entry.version < oldestVersion));
-  getElement('older-versions').hidden = !(versions.at(-1)?.version > 1);
+  setEnabled('older-versions', versions.at(-1)?.version > 1);
   renderHistory();
 }
 
 function renderHistory() {
   const rows = versions.map(entry => createSelectableRow(
+    entry.version,
     entry.version === selectedVersion,
     () => reportErrors(() => selectVersion(entry.version)),
     entry.version,
@@ -35,7 +41,7 @@ function renderHistory() {
     [['green', '+', entry.added_count], ['amber', '~', entry.modified_count], ['red', '−', entry.deleted_count]]
       .filter(([, , count]) => count > 0)
       .map(([color, sign, count]) => createBadge(color, sign + formatCount(count)))));
-  getElement('history').replaceChildren(rows.length > 0
+  replaceContent('history', rows.length > 0
     ? createTable(['Version', 'Time', 'Author', 'Comment', 'Rules'], rows)
     : createPlaceholder('The catalog has no version yet.'));
 }
@@ -48,15 +54,21 @@ function selectVersion(version) {
   return compareVersions();
 }
 
-/** Returns null if the form has changed by the time of the response, which a later request then answers. */
-async function fetchForForm(path, readParameters) {
-  const parameters = readParameters();
-  const response = await fetchJson(path, parameters);
-  return JSON.stringify(parameters) === JSON.stringify(readParameters()) ? response : null;
+/** Clears the element's old result, and returns null if a later request for that element has started meanwhile. */
+async function fetchForElement(id, path, parameters) {
+  replaceContent(id, createPlaceholder('Loading…'));
+  const request = fetchJson(path, parameters);
+  newestRequestById.set(id, request);
+  await Promise.allSettled([request]);
+  if (newestRequestById.get(id) !== request) {
+    return null;
+  }
+  replaceContent(id);
+  return request;
 }
 
 async function compareVersions() {
-  const diff = await fetchForForm('v1/rules/diff', () => ({from: getElement('from-version').value, to: getElement('to-version').value}));
+  const diff = await fetchForElement('diff', 'v1/rules/diff', {from: getElement('from-version').value, to: getElement('to-version').value});
   if (diff === null) {
     return;
   }
@@ -72,13 +84,23 @@ async function compareVersions() {
     omittedCount > 0 ? createPlaceholder(`${formatCount(omittedCount)} more changes are not shown.`) : '');
 }
 
-async function searchRules() {
-  const result = await fetchForForm('v1/rules/search', () => ({text: getElement('search-text').value, version: getElement('search-version').value}));
+const searchRules = () => loadMatches({text: getElement('search-text').value, version: getElement('search-version').value, offset: 0});
+
+async function loadMatches(parameters) {
+  getElement('match-count').textContent = '';
+  setEnabled('previous-matches', false);
+  setEnabled('next-matches', false);
+  const result = await fetchForElement('matches', 'v1/rules/search', parameters);
   if (result === null) {
     return;
   }
-  getElement('match-count').textContent =
-    `${formatCount(result.rules.length)} of ${formatCount(result.match_count)} in version ${result.version}`;
+  // Further pages come from the same version.
+  search = {...parameters, version: result.version};
+  const end = search.offset + result.rules.length;
+  setEnabled('previous-matches', search.offset > 0);
+  setEnabled('next-matches', end < result.match_count);
+  const start = search.offset > 0 ? `${formatCount(search.offset + 1)} to ` : '';
+  getElement('match-count').textContent = `${start}${formatCount(end)} of ${formatCount(result.match_count)} in version ${result.version}`;
   const rows = result.rules.map(rule => createElement('tr', {}, createCells(
     createId(rule),
     createBadge(rule.action === 'block' ? 'red' : 'amber', rule.action),
@@ -86,7 +108,7 @@ async function searchRules() {
     createElement('span', {class: 'wrap muted'}, rule.note ?? ''))));
   getElement('matches').replaceChildren(rows.length > 0
     ? createTable(['Id', 'Action', 'Conditions', 'Note'], rows)
-    : createPlaceholder('No rule contains this text.'));
+    : createPlaceholder('No rule mentions or matches this text.'));
 }
 
 const formatValue = value => [value ?? []].flat().join(' | ');
@@ -103,13 +125,23 @@ function createFields(rule, omittedNames) {
 function createChangedFields(before, after) {
   return Object.keys({...before, ...after})
     .filter(name => JSON.stringify(before[name]) !== JSON.stringify(after[name]))
-    .map(name => createField(name, createElement('del', {}, formatValue(before[name])), ' ', createElement('ins', {}, formatValue(after[name]))));
+    .map(name => createField(name, ...createChangedItems([before[name] ?? []].flat(), [after[name] ?? []].flat())));
 }
 
-for (const [id, action] of [['compare', compareVersions], ['search', searchRules]]) {
-  getElement(id).addEventListener('submit', event => {
-    event.preventDefault();
-    reportErrors(action);
-  });
+function createChangedItems(before, after) {
+  const removed = [...new Set(before).difference(new Set(after))];
+  const added = [...new Set(after).difference(new Set(before))];
+  const keptCount = new Set(after).size - added.length;
+  const note = removed.length + added.length === 0 ? 'reordered' : `${formatCount(keptCount)} unchanged`;
+  return [
+    createElement('del', {}, formatValue(removed)), ' ', createElement('ins', {}, formatValue(added)),
+    keptCount > 0 ? createElement('span', {class: 'muted'}, ` (${note})`) : null,
+  ];
 }
-getElement('older-versions').addEventListener('click', () => reportErrors(loadHistory));
+
+addSubmitListener('compare', () => reportErrors(compareVersions));
+addSubmitListener('search', () => reportErrors(searchRules));
+addClickListener('older-versions', () => reportErrors(loadHistory));
+for (const [id, step] of [['previous-matches', -PAGE_SIZE], ['next-matches', PAGE_SIZE]]) {
+  addClickListener(id, () => reportErrors(() => loadMatches({...search, offset: search.offset + step})));
+}

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.sun.management.OperatingSystemMXBean;
 import io.shunt.catalog.CatalogClient;
 import io.shunt.coordinator.Coordinator;
+import io.shunt.coordinator.admin.CoordinatorAdmin;
 import io.shunt.http.CoordinatorBackend;
 import io.shunt.http.HttpServer;
 import io.shunt.node.NodeAssembly;
@@ -65,6 +66,8 @@ final class NodeServer implements AutoCloseable {
             Optional<CoordinatorBackend> backend = assembly.findComponent(Coordinator.class)
                     .map(coordinator -> assembly.add(new CoordinatorBackend(
                             loop, metrics, coordinator, getTokenLease()::isTokenKnown, assembly::getUnreadyReason)));
+            backend.ifPresent(present -> present.setOutcomeRecorder(
+                    assembly.findComponent(CoordinatorAdmin.class).orElseThrow().getHttpOutcomes()));
             network.addComponent(assembly);
             assembly.start();
             return backend;

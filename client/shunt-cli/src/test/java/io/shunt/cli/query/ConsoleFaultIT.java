@@ -1,0 +1,94 @@
+package io.shunt.cli.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ScreenRequest;
+import io.shunt.cli.TestCluster;
+import io.shunt.node.config.ClusterSpec;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The console's overview in a real browser, while its cluster fails step by step. */
+class ConsoleFaultIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(new ClusterSpec().setNodeCounts(1, 1, 0, 3, 1));
+
+    @Test
+    void reportsStaleAndPartialFiguresAndALostCatalog() throws Exception {
+        TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
+        try (Browser browser = new Browser()) {
+            browser.open(ApiCaller.getBaseUrl(CLUSTER, "coordinator-0"));
+            browser.submit("#token", CLUSTER.getDirectory().readToken());
+
+            checkLossOfAnotherCoordinator(browser);
+            checkLossOfOwnCoordinator(browser);
+            checkLossOfCatalog(browser);
+            assertThat(browser.takeErrors()).allMatch(error -> error.contains("Failed to load resource"));
+        }
+    }
+
+    private static void checkLossOfAnotherCoordinator(Browser browser) throws Exception {
+        ApiCaller.create(CLUSTER, "coordinator-2")
+                .post("/v1/screen", "{\"scans\": []}")
+                .assertSuccess();
+        browser.waitForText("#summary", "0 of 1 queries");
+
+        CLUSTER.getProcesses().kill(List.of("coordinator-2"));
+
+        browser.waitForText("#warnings", "partial for coordinator-2 (unreachable)");
+        assertThat(browser.getText("#summary")).contains("0 of 1 queries");
+    }
+
+    private static void checkLossOfOwnCoordinator(Browser browser) throws Exception {
+        CLUSTER.getProcesses().pause("coordinator-0");
+        try {
+            browser.waitForText(".stale #warnings", "coordinator-0 has not answered");
+            assertThat(browser.getText("#error"))
+                    .as("the warning precedes the request's timeout")
+                    .isEmpty();
+            browser.saveScreenshot("console-stale");
+        } finally {
+            CLUSTER.getProcesses().resume("coordinator-0");
+        }
+        browser.waitForNone(".stale");
+
+        CLUSTER.getProcesses().kill(List.of("coordinator-0"));
+        browser.click(".stale #warnings a", "coordinator-1");
+        browser.submit("#token", CLUSTER.getDirectory().readToken());
+        browser.waitForText("#source", "coordinator-1");
+    }
+
+    private static void checkLossOfCatalog(Browser browser) throws Exception {
+        CLUSTER.getProcesses().kill(List.of("catalog-0"));
+
+        browser.waitForText("#warnings", "The catalog has no majority");
+        ApiCaller api = ApiCaller.create(CLUSTER, "coordinator-1");
+        // A stalled process can still cause a plain timeout.
+        TestCluster.waitUntilAsserted(() -> {
+            for (int count = 0; count < 3; count++) {
+                api.post("/v1/screen", "{\"deadline_ms\": 150, \"scans\": []}").assertError(503, "CATALOG_UNAVAILABLE");
+                assertThatThrownBy(
+                                CLUSTER.getClient().screen(new ScreenRequest(List.of(), Duration.ofMillis(150)))::join)
+                        .cause()
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.CATALOG_UNAVAILABLE);
+            }
+        });
+
+        String queryId = api.post("/v1/screen", "{\"deadline_ms\": 0.001, \"scans\": []}")
+                .body()
+                .get("query_id")
+                .asString();
+        assertThat(api.post("/v1/screen", "{\"deadline_ms\": 150, \"scans\": []}")
+                        .status())
+                .isIn(503, 504);
+        browser.submit("#query-id", queryId);
+        browser.waitForText("#timeline h2", queryId);
+        browser.reload();
+        browser.waitForText("#timeline h2", queryId);
+        browser.saveScreenshot("console-no-catalog");
+    }
+}
