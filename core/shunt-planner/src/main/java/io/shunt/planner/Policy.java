@@ -72,7 +72,7 @@ public record Policy(
                 tuning.takeBoolean("stream_costs", recovery != Recovery.HEDGE),
                 tuning.takeBoolean("version_routing", true),
                 tuning.takeNumber("spare_utilization", 0.75),
-                tuning.takeNumber("hedge_percentile", 90),
-                tuning.takeNumber("hedge_budget", 0.2));
+                tuning.takeNumber("hedge_percentile", 75),
+                tuning.takeNumber("hedge_budget", 0.4));
     }
 }

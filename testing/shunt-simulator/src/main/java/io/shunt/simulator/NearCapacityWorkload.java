@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
- * Draws a cluster of five racks, its clients and costs, and two faults of a rack. The stand-ins need 65 to 90% of the
+ * Draws a cluster of five racks, its clients and costs, and two faults of a rack. The stand-ins need 75 to 100% of the
  * join CPU of the four other racks, so misses depend on the scheduler and not only on capacity.
  */
 public final class NearCapacityWorkload {
@@ -60,7 +60,7 @@ public final class NearCapacityWorkload {
                 RACK_COUNT,
                 joinCores / 2,
                 joinCores,
-                random.nextDouble(0.65, 0.9) * healthyCores * 1e6 / microsPerScan,
+                random.nextDouble(0.75, 1) * healthyCores * 1e6 / microsPerScan,
                 scoreMicros,
                 joinMicros,
                 random.nextInt(5) == 0 ? random.nextInt(100, 800) : 0,

@@ -16,14 +16,19 @@ final class RandomWorkload {
     /** The only class that is costly enough for a few close arrivals to exceed the join capacity. */
     static final String LOOKBACK_CLASS = "lookback";
 
+    /** Lower seeds keep their workloads, which have two clients and fewer kinds of fault, as regression tests. */
+    static final long FIRST_EXTENDED_SEED = 10_001;
+
     private static final int RECOVERY_SECONDS = 6;
     private static final int LIVENESS_SECONDS = 2;
     private static final String ALL_ROLES = "[\"intake\", \"rule\", \"mixed\", \"coordinator\", \"catalog\"]";
 
     private final SplittableRandom random;
+    private final boolean isExtended;
 
     private RandomWorkload(long seed) {
         random = Seeds.createRandom(seed, "random workload", 0);
+        isExtended = seed >= FIRST_EXTENDED_SEED;
     }
 
     /** Returns the content of a workload file. */
@@ -48,7 +53,7 @@ final class RandomWorkload {
                            "resend_share": 0.05, "resend_after_ms": [0, 800]},
                  "rules": {"count": 60, "hit_rate": 0.3, "change_every_s": [0.2, 2], "rules_per_change": [1, 8]},
                  "cost": {"score_us": %s, "join_us": %s, "heavy_row_share": 0.02, "heavy_row_factor": 15},
-                 "clients": {"count": 2},
+                 "clients": {"count": %s},
                  "queries": [
                   {"class": "belt", "type": "screen", "scans_per_query": [1, %s], "deadline_ms": [200, 500]},
                   {"class": "sweep", "type": "sweep", "rate_per_s": 4, "intake_nodes": [1, 8], "window_ms": [50, 500],
@@ -75,6 +80,7 @@ final class RandomWorkload {
                 RECOVERY_SECONDS - 1,
                 hasManyRows ? 10 : choose(random, 0, 50, 200),
                 hasManyRows ? 20 : choose(random, 0, 100, 400),
+                isExtended ? choose(random, 1, 4, 12) : 2,
                 choose(random, 1, 3, 10),
                 IntStream.range(0, random.nextInt(1, 12))
                         .mapToObj(_ -> drawFault())
@@ -85,7 +91,7 @@ final class RandomWorkload {
     }
 
     private String drawFault() {
-        String effect = switch (random.nextInt(11)) {
+        String effect = switch (random.nextInt(isExtended ? 14 : 11)) {
             case 0, 1 -> "\"kind\": \"pause\"";
             case 2 -> "\"kind\": \"slow_cpu\", \"factor\": [2, 100]";
             case 3 -> "\"kind\": \"delay\", \"delay_ms\": [5, 500]";
@@ -99,6 +105,9 @@ final class RandomWorkload {
                         "\"kind\": \"partition\", \"one_way\": %b, \"peers\": %s",
                         random.nextBoolean(),
                         drawSelector());
+            case 11 -> "\"kind\": \"slow_instructions\", \"factor\": [2, 30]";
+            case 12 -> "\"kind\": \"scorer_error\"";
+            case 13 -> "\"kind\": \"connection_stall\", \"share\": [0, 0.2], \"delay_ms\": [5, 1000]";
             default ->
                 "\"kind\": \"kill\", \"disk\": "
                         + choose(random, "\"keep\"", "\"empty\"", "\"old\", \"disk_age_s\": [0, 3]");
