@@ -2,6 +2,7 @@ package io.shunt.peer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.ibm.icu.text.SpoofChecker;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
@@ -22,6 +23,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.event.ruler.Machine;
 
@@ -34,6 +37,8 @@ final class RulerMatcher {
             Set.of("description", "destination", "hs_code", "origin", "un_number", "value_cents", "weight_g");
 
     private static final int PHRASE_HASH_BIT_COUNT = 20;
+    private static final Pattern WORDS_AROUND_COMMA = Pattern.compile("([^ ,]+), ([^ ,]+)");
+    private static final SpoofChecker CONFUSABLES = new SpoofChecker.Builder().build();
 
     /** One content of a rule, which holds from {@code firstVersion} until before {@code endVersion}. */
     private record Revision(Rule rule, long firstVersion, AtomicLong endVersion) {}
@@ -73,7 +78,7 @@ final class RulerMatcher {
     }
 
     Match match(Scan scan, int score, long version) {
-        List<String> names = machine.rulesForEvent(flattenScan(scan));
+        List<String> names = machine.rulesForEvent(flattenScan(scan, scan.shipper(), scan.consignee()));
         if (names.isEmpty()) {
             return Match.CLEAR;
         }
@@ -84,7 +89,9 @@ final class RulerMatcher {
             Integer minScore = revision.rule().conditions().minScore();
             if (revision.firstVersion() <= version
                     && version < revision.endVersion().get()
-                    && (minScore == null || score >= minScore)) {
+                    && (minScore == null || score >= minScore)
+                    && matchesWithoutExemptNames(
+                            scan, name, revision.rule().conditions().exceptParty())) {
                 ruleIds.add(revision.rule().id());
                 blocked |= revision.rule().action() == Action.BLOCK;
             }
@@ -93,18 +100,35 @@ final class RulerMatcher {
         return ruleIds.isEmpty() ? Match.CLEAR : new Match(blocked ? Verdict.BLOCK : Verdict.INSPECT, ruleIds);
     }
 
+    private boolean matchesWithoutExemptNames(Scan scan, String ruleName, List<String> exceptParty) {
+        if (exceptParty.isEmpty()) {
+            return true;
+        }
+        List<String> exemptNames = mapItems(exceptParty, RulerMatcher::foldText);
+        return machine.rulesForEvent(flattenScan(
+                        scan,
+                        removeIfExempt(scan.shipper(), exemptNames),
+                        removeIfExempt(scan.consignee(), exemptNames)))
+                .contains(ruleName);
+    }
+
+    private static @Nullable String removeIfExempt(@Nullable String party, List<String> exemptNames) {
+        return party == null || exemptNames.contains(foldText(party)) ? null : party;
+    }
+
     private static Conditions normalizeConditions(Rule rule) {
         Conditions conditions = rule.conditions();
         if (conditions.missing().size() > 1 || !SUPPORTED_MISSING_FIELDS.containsAll(conditions.missing())) {
             throw ShuntException.invalidArgument("rule id=%s has missing=%s, which the peer stack cannot express"
                     .formatted(rule.id(), conditions.missing()));
         }
-        if (!conditions.exceptParty().isEmpty()) {
-            throw ShuntException.invalidArgument(
-                    "rule id=%s has except_party, which the peer stack cannot express".formatted(rule.id()));
-        }
+
         return new Conditions(
-                mapItems(conditions.party(), name -> removeLegalForms(foldText(name))),
+                conditions.party().stream()
+                        .flatMap(name -> Stream.of(name, invertAtComma(name)))
+                        .map(name -> removeLegalForms(foldText(name)))
+                        .distinct()
+                        .toList(),
                 mapItems(conditions.keyword(), RulerMatcher::foldText),
                 mapItems(conditions.hsPrefix(), RulerMatcher::keepDigits),
                 mapItems(conditions.origin(), RulerMatcher::foldCountry),
@@ -125,20 +149,33 @@ final class RulerMatcher {
     }
 
     /** Returns event-ruler's parsed form, which spares it the JSON: names and values in alternation, in order of name. */
-    private List<String> flattenScan(Scan scan) {
+    private List<String> flattenScan(Scan scan, @Nullable String shipper, @Nullable String consignee) {
         List<String> event = new ArrayList<>(48);
-        addSuffixes(event, "consignee", scan.shipper());
-        addSuffixes(event, "consignee", scan.consignee());
+        addParty(event, shipper);
+        addParty(event, consignee);
         addSuffixes(event, "description", scan.description());
         // This value tells a description without a phrase from a missing one.
-        addCode(event, "description", scan.description(), _ -> "");
+        addCode(event, "description", scan.description(), _ -> ".");
         addCode(event, "destination", scan.destination(), RulerMatcher::foldCountry);
-        addCode(event, "hs_code", scan.hsCode(), RulerMatcher::keepDigits);
+        String hsCode = scan.hsCode() == null ? null : keepDigits(scan.hsCode());
+        addCode(event, "hs_code", hsCode, UnaryOperator.identity());
+        addCode(event, "hs_code", hsCode, digits -> digits.length() % 2 == 0 ? "" : "0" + digits);
         addCode(event, "origin", scan.origin(), RulerMatcher::foldCountry);
         addCode(event, "un_number", scan.unNumber(), RulerMatcher::keepDigits);
         addNumber(event, "value_cents", scan.valueCents());
         addNumber(event, "weight_g", scan.weightG());
         return event;
+    }
+
+    private void addParty(List<String> event, @Nullable String party) {
+        addSuffixes(event, "consignee", party);
+        if (party != null && party.contains(",")) {
+            addSuffixes(event, "consignee", invertAtComma(party));
+        }
+    }
+
+    private static String invertAtComma(String name) {
+        return WORDS_AROUND_COMMA.matcher(name).replaceFirst("$2 $1");
     }
 
     private void addSuffixes(List<String> event, String field, @Nullable String text) {
@@ -168,9 +205,10 @@ final class RulerMatcher {
 
     private static void addCode(
             List<String> event, String field, @Nullable String code, UnaryOperator<String> normalizer) {
-        if (code != null) {
+        String value = code == null ? "" : normalizer.apply(code);
+        if (!value.isEmpty()) {
             event.add(field);
-            event.add('"' + normalizer.apply(code) + '"');
+            event.add('"' + value + '"');
         }
     }
 
@@ -181,10 +219,10 @@ final class RulerMatcher {
         }
     }
 
-    /** Returns the tokens in lower case and without diacritics, each followed by one space. */
+    /** Returns the tokens in lower case and without diacritics, look-alikes and {@code and}, each followed by one space. */
     private static String foldText(String text) {
         var folded = new StringBuilder(text.length() + 1);
-        String decomposed = isAscii(text) ? text : Normalizer.normalize(text, Normalizer.Form.NFKD);
+        String decomposed = isAscii(text) ? text : replaceLookAlikes(text);
         for (int index = 0; index <= decomposed.length(); index++) {
             char character = index < decomposed.length() ? decomposed.charAt(index) : ' ';
             if (Character.isLetterOrDigit(character)) {
@@ -195,7 +233,21 @@ final class RulerMatcher {
                 folded.append(' ');
             }
         }
-        return folded.toString();
+        return folded.toString().replace(" and ", " ");
+    }
+
+    private static String replaceLookAlikes(String text) {
+        var replaced = new StringBuilder();
+        String decomposed = Normalizer.normalize(text, Normalizer.Form.NFKD);
+        for (int index = 0; index < decomposed.length(); index++) {
+            char character = decomposed.charAt(index);
+            if (character > 127 && Character.isLetter(character)) {
+                replaced.append(CONFUSABLES.getSkeleton(String.valueOf(character)));
+            } else if (Character.getType(character) != Character.FORMAT) {
+                replaced.append(character);
+            }
+        }
+        return replaced.toString();
     }
 
     private static boolean isAscii(String text) {
@@ -213,11 +265,20 @@ final class RulerMatcher {
                 return removeLegalForms(name.substring(0, start));
             }
         }
-        return name;
+        int secondStart = name.indexOf(' ') + 1;
+        return secondStart < name.length() && LegalForms.FORMS.contains(name.substring(0, secondStart - 1))
+                ? name.substring(secondStart)
+                : name;
     }
 
     private static String keepDigits(String code) {
-        return code.replace(".", "").replace(" ", "").replace("UN", "");
+        var digits = new StringBuilder();
+        for (int index = 0; index < code.length(); index++) {
+            if (Character.isDigit(code.charAt(index))) {
+                digits.append(Character.digit(code.charAt(index), 10));
+            }
+        }
+        return digits.toString();
     }
 
     private static String foldCountry(String code) {

@@ -42,6 +42,9 @@ public final class RuleGenerator {
             .flatMap(kind -> Collections.nCopies(kind.sharePerThousand, kind).stream())
             .toList();
 
+    /** One party rule in this many has an {@code except_party}. */
+    private static final int EXEMPTION_INTERVAL = 20;
+
     private final long seed;
 
     public RuleGenerator(long seed) {
@@ -77,6 +80,9 @@ public final class RuleGenerator {
                 String name = createPartyName(word, random);
                 String alias = createPartyName(Vocabulary.getListedWord(draw + revision), random);
                 conditions.party(revision > 0 || draw % 5 == 0 ? new String[] {name, alias} : new String[] {name});
+                if (index % EXEMPTION_INTERVAL == 0) {
+                    conditions.exceptParty(name + " FREIGHT");
+                }
             }
             case HS_CODE ->
                 conditions.hsPrefix(Vocabulary.getListedHsCode(draw)
@@ -112,10 +118,14 @@ public final class RuleGenerator {
 
     private static String createPartyName(String word, RandomGenerator random) {
         String trade = Vocabulary.getTrade(random.nextInt(1 << 16));
-        String name = switch (random.nextInt(10)) {
-            case 0 -> word;
-            case 1, 2 -> trade + " " + word;
-            case 3, 4 -> word + " " + Vocabulary.getListedWord(random.nextInt(20_000)) + " " + trade;
+        String otherWord = Vocabulary.getListedWord(random.nextInt(20_000));
+        String name = switch (random.nextInt(20)) {
+            case 0, 1 -> word;
+            case 2, 3, 4, 5 -> trade + " " + word;
+            case 6, 7, 8 -> word + " " + otherWord + " " + trade;
+            case 9 -> word + " & " + otherWord + " " + trade;
+            case 10 -> word + ", " + otherWord;
+            case 11 -> "OOO " + word + " " + trade;
             default -> word + " " + trade;
         };
         String legalForm = random.nextInt(3) == 0 ? ", " + Vocabulary.getLegalForm(random.nextInt(1 << 16)) : "";

@@ -144,7 +144,7 @@ public final class ScanGenerator {
                                 : Vocabulary.getConsigneeName(consignee) + " " + Vocabulary.getLegalForm(consignee))
                 .origin(Vocabulary.getUnlistedCountry(shipper))
                 .destination(Vocabulary.getUnlistedCountry(consignee + 70))
-                .hsCode(product % 4 == 3 ? hsCode.substring(0, 4) + "." + hsCode.substring(4) + ".00" : hsCode)
+                .hsCode(Spellings.formatHsCode(hsCode, product))
                 .unNumber(product % 64 == 63 ? Vocabulary.getUnNumber(product, false) : null)
                 .description(Vocabulary.getDescription(product))
                 .weightG(1 + random.nextLong(Vocabulary.MAX_UNLISTED_WEIGHT_G))
@@ -157,6 +157,11 @@ public final class ScanGenerator {
                     % workload.rules().count());
             Conditions conditions = rules.createRule(ruleIndex, 0).conditions();
             satisfyConditions(scan, conditions, random);
+            if (!conditions.exceptParty().isEmpty() && workload.rules().count() > 1 && random.nextInt(4) == 0) {
+                // This scan is exempt, and matches rule 1 instead.
+                scan.consignee(conditions.exceptParty().getFirst().toLowerCase(Locale.ROOT));
+                satisfyConditions(scan, rules.createRule(1, 0).conditions(), random);
+            }
             if (conditions.minScore() != null && SCORER.score(scan.build()) < conditions.minScore()) {
                 // The score follows from the parcel, so this scan is a near miss and matches rule 0 instead.
                 satisfyConditions(scan, rules.createRule(0, 0).conditions(), random);
@@ -183,15 +188,18 @@ public final class ScanGenerator {
     private static void satisfyConditions(Scan.Builder scan, Conditions conditions, RandomGenerator random) {
         if (!conditions.party().isEmpty()) {
             // The shipper stays, so that the share of each hot key is exact.
-            String name = conditions.party().getFirst().toLowerCase(Locale.ROOT).replaceFirst(", .*", "");
-            scan.consignee(Vocabulary.capitalize(random.nextInt(4) == 0 ? Vocabulary.addDiacritics(name) : name) + " "
-                    + Vocabulary.getLegalForm(random.nextInt(1 << 16)));
+            scan.consignee(Spellings.drawPartyName(conditions.party().getFirst(), random));
         }
         if (!conditions.keyword().isEmpty()) {
             scan.description("Boxed " + conditions.keyword().getFirst().toUpperCase(Locale.ROOT) + ", assorted");
         }
         if (!conditions.hsPrefix().isEmpty()) {
-            scan.hsCode((conditions.hsPrefix().getFirst() + "00000000").substring(0, 10));
+            String code = (conditions.hsPrefix().getFirst() + "00000000").substring(0, 10);
+            // A spreadsheet drops the leading zero.
+            scan.hsCode(
+                    code.startsWith("0") && random.nextInt(4) == 0
+                            ? code.substring(1)
+                            : Spellings.formatHsCode(code, random.nextInt(64)));
         }
         if (!conditions.origin().isEmpty()) {
             scan.origin(conditions.origin().getFirst());
@@ -200,7 +208,8 @@ public final class ScanGenerator {
             scan.destination(conditions.destination().getFirst().toLowerCase(Locale.ROOT));
         }
         if (!conditions.unNumber().isEmpty()) {
-            scan.unNumber("UN" + conditions.unNumber().getFirst().replace("UN", ""));
+            scan.unNumber((random.nextBoolean() ? "UN" : "un-")
+                    + conditions.unNumber().getFirst().replace("UN", ""));
         }
         if (conditions.maxWeightG() != null) {
             scan.weightG(random.nextBoolean() ? conditions.minWeightG() : conditions.maxWeightG());
@@ -210,7 +219,7 @@ public final class ScanGenerator {
             scan.valueCents(usesMinimum ? conditions.minValueCents() : conditions.maxValueCents());
         }
         if (conditions.missing().contains("hs_code")) {
-            scan.hsCode(null);
+            scan.hsCode(random.nextBoolean() ? null : "N/A");
         }
         if (conditions.missing().contains("description")) {
             scan.description(null);

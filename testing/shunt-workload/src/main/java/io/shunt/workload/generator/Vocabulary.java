@@ -2,6 +2,8 @@ package io.shunt.workload.generator;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -37,6 +39,8 @@ final class Vocabulary {
             "Foods",
             "Air");
     private static final List<String> LEGAL_FORMS = List.of("Ltd", "LLC", "S.A.", "GmbH", "Inc.", "d.o.o.", "SAS");
+    private static final Pattern ADDED_LEGAL_FORM = Pattern.compile(
+            LEGAL_FORMS.stream().map(Pattern::quote).collect(Collectors.joining("|", "(?i)^OOO |, (", ")$")));
     private static final List<String> GOODS = List.of(
             "spare parts",
             "carved figures",
@@ -89,6 +93,11 @@ final class Vocabulary {
 
     static String getLegalForm(int index) {
         return getItem(LEGAL_FORMS, index);
+    }
+
+    /** Returns the name of a party rule without the legal forms that {@link RuleGenerator} adds. */
+    static String removeLegalForms(String name) {
+        return ADDED_LEGAL_FORM.matcher(name).replaceAll("");
     }
 
     static String getListedCountry(int index) {

@@ -13,11 +13,13 @@ import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
+import io.shunt.checker.NaiveMatcher;
 import io.shunt.rules.RuleIndex;
 import io.shunt.rules.RuleValidator;
 import io.shunt.workload.generator.RuleChangePlan.ScheduledChange;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -85,6 +87,27 @@ class ScanGeneratorTest {
                 .containsAll(rules.stream().map(Rule::id).toList());
         assertThat(new RuleGenerator(1).createRules(20_000))
                 .allSatisfy(rule -> RuleValidator.validate(rule, SCORER_NAMES));
+    }
+
+    @Test
+    void spellsEveryHitSoThatTheIndexAndTheCheckerFindIt() {
+        ScanGenerator generator = createGenerator("rules.count=2000", "rules.hit_rate=1", "scans.key_zipf=0");
+        List<Rule> rules =
+                generator.getChangePlan().getChanges().getFirst().change().upsert();
+        RuleIndex index = RuleIndex.build(rules, SCORER_NAMES);
+        var matcher = new NaiveMatcher(rules);
+        List<Scan> scans =
+                IntStream.range(0, 10_000).mapToObj(generator::createScan).toList();
+
+        for (Scan scan : scans) {
+            int score = ScanGenerator.SCORER.score(scan);
+            assertThat(matcher.findMatches(scan, Map.of(Conditions.DEFAULT_SCORER, score)))
+                    .as(scan::toString)
+                    .isNotEmpty()
+                    .extracting(Rule::id)
+                    .isEqualTo(index.match(scan, new int[] {score}).ruleIds());
+        }
+        assertThat(scans.toString()).contains("hsCode=HS ", "hsCode=N/A", "０", "\u0435", " and ", " freight");
     }
 
     @Test
