@@ -114,6 +114,9 @@ public final class HistoryChecker {
     private void checkScorerDigest(PendingQuery query, String digest) {
         if (firstScorerDigest == null) {
             firstScorerDigest = digest;
+            if (digest.isEmpty()) {
+                violations.add(Promise.P1, query + " has no scorer_digest");
+            }
         }
         if (!digest.equals(firstScorerDigest)) {
             violations.add(

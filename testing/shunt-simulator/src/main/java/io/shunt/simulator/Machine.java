@@ -13,6 +13,7 @@ import io.shunt.node.config.ClusterFile;
 import io.shunt.node.fault.FaultDecorators;
 import io.shunt.node.fault.FaultSettings;
 import io.shunt.node.fault.SlowDisk;
+import io.shunt.node.fault.SlowRequest;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.NodeContext;
@@ -47,6 +48,7 @@ final class Machine {
     // The counters of the processes that have ended.
     private final Map<String, Double> retiredCounters = new TreeMap<>();
 
+    private final List<SlowRequest> slowRequests = new ArrayList<>();
     private MemoryDisk disk = new MemoryDisk();
     private FaultSettings settings = FaultSettings.NONE;
     private long retiredCpuNanos;
@@ -73,6 +75,10 @@ final class Machine {
 
     Node getNode() {
         return node;
+    }
+
+    List<SlowRequest> getSlowRequests() {
+        return slowRequests;
     }
 
     FaultSettings getSettings() {
@@ -257,7 +263,8 @@ final class Machine {
 
         @Override
         public List<QueryObserver> createQueryObservers(NodeContext context) {
-            return environment.checksInvariants() ? List.of(new QueryAudit()) : List.of();
+            QueryObserver recorder = SlowRequest.createObserver(node.id(), slowRequests::add);
+            return environment.checksInvariants() ? List.of(recorder, new QueryAudit()) : List.of(recorder);
         }
 
         @Override

@@ -49,7 +49,9 @@ final class MeasurementSampler {
     }
 
     Measurements createMeasurements(List<FaultMark> faults) {
-        List<SlowRequest> slowRequests = List.of();
+        List<SlowRequest> slowRequests = machines.stream()
+                .flatMap(machine -> machine.getSlowRequests().stream())
+                .toList();
         return new Measurements(
                 counterSamples, cpuSecondsByRole, rackCores, Map.of(), 0, 0, slowRequests, faults, List.of());
     }

@@ -62,9 +62,13 @@ class SimulationTest {
         assertThat(adaptive.violations()).isEmpty();
         assertThat(adaptive.classes().get("belt").missed()).isZero();
         assertThat(adaptive.workRatio()).isBetween(0.95, 1.2);
+        assertThat(adaptive.engineCpuShare().get("rule")).isStrictlyBetween(0.0, 1.0);
+        assertThat(adaptive.packetsPerS()).containsKeys("client.screen", "catalog.pin_request");
         Report unchangedPlans = simulate("static", Map.of());
         assertThat(unchangedPlans.violations()).isEmpty();
         assertThat(unchangedPlans.classes().get("belt").missed()).isPositive();
+        assertThat(unchangedPlans.classes().get("belt").causes()).containsOnlyKeys("stalled_node");
+        assertThat(unchangedPlans.classes().get("belt").floorMissed()).isZero();
     }
 
     @Test
@@ -72,6 +76,7 @@ class SimulationTest {
         Report report = simulate("adaptive", Map.of("cost.join_us", "20000", "faults", "[]"));
         double joinCapacity = 4 * 0.5 * (3 + 0.2) / 0.02;
         assertThat(report.classes().get("belt").rowsAnswered()).isBetween(1L, (long) joinCapacity);
+        assertThat(report.classes().get("sweep").floorMissed()).isPositive();
         assertThat(report.violations()).isEmpty();
     }
 

@@ -1,5 +1,6 @@
 package io.shunt.cli.simulate;
 
+import io.shunt.cli.bench.ReportOutput;
 import io.shunt.node.config.ClusterConfig;
 import io.shunt.simulator.Scenario;
 import io.shunt.simulator.Simulation;
@@ -18,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -143,13 +145,18 @@ public final class SimulateCommand implements Callable<Integer> {
                 report.checked().violations(),
                 run.traceHash(),
                 run.elapsedNanos() / 1e9);
+        Stream.concat(
+                        ReportOutput.describeOverhead(report),
+                        report.warnings().stream().map("warning: "::concat))
+                .forEach(line -> out.println("  " + line));
         report.misses().stream()
                 .limit(Math.max(0, listedMissCount))
                 .forEach(miss -> out.printf(
                         Locale.ROOT,
-                        "  %8.3f s %s %s %s %s%n",
+                        "  %8.3f s %s %s, %s: %s %s%n",
                         miss.atS(),
                         miss.queryClass(),
+                        miss.attribution().describe(),
                         miss.code(),
                         miss.message(),
                         miss.faults()));

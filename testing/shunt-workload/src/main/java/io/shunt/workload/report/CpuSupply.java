@@ -56,7 +56,7 @@ final class CpuSupply implements FaultTarget {
     public void applySettings(Node node, FaultSettings settings) {
         double cores = settings.throttleCores() > 0 ? settings.throttleCores() : UNLIMITED_CORES;
         boolean isIsolated = settings.dropTo().contains(FaultSettings.CLIENTS);
-        coresByNode.put(node, isIsolated ? 0 : cores / settings.cpuSlowdown());
+        coresByNode.put(node, isIsolated ? 0 : cores / settings.cpuSlowdown() / settings.instructionSlowdown());
         recordStep();
     }
 
