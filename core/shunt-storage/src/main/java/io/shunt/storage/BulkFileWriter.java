@@ -12,12 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes to one file at a time. The whole pages of a large append bypass the page cache where the file system allows it,
- * because allocating those pages costs more than the rest of the write. So does an aligned write of any size, whose sync
- * then has no page to write back. See journal/roofline.md and journal/scan-commit.md. Not thread-safe.
+ * because allocating those pages costs more than the rest of the write. See journal/roofline.md. Not thread-safe.
  */
 public final class BulkFileWriter implements Closeable {
     /** Below this, the wait for the device costs more than the pages. */
-    private static final int MIN_DIRECT_BYTES = 64 << 10;
+    static final int MIN_DIRECT_BYTES = 64 << 10;
 
     private final Path file;
     private final FileChannel channel;
@@ -38,8 +37,7 @@ public final class BulkFileWriter implements Closeable {
         long end = position + content.remaining();
         long next = position;
         // Pages within the file could be in a concurrent read, which would cache their old content.
-        boolean isLargeAppend = content.remaining() >= MIN_DIRECT_BYTES && position >= channel.size();
-        if (isLargeAppend || (position % Disk.PAGE_BYTES == 0 && end % Disk.PAGE_BYTES == 0)) {
+        if (content.remaining() >= MIN_DIRECT_BYTES && position >= channel.size()) {
             next = writeUpTo(channel, content, next, Math.ceilDiv(position, Disk.PAGE_BYTES) * Disk.PAGE_BYTES);
             if (directChannel == null) {
                 directChannel = DirectIo.openChannel(file, WRITE);
