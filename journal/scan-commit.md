@@ -74,3 +74,29 @@ rows in the same run. The sides were swapped for the second run. Cells are the m
 By arithmetic, the first variant would hold a sequential caller to 50 stores a second and slow a recovery, so it was not kept.
 The cost is up to 20 ms before a screen is confirmed, as with many writers; that latency was measured only on the virtual clock.
 Commits below 27 KB are not affected, nor are [full messages](interface-timings.md#rows-over-http-and-bulk-writes). Both runs were stopped before their histories were checked.
+
+## A node at Larkspur's rate
+
+Small commits now go to a [journal](scan-durability.md) of fixed size, which replaced the zero-filling. Four real nodes of one group, with C1
+only, each got 70 writes of 6 scans and 50 reads of 75 ms a second, with a scorer that costs nothing. Each node ran another variant, so all
+variants saw the same messages and the same machine, whose load average was 8 to 45.
+
+A node takes 53 to 87 ms of CPU a second, depending on that load. A read is one wake-up and 3 system calls, and about 480 µs without other
+traffic. A write with its commit is about 730 µs, 6 context switches, 2 hand-offs and 11 system calls: 2 polls, a receive, a send, 3 futex
+calls, 2 writes, a sync and an eventfd write. The kernel has 37% of the samples, Netty 12%, dispatch stubs and the interpreter 12%, collections
+10%, protobuf and its messages 9%, and the storage classes 4%. No Java method has over 0.6%: the cost is cold code, once for each wake-up.
+
+| Variant, by itself | CPU of the node | Evidence | Outcome |
+| --- | --- | --- | --- |
+| The journal, against the earlier format | 76.0 against 76.5 ms/s | Rotated through all four nodes | Kept |
+| `O_DIRECT` for the journal | 77.2 against 76.0 | Rotated | Reverted |
+| No generated `hashCode`, file name formatting or temporary buffer in a commit | 77.3 against 73.4 | One run | Dropped. The rotated runs had it |
+| `-XX:C1MaxInlineSize=100 -XX:C1InlineStackLimit=30` | 74.1 against 77.2 | Rotated | Not tried on other roles or on start-up |
+| C2 with lower thresholds, after 200 s | 50.6 against 57.9 | One run | It had used 4.6 s more CPU in all by then |
+| Sync on the event loop, with no hand-off | 55.0 against 64.3 | One run | Rejected: a slow disk would stop reads and scoring. It bounds the gain of asynchronous I/O |
+| The replica commits 25 times a second | 58.0 against 73.4 | One run | It adds up to 40 ms to every write, whatever its deadline |
+| The writer sends 25 writes a second, with fewer rows in all | 45.6 against 73.4 | One run | The largest gain, and the writer knows the slack |
+
+**Two wrong guesses.** In a C program at the same rate, direct writes took 279 to 291 µs for a commit, against 359 to 387. None of that showed
+on a node. And the first comparisons gave opposite results, because the first node of a group takes up to 10% more CPU than the others.
+Differences below that mean nothing without rotation.
