@@ -65,6 +65,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         return tokenLease;
     }
 
+    @Override
     public boolean hasTokenLease() {
         return tokenLease.isValid();
     }

@@ -1,8 +1,11 @@
 package io.shunt.coordinator;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.shunt.protocol.Peer;
+import io.shunt.protocol.Tokens;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Failure;
@@ -25,6 +28,11 @@ record ClientRequest(Key key, Request message, long arrivalNanos, long deadlineN
 
     long getTimeoutNanos() {
         return deadlineNanos - arrivalNanos;
+    }
+
+    /** Throws {@code UNAUTHENTICATED} if {@code topology} lacks the client's token. */
+    void checkToken(Topology topology) {
+        Tokens.requireGrant(topology, requireNonNull(key.client().getTokenHash()));
     }
 
     void send(ClientMessage.Builder reply) {

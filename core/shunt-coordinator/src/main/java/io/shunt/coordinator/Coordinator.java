@@ -15,6 +15,7 @@ import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.RequestRates;
 import io.shunt.protocol.ScanWriter;
+import io.shunt.protocol.Tokens;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.VersionPinner;
 import io.shunt.protocol.wire.ClientMessage;
@@ -168,10 +169,7 @@ public final class Coordinator implements Component {
                 nowNanos,
                 nowNanos - delayNanos + timeoutNanos);
         try {
-            TokenGrant grant = engine.topology.findGrant(tokenHash);
-            if (grant == null) {
-                throw new ShuntException(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked");
-            }
+            TokenGrant grant = Tokens.requireGrant(engine.topology, tokenHash);
             requestRates.admitRequest(tokenHash, nowNanos);
             if (timeoutNanos < 0 || timeoutNanos > Limits.MAX_DEADLINE.toNanos()) {
                 throw ShuntException.invalidArgument("deadline_ms=%d, expected at most %d"

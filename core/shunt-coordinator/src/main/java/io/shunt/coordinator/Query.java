@@ -217,7 +217,11 @@ abstract sealed class Query permits Screen, Sweep {
                 throw new ShuntException(
                         ErrorCode.NO_RULE_VERSION, "the catalog has no rule version yet; import rules first");
             }
-            step.accept(newPin);
+            getRequests()
+                    .validateWaiting(engine.loop.nanoTime(), request -> request.client.checkToken(newPin.topology()));
+            if (isRunning()) {
+                step.accept(newPin);
+            }
         }));
     }
 

@@ -31,6 +31,7 @@ final class QueryScheduler {
 
     private final Engine engine;
     private final EventLoop loop;
+    private final VersionPinner pinner;
     private final PinRounds pins;
     private final BatchPacer pacer;
     private final List<QueryObserver> observers;
@@ -55,6 +56,7 @@ final class QueryScheduler {
     QueryScheduler(Engine engine, VersionPinner pinner, List<QueryObserver> observers) {
         this.engine = engine;
         this.loop = engine.loop;
+        this.pinner = pinner;
         this.pins = new PinRounds(pinner, loop, this::onPinned);
         this.pacer = new BatchPacer(engine);
         this.observers = observers;
@@ -70,6 +72,10 @@ final class QueryScheduler {
 
     boolean isRunning(ClientRequest.Key key) {
         return requestByKey.containsKey(key);
+    }
+
+    boolean hasTokenLease() {
+        return pinner.hasTokenLease();
     }
 
     int getRunningCount() {

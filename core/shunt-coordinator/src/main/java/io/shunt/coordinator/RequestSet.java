@@ -2,6 +2,8 @@ package io.shunt.coordinator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.Failures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -73,6 +75,17 @@ final class RequestSet<R extends QueryRequest> {
                 action.accept(request);
             }
         }
+    }
+
+    /** Fails each waiting request for which {@code validation} throws {@link ShuntException}, and no other. */
+    void validateWaiting(long nowNanos, Consumer<? super R> validation) {
+        forEachWaiting(request -> {
+            try {
+                validation.accept(request);
+            } catch (ShuntException e) {
+                request.fail(Failures.fromException(e), nowNanos);
+            }
+        });
     }
 
     boolean allWaitingMatch(Predicate<? super R> condition) {

@@ -3,7 +3,6 @@ package io.shunt.coordinator;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.shunt.api.ErrorCode;
-import io.shunt.api.ShuntException;
 import io.shunt.planner.CostModel;
 import io.shunt.planner.NodeModel;
 import io.shunt.protocol.EncodedScan;
@@ -106,13 +105,14 @@ final class Screen extends Query {
 
     private void decodeScans(long nowNanos) {
         decoded = true;
-        validateRequests(nowNanos, request -> decoded &= request.decoder.decodePage(engine.scanParser));
+        requests.validateWaiting(nowNanos, request -> decoded &= request.decoder.decodePage(engine.scanParser));
         if (!decoded) {
             engine.loop.execute(() -> {
                 long laterNanos = engine.loop.nanoTime();
                 runStep(laterNanos, () -> decodeScans(laterNanos));
             });
-        } else if (getPin() != null || (engine.newestRuleVersion != 0 && hasOnlyKnownStations())) {
+        } else if (getPin() != null
+                || (engine.newestRuleVersion != 0 && scheduler.hasTokenLease() && hasOnlyKnownStations())) {
             // Otherwise the pin may refuse a request, which must then have stored nothing.
             acceptInput(nowNanos);
         }
@@ -138,7 +138,10 @@ final class Screen extends Query {
     }
 
     private void acceptInput(long nowNanos) {
-        validateRequests(nowNanos, request -> request.decoder.requireStationsOf(engine.topology));
+        requests.validateWaiting(nowNanos, request -> {
+            request.client.checkToken(engine.topology);
+            request.decoder.requireStationsOf(engine.topology);
+        });
         RowIndex sharedRows = isShared() ? new RowIndex(rows) : null;
         requests.forEachWaiting(request -> addRows(request, sharedRows, nowNanos));
         inputKnown = true;
@@ -164,17 +167,6 @@ final class Screen extends Query {
             }
             request.rows.add(row);
         }
-    }
-
-    /** Fails each request for which {@code validation} throws {@link ShuntException}, and no other. */
-    private void validateRequests(long nowNanos, Consumer<ScreenRequest> validation) {
-        requests.forEachWaiting(request -> {
-            try {
-                validation.accept(request);
-            } catch (ShuntException e) {
-                request.fail(Failures.fromException(e), nowNanos);
-            }
-        });
     }
 
     @Override

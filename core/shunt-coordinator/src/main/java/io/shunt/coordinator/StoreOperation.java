@@ -34,7 +34,7 @@ final class StoreOperation {
         runStep(() -> {
             if (!decoder.decodePage(engine.scanParser)) {
                 engine.loop.execute(this::continueDecoding);
-            } else if (decoder.hasOnlyStationsOf(engine.topology)) {
+            } else if (scheduler.hasTokenLease() && decoder.hasOnlyStationsOf(engine.topology)) {
                 write();
             } else {
                 writeAfterPin();
@@ -50,21 +50,23 @@ final class StoreOperation {
         }
     }
 
-    /** A station that this coordinator does not know may have just been added, which a pin would reveal. */
+    /** A pin reveals a station that has just been added, or a token that has been revoked. */
     private void writeAfterPin() {
         Cancellable pinRequest = scheduler.requestPin(_ -> runStep(this::write));
         engine.loop.schedule(request.deadlineNanos() - engine.loop.nanoTime(), () -> {
             pinRequest.cancel();
             if (!writeStarted) {
-                end(Failures.create(
-                        ErrorCode.CATALOG_UNAVAILABLE,
-                        "a station is unknown, and no majority of the catalog replicas answered in time"));
+                end(
+                        Failures.create(
+                                ErrorCode.CATALOG_UNAVAILABLE,
+                                "cannot verify the token and the stations: no majority of the catalog replicas answered in time"));
             }
         });
     }
 
     private void write() {
         writeStarted = true;
+        request.checkToken(engine.topology);
         decoder.requireStationsOf(engine.topology);
         if (decoder.getScans().isEmpty()) {
             end(null);

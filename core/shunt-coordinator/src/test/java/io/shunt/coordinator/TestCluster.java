@@ -184,6 +184,11 @@ final class TestCluster {
         EventLoop loop = coordinatorNode.getLoop();
         VersionPinner pinner = new VersionPinner() {
             @Override
+            public boolean hasTokenLease() {
+                return true;
+            }
+
+            @Override
             public Cancellable requestPin(long handoverNanos, Consumer<Pin> onPinned) {
                 return loop.schedule(1_000_000, () -> {
                     pinRoundCount++;

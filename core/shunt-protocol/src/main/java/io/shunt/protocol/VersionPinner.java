@@ -20,4 +20,7 @@ public interface VersionPinner {
      * @param hasSweepBefore tests whether a running sweep uses a version below the given one
      */
     default void setSweepMonitor(LongPredicate hasSweepBefore) {}
+
+    /** Returns {@link TokenLease#isValid}. Without a lease, a request must store nothing before its pin. */
+    boolean hasTokenLease();
 }
