@@ -2,6 +2,7 @@
 # docs/operations.md describes every field.
 format: 1
 tls: true
+shared_names: [shunt.example]
 retention_s: 3600
 scorers:
   - {name: risk, stand_in_cost_us: 0}

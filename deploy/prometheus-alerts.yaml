@@ -79,6 +79,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has found damaged scan files since its start. Check its disk."
 
+      - alert: ShuntCertificateExpiring
+        expr: min by (certificate) (shunt_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "A {{ $labels.certificate }} certificate expires in {{ $value | humanizeDuration }}. See Renewal in security.md."
+
       - alert: ShuntInternalErrors
         expr: >
           increase(shunt_event_loop_errors_total[10m]) > 0

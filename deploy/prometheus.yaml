@@ -1,4 +1,6 @@
 # One scrape of any coordinator returns every node's metrics. Point the target at a name that resolves to all of them.
+# The cluster file must list that name in shared_names, so that the coordinators' certificates have it.
+# The token comes from: shunt token create prometheus --role monitor
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -15,4 +17,4 @@ scrape_configs:
     authorization:
       credentials_file: /etc/prometheus/shunt-token
     static_configs:
-      - targets: ["coordinator.example.com:8701"]
+      - targets: ["shunt.example:7443"]

@@ -36,9 +36,11 @@ final class Lineages {
                         .setVersionFloor(version == 0 ? 0 : version + SAFETY_MARGIN));
     }
 
-    static VersionInfo.Builder assignNextVersion(VersionInfo.Builder info, long headVersion, ClusterState topology) {
+    static VersionInfo.Builder createNextVersionInfo(long headVersion, ClusterState topology) {
         long skippedCount = Math.max(0, topology.getLineage().getVersionFloor() - headVersion);
-        return info.setVersion(headVersion + skippedCount + 1).setSkippedVersionCount(skippedCount);
+        return VersionInfo.newBuilder()
+                .setVersion(headVersion + skippedCount + 1)
+                .setSkippedVersionCount(skippedCount);
     }
 
     /**
@@ -50,7 +52,7 @@ final class Lineages {
         if (highestVersion <= head.getVersion()) {
             return;
         }
-        VersionInfo.Builder info = assignNextVersion(VersionInfo.newBuilder(), head.getVersion(), command.getTopology())
+        VersionInfo.Builder info = createNextVersionInfo(head.getVersion(), command.getTopology())
                 .setAuthor(RECOVERY_AUTHOR)
                 .setComment("The rules of version %d. Later changes, up to version %d, were lost."
                         .formatted(head.getVersion(), highestVersion))

@@ -29,7 +29,7 @@ record RecentTopologyChanges(List<TopologyChangeRecord> records) {
             if (change.getEpoch() <= baseEpoch) {
                 return;
             }
-            if (change.getSubject().equals(subject)) {
+            if (change.getSubjectsList().contains(subject)) {
                 throw new ShuntException(
                         ErrorCode.VERSION_CONFLICT,
                         "base_epoch=%d, but %s changed in epoch %d".formatted(baseEpoch, subject, change.getEpoch()));

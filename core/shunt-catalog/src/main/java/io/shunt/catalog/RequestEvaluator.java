@@ -19,6 +19,7 @@ import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TopologyChangeRecord;
 import io.shunt.protocol.wire.VersionList;
+import java.util.List;
 
 /** Evaluates a request against one state. It runs on the background executor, and changes nothing. */
 final class RequestEvaluator {
@@ -65,10 +66,7 @@ final class RequestEvaluator {
     private Decision changeRules(CatalogState state, Request request) {
         StoredVersion original = state.findVersion(request.getKey());
         if (original == null || state.restoring()) {
-            CatalogCommand.Builder command = RuleChanges.createCommand(state, table, request, clock.wallTimeMillis());
-            Lineages.assignNextVersion(
-                    command.getVersionsBuilder(0).getInfoBuilder(), state.headVersion(), state.topology());
-            return append(state, request, command);
+            return append(state, request, RuleChanges.createCommand(state, table, request, clock.wallTimeMillis()));
         }
         long version = original.getInfo().getVersion();
         if (!original.getRequestHash().equals(request.getContentHash())) {
@@ -87,8 +85,8 @@ final class RequestEvaluator {
             throw ShuntException.invalidArgument(
                     "base_epoch=%d, expected at most %d".formatted(request.getBaseEpoch(), epoch));
         }
-        String subject = TopologyChanges.describeSubject(request.getHeader());
-        state.recentChanges().checkUnchangedSince(request.getBaseEpoch(), subject);
+        List<String> subjects = TopologyChanges.listSubjects(request.getHeader());
+        subjects.forEach(subject -> state.recentChanges().checkUnchangedSince(request.getBaseEpoch(), subject));
         ClusterState topology = TopologyChanges.apply(state.topology(), request.getHeader());
         return append(
                 state,
@@ -98,7 +96,7 @@ final class RequestEvaluator {
                         .setTopologyChange(TopologyChangeRecord.newBuilder()
                                 .setRequestId(request.getId())
                                 .setEpoch(topology.getEpoch())
-                                .setSubject(subject)));
+                                .addAllSubjects(subjects)));
     }
 
     private Decision restoreBackupPage(CatalogState state, Request request) {

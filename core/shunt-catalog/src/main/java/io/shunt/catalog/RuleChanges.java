@@ -14,7 +14,6 @@ import io.shunt.protocol.wire.CompiledDelta;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.RuleRecord;
 import io.shunt.protocol.wire.StoredVersion;
-import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.rules.CompiledRules;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -83,8 +82,7 @@ final class RuleChanges {
         ByteString encodedDelta = delta.toByteString();
         ByteString contentHash = ContentHashes.extend(state.getContentHash(head), encodedDelta);
         StoredVersion version = StoredVersion.newBuilder()
-                .setInfo(VersionInfo.newBuilder()
-                        .setVersion(head + 1)
+                .setInfo(Lineages.createNextVersionInfo(head, state.topology())
                         .setAuthor(request.getAuthor())
                         .setComment(options.getComment())
                         .setCreatedAtMillis(wallTimeMillis)

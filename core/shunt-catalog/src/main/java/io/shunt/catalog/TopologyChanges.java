@@ -1,6 +1,7 @@
 package io.shunt.catalog;
 
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.Tokens;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
@@ -10,11 +11,11 @@ import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.SetDraining;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Applies an operator's request to the topology. A refusal is a {@link ShuntException}. */
 final class TopologyChanges {
@@ -37,7 +38,10 @@ final class TopologyChanges {
         TopologyChanges changes = new TopologyChanges(current);
         switch (request.getKindCase()) {
             case ADD_MEMBER -> changes.addMember(request.getAddMember());
-            case SET_DRAINING -> changes.setDraining(request.getSetDraining());
+            case SET_DRAINING ->
+                listNodeIds(request.getSetDraining())
+                        .forEach(id ->
+                                changes.setDraining(id, request.getSetDraining().getDraining()));
             case REMOVE_MEMBER -> changes.removeMember(request.getRemoveMember());
             case REPLACE_MEMBER -> changes.replaceMember(request.getReplaceMember());
             case CREATE_TOKEN -> changes.createToken(request.getCreateToken());
@@ -47,17 +51,23 @@ final class TopologyChanges {
         return changes.topology.build();
     }
 
-    /** Names the member or token that {@code request} changes. The catalog stores this text and compares it. */
-    static String describeSubject(CatalogRequest request) {
+    /** Names the members or the token that {@code request} changes. The catalog stores these texts and compares them. */
+    static List<String> listSubjects(CatalogRequest request) {
         return switch (request.getKindCase()) {
-            case ADD_MEMBER -> "member " + request.getAddMember().getId();
-            case SET_DRAINING -> "member " + request.getSetDraining().getNodeId();
-            case REMOVE_MEMBER -> "member " + request.getRemoveMember();
-            case REPLACE_MEMBER -> "member " + request.getReplaceMember().getId();
-            case CREATE_TOKEN -> "token " + request.getCreateToken().getName();
-            case REVOKE_TOKEN -> "token " + request.getRevokeToken();
+            case ADD_MEMBER -> List.of("member " + request.getAddMember().getId());
+            case SET_DRAINING ->
+                listNodeIds(request.getSetDraining()).map(id -> "member " + id).toList();
+            case REMOVE_MEMBER -> List.of("member " + request.getRemoveMember());
+            case REPLACE_MEMBER ->
+                List.of("member " + request.getReplaceMember().getId());
+            case CREATE_TOKEN -> List.of("token " + request.getCreateToken().getName());
+            case REVOKE_TOKEN -> List.of("token " + request.getRevokeToken());
             default -> throw new IllegalArgumentException("kind=" + request.getKindCase());
         };
+    }
+
+    private static Stream<String> listNodeIds(SetDraining request) {
+        return Stream.concat(Stream.of(request.getNodeId()), request.getAdditionalNodeIdsList().stream());
     }
 
     private void addMember(Member member) {
@@ -87,13 +97,13 @@ final class TopologyChanges {
         topology.clearGroups().addAllGroups(groups);
     }
 
-    private void setDraining(SetDraining request) {
-        Member.Builder member = topology.getMembersBuilder(getMemberIndex(request.getNodeId()));
+    private void setDraining(String nodeId, boolean isDraining) {
+        Member.Builder member = topology.getMembersBuilder(getMemberIndex(nodeId));
         check(
                 member.getRole() != NodeRole.CATALOG,
                 "id='%s' is a catalog replica, which does not drain",
                 member.getId());
-        member.setDraining(request.getDraining());
+        member.setDraining(isDraining);
     }
 
     private void removeMember(String nodeId) {
@@ -129,11 +139,8 @@ final class TopologyChanges {
         check(hashBytes == TOKEN_HASH_BYTES, "token_hash has %d bytes, expected %d", hashBytes, TOKEN_HASH_BYTES);
         List<TokenRole> roles = grant.getRolesList();
         check(
-                !roles.isEmpty()
-                        && Set.copyOf(roles).size() == roles.size()
-                        && EnumSet.of(TokenRole.CONTROLLER, TokenRole.ANALYST, TokenRole.OPERATOR)
-                                .containsAll(roles),
-                "roles=%s, expected one or more of controller, analyst and operator",
+                !roles.isEmpty() && Set.copyOf(roles).size() == roles.size() && Tokens.ROLES.containsAll(roles),
+                "roles=%s, expected one or more of controller, analyst, operator and monitor",
                 roles);
         check(topology.getTokensCount() < MAX_TOKEN_COUNT, "the cluster has the limit of %d tokens", MAX_TOKEN_COUNT);
         for (TokenGrant other : topology.getTokensList()) {

@@ -158,6 +158,20 @@ class TopologyChangeTest {
     }
 
     @Test
+    void drainsSeveralNodesInOneEpoch() {
+        CatalogRequest.Builder request = createDrain("intake-0");
+        request.getSetDrainingBuilder().addAdditionalNodeIds("intake-1");
+
+        assertThat(change(request)).isEqualTo(2);
+
+        assertThat(cluster.pin("coordinator-1").topology().getState().getMembersList())
+                .filteredOn(Member::getDraining)
+                .map(Member::getId)
+                .containsExactly("intake-0", "intake-1");
+        cluster.assertRefused(createDrain("intake-1").setBaseEpoch(1).build(), ErrorCode.VERSION_CONFLICT, "intake-1");
+    }
+
+    @Test
     void createsListsAndRevokesTokens() {
         TokenGrant grant = createGrant("belt", TokenRole.CONTROLLER);
         change(CatalogRequest.newBuilder().setCreateToken(grant));

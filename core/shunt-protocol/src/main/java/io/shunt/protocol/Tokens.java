@@ -4,11 +4,16 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.TokenGrant;
+import io.shunt.protocol.wire.TokenRole;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
 
 /** Bearer tokens. The cluster stores only their hashes. */
 public final class Tokens {
+    public static final List<TokenRole> ROLES =
+            List.of(TokenRole.CONTROLLER, TokenRole.ANALYST, TokenRole.OPERATOR, TokenRole.MONITOR);
+
     private static final int TOKEN_BYTES = 32;
 
     private Tokens() {}

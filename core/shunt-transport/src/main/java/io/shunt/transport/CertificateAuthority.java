@@ -32,6 +32,11 @@ import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.crypto.params.ECDomainParameters;
+import org.bouncycastle.crypto.params.ECPrivateKeyParameters;
+import org.bouncycastle.crypto.params.ECPublicKeyParameters;
+import org.bouncycastle.crypto.util.PrivateKeyFactory;
+import org.bouncycastle.crypto.util.SubjectPublicKeyInfoFactory;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -48,6 +53,8 @@ public final class CertificateAuthority {
     private static final String KEY_NAME = "ca.key";
     private static final Duration CA_VALIDITY = Duration.ofDays(3_650);
     private static final Duration NODE_VALIDITY = Duration.ofDays(825);
+
+    private static final Duration RENEWAL_WINDOW = Duration.ofDays(90);
 
     /** Certificates are backdated by this much, so that a host with a slow clock accepts them. */
     private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(1);
@@ -81,28 +88,44 @@ public final class CertificateAuthority {
         return authority;
     }
 
+    /** Returns whether {@code nodeId} has a certificate for exactly {@code hosts} that is not due for renewal. */
+    public boolean hasCurrentCertificate(String nodeId, List<String> hosts) throws IOException {
+        checkNodeId(nodeId);
+        Path file = TlsFiles.locate(directory, nodeId).certificate();
+        if (!Files.exists(file)) {
+            return false;
+        }
+        X509CertificateHolder certificate = readPem(file, X509CertificateHolder.class);
+        return certificate.isValidOn(Date.from(Instant.now().plus(RENEWAL_WINDOW)))
+                && encodeHosts(hosts)
+                        .equals(GeneralNames.fromExtensions(
+                                certificate.getExtensions(), Extension.subjectAlternativeName));
+    }
+
     /**
-     * Writes a new key and certificate for {@code nodeId}, and replaces any earlier ones.
+     * Writes a certificate for {@code nodeId}. It keeps an existing key, so that {@link #revoke} also revokes every
+     * certificate that this one replaces.
      *
      * @param hosts the DNS names and IP addresses by which clients reach the node
      */
     public TlsFiles issue(String nodeId, List<String> hosts) throws IOException {
         checkNodeId(nodeId);
-        KeyPair nodeKeys = generateKeys();
+        TlsFiles files = TlsFiles.locate(directory, nodeId);
+        if (!Files.exists(files.privateKey()) && !Files.exists(files.certificate())) {
+            writeKey(files.privateKey(), generateKeys().getPrivate());
+        }
+        PublicKey publicKey = readPublicKey(files);
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         X509v3CertificateBuilder certificate = startCertificate(
-                        new X500Principal(TlsContexts.formatSubject(nodeId)), nodeKeys.getPublic(), NODE_VALIDITY)
+                        new X500Principal(TlsContexts.formatSubject(nodeId)), publicKey, NODE_VALIDITY)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
         if (!hosts.isEmpty()) {
-            GeneralName[] names =
-                    hosts.stream().map(CertificateAuthority::encodeHost).toArray(GeneralName[]::new);
-            certificate.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+            certificate.addExtension(Extension.subjectAlternativeName, false, encodeHosts(hosts));
         }
-        TlsFiles files = TlsFiles.locate(directory, nodeId);
-        writeKey(files.privateKey(), nodeKeys.getPrivate());
-        writeSigned(files.certificate(), certificate, nodeKeys.getPublic());
+
+        writeSigned(files.certificate(), certificate, publicKey);
         return files;
     }
 
@@ -116,8 +139,8 @@ public final class CertificateAuthority {
         Path revocationFile = files.getRevocationFile();
         String revoked = Files.exists(revocationFile) ? Files.readString(revocationFile) : "";
         writePublicFile(revocationFile, revoked + Files.readString(files.certificate()));
-        Files.delete(files.certificate());
         Files.deleteIfExists(files.privateKey());
+        Files.delete(files.certificate());
         DurableFiles.sync(directory);
         return revocationFile;
     }
@@ -130,6 +153,25 @@ public final class CertificateAuthority {
         if (nodeId.equalsIgnoreCase("ca")) {
             throw new IllegalArgumentException("nodeId=\"" + nodeId + "\" is reserved for the certificate authority");
         }
+    }
+
+    /** The operator may have deleted the certificate to renew it, or moved the private key to its node. */
+    private static PublicKey readPublicKey(TlsFiles files) throws IOException {
+        var converter = new JcaPEMKeyConverter();
+        if (Files.exists(files.certificate())) {
+            return converter.getPublicKey(
+                    readPem(files.certificate(), X509CertificateHolder.class).getSubjectPublicKeyInfo());
+        }
+        var privateKey =
+                (ECPrivateKeyParameters) PrivateKeyFactory.createKey(readPem(files.privateKey(), PrivateKeyInfo.class));
+        ECDomainParameters curve = privateKey.getParameters();
+        return converter.getPublicKey(SubjectPublicKeyInfoFactory.createSubjectPublicKeyInfo(
+                new ECPublicKeyParameters(curve.getG().multiply(privateKey.getD()), curve)));
+    }
+
+    private static GeneralNames encodeHosts(List<String> hosts) {
+        return new GeneralNames(
+                hosts.stream().map(CertificateAuthority::encodeHost).toArray(GeneralName[]::new));
     }
 
     private static GeneralName encodeHost(String host) {

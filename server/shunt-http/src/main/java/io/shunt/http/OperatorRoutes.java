@@ -134,7 +134,7 @@ final class OperatorRoutes {
                 case "name" -> name = input.readText();
                 case "roles" ->
                     roles = input.readList(
-                            3, _ -> readConstant(input, TokenRole.CONTROLLER, TokenRole.ANALYST, TokenRole.OPERATOR));
+                            Tokens.ROLES.size(), _ -> readConstant(input, Tokens.ROLES.toArray(TokenRole[]::new)));
                 default -> throw input.createUnknownFieldError();
             }
         }

@@ -7,11 +7,13 @@ import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.MemberConfig;
 import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.Tokens;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.transport.CertificateAuthority;
-import io.shunt.transport.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Generates the secrets of a cluster. */
 final class Secrets {
@@ -27,17 +29,19 @@ final class Secrets {
         return Files.readString(file).strip();
     }
 
-    /** Creates the cluster secret and, with TLS, the authority and each member's certificate, unless they exist. */
+    /** Creates the cluster secret and, with TLS, the authority and each member's certificate, unless they are current. */
     static void createMissing(ClusterFile file) throws IOException {
         readOrCreateToken(file.getClusterSecretFile());
         if (file.config().tls()) {
             CertificateAuthority authority = CertificateAuthority.openOrCreate(file.getSecretsDirectory());
             for (MemberConfig member : file.config().members()) {
-                if (!Files.exists(
-                        TlsFiles.locate(file.getSecretsDirectory(), member.id()).certificate())) {
-                    authority.issue(
-                            member.id(),
-                            member.listAddresses().map(Address::host).distinct().toList());
+                Stream<String> sharedNames =
+                        member.role() == NodeRole.COORDINATOR ? file.config().sharedNames().stream() : Stream.empty();
+                List<String> hosts = Stream.concat(member.listAddresses().map(Address::host), sharedNames)
+                        .distinct()
+                        .toList();
+                if (!authority.hasCurrentCertificate(member.id(), hosts)) {
+                    authority.issue(member.id(), hosts);
                 }
             }
         }

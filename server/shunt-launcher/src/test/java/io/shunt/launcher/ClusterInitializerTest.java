@@ -7,9 +7,14 @@ import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.GroupConfig;
 import io.shunt.node.config.TokenConfig;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.PublicKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,10 +90,48 @@ class ClusterInitializerTest {
     }
 
     @Test
+    void reissuesCertificateForSharedNameOnTheSameKey() throws Exception {
+        Path path = Files.writeString(directory.resolve("cluster.yaml"), FILE);
+        ClusterInitializer.initialize(path, null);
+        X509Certificate coordinatorCertificate = readCertificate("front");
+        X509Certificate workerCertificate = readCertificate("intake-0");
+
+        ClusterInitializer.initialize(
+                Files.writeString(path, "shared_names: [shunt.example]\n", StandardOpenOption.APPEND), null);
+
+        assertThat(readCertificate("front").getSubjectAlternativeNames())
+                .map(name -> name.get(1).toString())
+                .containsExactly("a.example", "shunt.example");
+        assertThat(readCertificate("front").getPublicKey()).isEqualTo(coordinatorCertificate.getPublicKey());
+        assertThat(readCertificate("intake-0")).isEqualTo(workerCertificate);
+    }
+
+    /** Revocation compares keys, so it also covers the certificate that was deleted. */
+    @Test
+    void keepsKeyThroughRenewalUntilRevocation() throws Exception {
+        ClusterFile file =
+                ClusterInitializer.initialize(Files.writeString(directory.resolve("cluster.yaml"), FILE), null);
+        PublicKey firstKey = readCertificate("front").getPublicKey();
+
+        Files.delete(directory.resolve("secrets/front.pem"));
+        ClusterInitializer.initialize(file.path(), null);
+        assertThat(readCertificate("front").getPublicKey()).isEqualTo(firstKey);
+
+        ClusterInitializer.revokeCertificate(file, "front");
+        assertThat(readCertificate("front").getPublicKey()).isNotEqualTo(firstKey);
+    }
+
+    @Test
     void leavesFileUnchangedWhenItCannotAppend() throws IOException {
         Path path = Files.writeString(directory.resolve("cluster.yaml"), FILE + "tokens: []\n");
 
         assertThatThrownBy(() -> ClusterInitializer.initialize(path, null)).hasMessageContaining("cannot append");
         assertThat(path).hasContent(FILE + "tokens: []\n");
+    }
+
+    private X509Certificate readCertificate(String nodeId) throws Exception {
+        try (InputStream input = Files.newInputStream(directory.resolve("secrets/" + nodeId + ".pem"))) {
+            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+        }
     }
 }

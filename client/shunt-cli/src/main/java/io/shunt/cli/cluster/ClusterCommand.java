@@ -27,11 +27,12 @@ import picocli.CommandLine.Spec;
 /** {@code shunt cluster}. */
 @Command(
         name = "cluster",
-        description = "Runs a cluster on this machine, or prepares the file of a production cluster.")
+        subcommands = RestartCommand.class,
+        description = "Runs a cluster on this machine, or prepares and restarts a production cluster.")
 public final class ClusterCommand {
     static final Duration READY_TIMEOUT = Duration.ofMinutes(10);
     /** An invalid JVM flag, cluster file or data directory ends a node within this time. */
-    private static final Duration LAUNCH_TIMEOUT = Duration.ofSeconds(2);
+    static final Duration LAUNCH_TIMEOUT = Duration.ofSeconds(2);
 
     @Spec
     private CommandSpec spec;
@@ -115,7 +116,7 @@ public final class ClusterCommand {
             name = "init",
             description = {
                 "Validates a cluster file and creates what it lacks: the replica groups and the first token, which it appends to the file, and the secrets and certificates, which it writes to the directory secrets beside the file.",
-                "Run it again after adding a member, to issue that member's certificate."
+                "Run it again to issue the certificates of new members, and to renew those whose names changed or that expire within 90 days."
             })
     void initializeFile(
             @Parameters(paramLabel = "FILE") Path path,
@@ -146,7 +147,7 @@ public final class ClusterCommand {
                     Path path)
             throws IOException {
         Path revocationFile = ClusterInitializer.revokeCertificate(ClusterFile.read(path), nodeId);
-        getOut().printf("Copy %s to every machine, then restart the nodes one at a time%n", revocationFile);
+        getOut().printf("Copy %s beside the ca.pem of every node and client%n", revocationFile);
     }
 
     private static Quorums parseQuorums(String text) {

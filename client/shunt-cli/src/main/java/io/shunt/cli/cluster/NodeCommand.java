@@ -1,6 +1,7 @@
 package io.shunt.cli.cluster;
 
 import io.shunt.cli.ConnectionOptions;
+import io.shunt.cli.query.StatusCommand;
 import io.shunt.client.ShuntClient;
 import io.shunt.launcher.LocalCluster;
 import io.shunt.launcher.NodeCommandLine;
@@ -12,6 +13,8 @@ import io.shunt.node.server.NodeOptions;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.NodeStatus;
+import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.SetDraining;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -124,8 +127,18 @@ public final class NodeCommand {
                 "Gives a dead node's id to a machine at a new address, which starts on an empty disk and catches up.",
                 "With --dir, it erases the stopped node's data and starts it on new ports."
             })
-    void replaceNode(@Parameters(paramLabel = "NODE") String nodeId, @Mixin MemberOptions options)
+    void replaceNode(
+            @Parameters(paramLabel = "NODE") String nodeId,
+            @Mixin MemberOptions options,
+            @Option(
+                            names = "--allow-data-loss",
+                            description =
+                                    "Replaces an intake node although it may have the only copy of a confirmed scan.")
+                    boolean allowsDataLoss)
             throws IOException, InterruptedException {
+        if (!allowsDataLoss) {
+            checkOtherCopies(options.connection, nodeId);
+        }
         Path directory = options.connection.getDirectory();
         MemberChange replacement = member -> changeMembers(
                 options.connection,
@@ -177,6 +190,28 @@ public final class NodeCommand {
         if (directory != null) {
             try (LocalCluster cluster = ClusterCommand.openCluster(directory)) {
                 cluster.remove(nodeId);
+            }
+        }
+    }
+
+    /** Throws unless the ready peers of {@code nodeId} intersect every write quorum of its replica groups. */
+    private static void checkOtherCopies(ConnectionOptions connection, String nodeId) throws IOException {
+        try (ShuntClient client = connection.createClient()) {
+            List<String> readyPeerIds = StatusCommand.readStatus(client).getNodesList().stream()
+                    .filter(RestartPlanner::isReady)
+                    .map(NodeStatus::getId)
+                    .filter(id -> !id.equals(nodeId))
+                    .toList();
+            for (ReplicaGroup group : client.discover(TIMEOUT).join().getGroupsList()) {
+                long readyCount = group.getReplicasList().stream()
+                        .filter(readyPeerIds::contains)
+                        .count();
+                int neededCount = group.getReplicasCount() - group.getWriteQuorum() + 1;
+                if (group.getReplicasList().contains(nodeId) && readyCount < neededCount) {
+                    throw new IllegalArgumentException(
+                            "%d other replicas of group %d are ready, and %d are needed to hold every confirmed scan; start them, or pass --allow-data-loss"
+                                    .formatted(readyCount, group.getId(), neededCount));
+                }
             }
         }
     }

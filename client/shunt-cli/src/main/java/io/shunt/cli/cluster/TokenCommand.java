@@ -32,7 +32,8 @@ public final class TokenCommand {
     enum Role {
         CONTROLLER,
         ANALYST,
-        OPERATOR
+        OPERATOR,
+        MONITOR
     }
 
     @Command(
@@ -45,7 +46,8 @@ public final class TokenCommand {
                             required = true,
                             split = ",",
                             paramLabel = "ROLE",
-                            description = "controller (queries and scans), analyst (rules) or operator (cluster).")
+                            description =
+                                    "controller (queries and scans), analyst (rules), operator (cluster) or monitor (reads metrics, status and traces).")
                     List<Role> roles,
             @Mixin ConnectionOptions connection)
             throws IOException {

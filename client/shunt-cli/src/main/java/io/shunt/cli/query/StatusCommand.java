@@ -50,12 +50,10 @@ public final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        AdminRequest request = AdminRequest.newBuilder()
-                .setStatus(StatusRequest.getDefaultInstance())
-                .build();
+
         FleetStatus status;
         try (ShuntClient client = connection.createClient()) {
-            status = client.callAdmin(request, TIMEOUT).join().getStatus();
+            status = readStatus(client);
         }
         spec.commandLine()
                 .getOut()
@@ -65,6 +63,11 @@ public final class StatusCommand implements Callable<Integer> {
                                 : formatStatus(status, listsAll || status.getNodesCount() <= MAX_LISTED_NODE_COUNT)
                                         .stripTrailing());
         return 0;
+    }
+
+    public static FleetStatus readStatus(ShuntClient client) {
+        var request = AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance());
+        return client.callAdmin(request.build(), TIMEOUT).join().getStatus();
     }
 
     static String formatStatus(FleetStatus status, boolean listsHealthyNodes) {
@@ -99,6 +102,7 @@ public final class StatusCommand implements Callable<Integer> {
                                 nodes.stream()
                                         .mapToLong(NodeStatus::getRepairedRowCount)
                                         .sum()));
+        summary.addRow("Builds:", formatBuilds(nodes));
         summary.addRow("Last 2 minutes:", formatQueryCounts(status.getIntervalsList()));
 
         List<NodeStatus> listedNodes = nodes.stream()
@@ -106,7 +110,7 @@ public final class StatusCommand implements Callable<Integer> {
                         || node.getHealth() != Health.READY
                         || !describeProblems(node, status).isEmpty())
                 .toList();
-        TextTable table = new TextTable("NODE", "ROLE", "RACK", "HEALTH", "VERSION", "CPU", "DETAIL");
+        TextTable table = new TextTable("NODE", "ROLE", "RACK", "HEALTH", "VERSION", "CPU", "BUILD", "DETAIL");
         for (NodeStatus node : listedNodes) {
             table.addRow(
                     node.getId(),
@@ -117,9 +121,19 @@ public final class StatusCommand implements Callable<Integer> {
                     node.getHealth() == Health.UNREACHABLE
                             ? ""
                             : String.format(Locale.ROOT, "%.2f", node.getCpuCores()),
+                    node.getBuild(),
                     describeProblems(node, status));
         }
         return summary.format() + (listedNodes.isEmpty() ? "" : "\n" + table.format());
+    }
+
+    private static String formatBuilds(List<NodeStatus> nodes) {
+        Map<String, Long> countByBuild = nodes.stream()
+                .filter(node -> !node.getBuild().isEmpty())
+                .collect(Collectors.groupingBy(NodeStatus::getBuild, TreeMap::new, Collectors.counting()));
+        return countByBuild.entrySet().stream()
+                .map(count -> count.getValue() + " on " + count.getKey())
+                .collect(Collectors.joining(", "));
     }
 
     private static String formatQueryCounts(List<QueryInterval> intervals) {

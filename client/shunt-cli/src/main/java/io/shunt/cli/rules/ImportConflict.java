@@ -2,6 +2,7 @@ package io.shunt.cli.rules;
 
 import io.shunt.api.Rule;
 import io.shunt.api.RuleSet;
+import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.protocol.wire.VersionList;
 import io.shunt.rules.RuleDiff;
@@ -35,9 +36,10 @@ record ImportConflict(List<String> ruleIds, String source, boolean isOwn) {
     static List<ImportConflict> findAll(Catalog catalog, RuleSet active, RuleFile file, RuleDiff diff) {
         long fileVersion = Objects.requireNonNullElse(file.version(), 0L);
         boolean isBaseKnown = fileVersion >= 1 && fileVersion <= active.version();
-        long baseVersion = isBaseKnown ? fileVersion : 1;
+
         VersionList history = catalog.getHistory(active.version() + 1, Catalog.MAX_HISTORY_PAGE_SIZE);
         List<VersionInfo> versions = history.getVersionsList();
+        long baseVersion = findNearestVersion(versions, isBaseKnown ? fileVersion : 1);
         Set<String> unattributedIds = new HashSet<>(listChangedIds(diff));
         List<ImportConflict> conflicts = new ArrayList<>();
         List<Rule> after = active.rules();
@@ -76,6 +78,17 @@ record ImportConflict(List<String> ruleIds, String source, boolean isOwn) {
                 .collect(Collectors.joining(", "));
         int unlistedCount = ruleIds.size() - MAX_LISTED_ID_COUNT;
         return source + " changed " + listedIds + (unlistedCount > 0 ? " and " + unlistedCount + " more" : "");
+    }
+
+    /** Returns {@code version} or, if a recovery skipped it, the version before the gap, or else the first version. */
+    private static long findNearestVersion(List<VersionInfo> versions, long version) {
+        for (VersionInfo info : versions) {
+            long previousVersion = CatalogCodec.getPreviousVersion(info);
+            if (previousVersion < version && version < info.getVersion()) {
+                return previousVersion > 0 ? previousVersion : info.getVersion();
+            }
+        }
+        return version;
     }
 
     private static String describeVersions(List<VersionInfo> newestFirst) {

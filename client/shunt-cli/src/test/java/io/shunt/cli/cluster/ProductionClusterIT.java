@@ -13,10 +13,13 @@ import io.shunt.cli.TestCluster;
 import io.shunt.client.ShuntClient;
 import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.fault.FaultSettings;
+import io.shunt.protocol.wire.AdminRequest;
+import io.shunt.protocol.wire.MetricsRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -93,6 +96,31 @@ class ProductionClusterIT {
                             ShuntException.class,
                             refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.UNAUTHENTICATED));
         }
+    }
+
+    @Test
+    void reportsExpiryOfEachNodesCertificates() {
+        var request =
+                AdminRequest.newBuilder().setMetrics(MetricsRequest.newBuilder().setAllNodes(true));
+
+        TestCluster.waitUntilAsserted(() -> assertThat(CLUSTER.getClient()
+                        .callAdmin(request.build(), TestCluster.TIMEOUT)
+                        .join()
+                        .getMetrics()
+                        .getNodesList())
+                .hasSize(4)
+                .allSatisfy(node -> assertThat(node.getValuesList())
+                        .filteredOn(metric -> metric.getName().startsWith("certificate_expiry_timestamp_seconds{"))
+                        .map(metric ->
+                                Math.round((metric.getValue() - Instant.now().getEpochSecond()) / 86_400))
+                        .containsExactlyInAnyOrder(3_650L, 825L)));
+    }
+
+    @Test
+    void refusesToRestartOrReplaceNodeWithoutRedundancy() {
+        assertThat(CLUSTER.run("cluster", "restart").errors())
+                .contains("catalog-0 (the catalog's majority)", "--allow-outage");
+        assertThat(CLUSTER.run("node", "replace", "intake-0").errors()).contains("--allow-data-loss");
     }
 
     @Test

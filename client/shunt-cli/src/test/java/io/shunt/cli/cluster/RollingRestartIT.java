@@ -6,6 +6,7 @@ import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.cli.TestCluster;
 import io.shunt.decisionlog.DecisionLog;
+import io.shunt.launcher.ProcessFile;
 import io.shunt.node.config.ClusterSpec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 class RollingRestartIT {
     @RegisterExtension
@@ -29,20 +31,45 @@ class RollingRestartIT {
             new TestCluster(new ClusterSpec().setNodeCounts(3, 1, 1, 2, 3), TestCluster.WITHOUT_FAULTS);
 
     @Test
-    void answersEveryQueryWhileEachNodeRestartsInTurn() throws Exception {
+    void restartCommandRestartsEveryNodeUnderTrafficAndKeepsOperatorsDrain() throws Exception {
         CheckedTraffic.publishRule(CLUSTER.getClient());
+        List<Long> previousPids = listPids();
+        CLUSTER.run("node", "drain", "intake-2");
+
         try (var traffic = new CheckedTraffic(CLUSTER.getClient(), List.of("intake-0", "intake-1", "intake-2"))) {
-            for (String nodeId : CLUSTER.getDirectory().getNodeIds()) {
-                traffic.awaitRound();
-                assertThat(CLUSTER.run("cluster", "stop", nodeId).exitCode()).isZero();
-                assertThat(CLUSTER.getDirectory().getLogFile(nodeId))
-                        .content()
-                        .contains("\"Draining\"", "\"Stopped\"")
-                        .doesNotContain("still running", "Cannot write segment");
-                traffic.awaitRound();
-                CLUSTER.start(nodeId);
-            }
+            traffic.awaitRound();
+            assertThat(CLUSTER.run("cluster", "restart", "--pause=0").errors()).isEmpty();
         }
+
+        for (String nodeId : CLUSTER.getDirectory().getNodeIds()) {
+            assertThat(CLUSTER.getDirectory().getLogFile(nodeId))
+                    .content()
+                    .contains("\"Draining\"", "\"Stopped\"")
+                    .doesNotContain("still running", "Cannot write segment");
+        }
+        assertThat(listPids()).doesNotContainAnyElementsOf(previousPids);
+        TestCluster.waitUntilAsserted(() -> assertThat(CLUSTER.run("status").output())
+                .containsPattern("intake-2 .* draining")
+                .contains("9 ready, 1 draining")
+                .containsPattern("Builds: +10 on \\S+\\+\\p{XDigit}{8}\n"));
+        CLUSTER.run("node", "drain", "intake-2", "--undo");
+    }
+
+    @Test
+    void restartCommandStopsAndUndoesDrainIfOperatorsCommandRestartsNothing(@TempDir Path directory) {
+        Path calls = directory.resolve("calls");
+        String command = "--command=echo $SHUNT_NODE $SHUNT_HOST >> " + calls;
+
+        assertThat(CLUSTER.run("cluster", "restart", "rule-0", "--timeout=1", command)
+                        .errors())
+                .contains("rule-0 has not restarted");
+        assertThat(CLUSTER.run("cluster", "restart", "rule-0", "--command=exit 7")
+                        .errors())
+                .contains("status 7 for rule-0");
+
+        assertThat(calls).hasContent("rule-0 127.0.0.1");
+        TestCluster.waitUntilAsserted(
+                () -> assertThat(CLUSTER.run("status").output()).contains("10 ready"));
     }
 
     @Test
@@ -65,7 +92,8 @@ class RollingRestartIT {
             try {
                 for (int restartCount = 0; restartCount < 4; restartCount++) {
                     String nodeId = coordinatorIds.get(restartCount % 2);
-                    CLUSTER.getProcesses().stop(List.of(nodeId));
+                    assertThat(CLUSTER.run("cluster", "stop", nodeId).exitCode())
+                            .isZero();
                     CLUSTER.start(nodeId);
                 }
             } finally {
@@ -95,5 +123,11 @@ class RollingRestartIT {
             }
         }
         return parcels;
+    }
+
+    private static List<Long> listPids() throws IOException {
+        return ProcessFile.read(CLUSTER.getDirectory().getProcessFile()).processes().stream()
+                .map(ProcessFile.Entry::pid)
+                .toList();
     }
 }

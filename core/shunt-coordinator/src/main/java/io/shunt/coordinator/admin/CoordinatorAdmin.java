@@ -25,6 +25,7 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -140,10 +141,12 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
     }
 
     private void checkAdmission(AdminRequest request, TokenGrant grant) {
-        // Any token may read metrics, so that a scraper does not need the right to change the cluster.
-        if (!request.hasMetrics() && !grant.getRolesList().contains(TokenRole.OPERATOR)) {
+
+        if (!request.hasMetrics()
+                && Collections.disjoint(grant.getRolesList(), List.of(TokenRole.OPERATOR, TokenRole.MONITOR))) {
             throw new ShuntException(
-                    ErrorCode.PERMISSION_DENIED, "token name=" + grant.getName() + " lacks role=operator");
+                    ErrorCode.PERMISSION_DENIED,
+                    "token name=" + grant.getName() + " lacks role=operator or role=monitor");
         }
         if (waitingRequestCount == MAX_WAITING_REQUEST_COUNT) {
             throw new ShuntException(

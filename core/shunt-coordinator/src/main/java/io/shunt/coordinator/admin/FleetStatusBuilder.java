@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the nodes' reports into a {@link FleetStatus}. It keeps the previous reports, from which it derives rates. */
@@ -28,8 +30,9 @@ final class FleetStatusBuilder {
     private static final String RECOVERING_GROUPS = "storage_recovering_groups";
     private static final String REPAIRED_ROWS = "storage_repaired_rows_total";
 
-    /** The metrics that a status needs from each node. */
-    static final List<String> METRIC_NAMES = List.of(
+    private static final Pattern BUILD_INFO = Pattern.compile("build_info\\{build=\"(.*)\"}");
+
+    private static final List<String> METRIC_NAMES = List.of(
             RULE_VERSION, UTILIZATION, CATALOG_LEADER, CPU_SECONDS, BACKLOG_SECONDS, RECOVERING_GROUPS, REPAIRED_ROWS);
 
     private static final double SLOW_THRESHOLD_MS = 50;
@@ -40,6 +43,11 @@ final class FleetStatusBuilder {
 
     /** What each coordinator has reported, so that the history does not shrink when one stops or restarts. */
     private final Map<IntervalKey, QueryInterval> intervals = new HashMap<>();
+
+    /** Returns whether a status needs this metric from each node. */
+    static boolean isStatusMetric(String name) {
+        return METRIC_NAMES.contains(name) || BUILD_INFO.matcher(name).matches();
+    }
 
     FleetStatus buildStatus(
             String coordinator, long wallTimeMillis, Topology topology, Map<String, Reply> replyByNode) {
@@ -93,6 +101,10 @@ final class FleetStatusBuilder {
                 .setRepairedRowCount((long) findMetric(report, REPAIRED_ROWS).orElse(0));
         node.setLoad(Math.min(1, findMetric(report, UTILIZATION).orElse(node.getCpuCores())));
         findMetric(report, RULE_VERSION).ifPresent(version -> node.setRuleVersion((long) version));
+        report.getMetricsList().stream()
+                .map(metric -> BUILD_INFO.matcher(metric.getName()))
+                .filter(Matcher::matches)
+                .forEach(match -> node.setBuild(match.group(1)));
         return node.setHealth(classifyHealth(member, node)).build();
     }
 

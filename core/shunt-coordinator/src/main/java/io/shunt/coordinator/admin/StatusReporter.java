@@ -78,7 +78,7 @@ public final class StatusReporter implements Component {
                 .setUptimeMillis(NANOSECONDS.toMillis(context.loop().nanoTime() - startNanos));
         if (!request.hasTraces()) {
             context.metrics().takeSnapshot().forEach((name, value) -> {
-                if (request.hasMetrics() || FleetStatusBuilder.METRIC_NAMES.contains(name)) {
+                if (request.hasMetrics() || FleetStatusBuilder.isStatusMetric(name)) {
                     report.addMetrics(Metric.newBuilder().setName(name).setValue(value));
                 }
             });

@@ -140,6 +140,19 @@ class CoordinatorAdminTest {
     }
 
     @Test
+    void givesMonitorStatusTracesAndMetrics() {
+        startCluster(0);
+        TokenGrant monitor = TokenGrant.newBuilder().addRoles(TokenRole.MONITOR).build();
+
+        var responses = Stream.of(STATUS, TRACES, OWN_METRICS)
+                .map(request -> submit(request, monitor, Duration.ofSeconds(5)))
+                .toList();
+        scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(responses).allSatisfy(response -> assertThat(response).isCompleted());
+    }
+
+    @Test
     void givesOtherRolesMetricsOnly() {
         startCluster(0);
         TokenGrant controller = TokenGrant.newBuilder()

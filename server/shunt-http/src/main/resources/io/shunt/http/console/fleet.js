@@ -59,6 +59,7 @@ function describeNode(node) {
     ['CPU', `${formatNumber(node.cpu_cores)} cores`],
     ['Backlog', formatMillis(node.backlog_ms)],
     ['Round trip', formatMillis(node.round_trip_ms)],
+    ['Build', node.build],
     ['Uptime', `${formatCount(node.uptime_millis / 1000)} s`],
     ['Groups in repair', isIntake ? node.recovering_group_count : null],
     ['Repaired rows', isIntake ? formatCount(node.repaired_row_count) : null],

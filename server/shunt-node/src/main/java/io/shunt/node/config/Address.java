@@ -21,6 +21,10 @@ public record Address(String host, int port) {
         return new Address(matcher.group(1), Integer.parseInt(matcher.group(2)));
     }
 
+    static boolean isHost(String text) {
+        return FORMAT.matcher(text + ":1").matches();
+    }
+
     boolean isLoopback() {
         return LOOPBACK.matcher(host).matches();
     }

@@ -11,11 +11,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The content of a cluster file. Construction validates it and throws {@link IllegalArgumentException}.
  *
  * @param tls whether every connection uses TLS, which any address outside loopback requires
+ * @param sharedNames further host names in the certificate of every coordinator, such as that of a load balancer
  * @param decisionLogMib the size of each coordinator's decision log; 0 turns it off
  * @param joinCostUs the stand-in cost of the join for each row
  * @param tuning overrides of the policy's parameters
@@ -24,6 +26,7 @@ import java.util.stream.Collectors;
 public record ClusterConfig(
         int format,
         boolean tls,
+        List<String> sharedNames,
         double retentionS,
         int decisionLogMib,
 
@@ -48,6 +51,9 @@ public record ClusterConfig(
         Validation.checkDistinct("scorer", scorers.stream().map(ScorerConfig::name));
         Validation.checkDistinct("token", tokens.stream().map(TokenConfig::name));
         var _ = new CoordinatorSettings(policy, tuning);
+        sharedNames.forEach(name -> Validation.check(
+                Address.isHost(name),
+                () -> "shared_names has \"" + name + "\", expected a host name or IP address without a port"));
         validateMembers(members, tls);
         validateGroups(replicaGroups, members);
     }
@@ -56,6 +62,7 @@ public record ClusterConfig(
         Validation.checkDistinct("member", members.stream().map(MemberConfig::id));
         Validation.checkDistinct("address", members.stream().flatMap(MemberConfig::listAddresses));
         members.stream()
+                .flatMap(member -> Stream.of(member, member.withListenAddresses()))
                 .flatMap(MemberConfig::listAddresses)
                 .forEach(address -> Validation.check(
                         tls || address.isLoopback(),
@@ -106,6 +113,7 @@ public record ClusterConfig(
         return new ClusterConfig(
                 format,
                 tls,
+                sharedNames,
                 retentionS,
                 decisionLogMib,
                 scorers,

@@ -101,6 +101,7 @@ public final class ClusterSpec {
         return new ClusterConfig(
                 ClusterConfig.FORMAT,
                 tls,
+                List.of(),
                 ClusterConfig.DEFAULT_RETENTION.toMillis() / 1e3,
                 ClusterConfig.DEFAULT_DECISION_LOG_MIB,
                 scorers,

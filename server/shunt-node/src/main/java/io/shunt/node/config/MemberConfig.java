@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node.
  *
- * @param address where the node listens for other nodes
- * @param clientAddress where a coordinator listens for the Java client
- * @param httpAddress where a coordinator serves the HTTP API
+ * @param address where other nodes reach the node
+ * @param clientAddress where the Java client reaches a coordinator
+ * @param httpAddress where HTTP callers reach a coordinator
+ * @param listen the addresses that the node binds, where they differ from those three
  * @param cores the CPU that a worker plans for; null for all of its machine's processors
  */
 public record MemberConfig(
@@ -25,7 +26,14 @@ public record MemberConfig(
         Address address,
         @Nullable Address clientAddress,
         @Nullable Address httpAddress,
+        @Nullable Listen listen,
         @Nullable Double cores) {
+    /** Each absent address is the advertised one. */
+    public record Listen(
+            @Nullable Address address,
+            @Nullable Address clientAddress,
+            @Nullable Address httpAddress) {}
+
     /** The roles that a node can have. */
     public static final List<NodeRole> ROLES =
             List.of(NodeRole.CATALOG, NodeRole.INTAKE, NodeRole.RULE, NodeRole.MIXED, NodeRole.COORDINATOR);
@@ -42,6 +50,9 @@ public record MemberConfig(
                 (clientAddress != null) == isCoordinator && (httpAddress != null) == isCoordinator,
                 () -> id + ": a coordinator needs client_address and http_address, and no other role may have them");
         Validation.check(
+                isCoordinator || listen == null || (listen.clientAddress() == null && listen.httpAddress() == null),
+                () -> id + ": only a coordinator may have listen.client_address and listen.http_address");
+        Validation.check(
                 cores == null || (cores > 0 && cores <= 1_024),
                 () -> "cores=" + cores + ", expected above 0 and at most 1024");
     }
@@ -50,13 +61,28 @@ public record MemberConfig(
     public static MemberConfig create(
             String id, NodeRole role, int rack, @Nullable Double cores, Supplier<Address> addresses) {
         return role == NodeRole.COORDINATOR
-                ? new MemberConfig(id, role, rack, addresses.get(), addresses.get(), addresses.get(), cores)
-                : new MemberConfig(id, role, rack, addresses.get(), null, null, cores);
+                ? new MemberConfig(id, role, rack, addresses.get(), addresses.get(), addresses.get(), null, cores)
+                : new MemberConfig(id, role, rack, addresses.get(), null, null, null, cores);
     }
 
     /** Returns the role as files and node ids spell it. */
     public static String formatRole(NodeRole role) {
         return role.name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns this member with the addresses that it binds in place of the advertised ones. */
+    public MemberConfig withListenAddresses() {
+        return listen == null
+                ? this
+                : new MemberConfig(
+                        id,
+                        role,
+                        rack,
+                        listen.address() == null ? address : listen.address(),
+                        listen.clientAddress() == null ? clientAddress : listen.clientAddress(),
+                        listen.httpAddress() == null ? httpAddress : listen.httpAddress(),
+                        null,
+                        cores);
     }
 
     public Stream<Address> listAddresses() {

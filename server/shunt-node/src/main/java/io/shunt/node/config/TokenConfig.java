@@ -13,7 +13,8 @@ import java.util.List;
  * @param sha256 the hash of the token in hexadecimal
  */
 public record TokenConfig(String name, String sha256, List<TokenRole> roles) {
-    public static final List<TokenRole> ALL_ROLES =
+    /** An operator has every permission of a monitor. */
+    private static final List<TokenRole> ADMIN_ROLES =
             List.of(TokenRole.CONTROLLER, TokenRole.ANALYST, TokenRole.OPERATOR);
 
     public TokenConfig {
@@ -22,8 +23,8 @@ public record TokenConfig(String name, String sha256, List<TokenRole> roles) {
                 sha256 != null && sha256.matches("[0-9a-fA-F]{64}"),
                 () -> "sha256 of token " + name + " must be 64 hexadecimal digits");
         Validation.check(
-                !roles.isEmpty() && ALL_ROLES.containsAll(roles),
-                () -> "roles of token " + name + " must list one or more of controller, analyst and operator");
+                !roles.isEmpty() && Tokens.ROLES.containsAll(roles),
+                () -> "roles of token " + name + " must list one or more of controller, analyst, operator and monitor");
     }
 
     public static TokenConfig fromToken(String name, String token, List<TokenRole> roles) {
@@ -32,7 +33,7 @@ public record TokenConfig(String name, String sha256, List<TokenRole> roles) {
     }
 
     public static TokenConfig createAdmin(String token) {
-        return fromToken("admin", token, ALL_ROLES);
+        return fromToken("admin", token, ADMIN_ROLES);
     }
 
     public TokenGrant toGrant() {

@@ -3,7 +3,6 @@ package io.shunt.node.server;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.shunt.catalog.CatalogClient;
 import io.shunt.coordinator.Coordinator;
 import io.shunt.coordinator.admin.CoordinatorAdmin;
@@ -23,7 +22,6 @@ import io.shunt.transport.NettyNetwork;
 import io.shunt.transport.NodeCredentials;
 import io.shunt.transport.TlsFiles;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,7 +59,7 @@ final class NodeServer implements AutoCloseable {
                 faults == null ? FaultDecorators.NONE : FaultDecorators.create(faults::getSettings);
         assembly = EventLoops.call(loop, () -> new NodeAssembly(clusterFile, context, resources, decorators));
 
-        registerProcessMetrics();
+        ProcessMetrics.registerGauges(metrics, credentials.tls());
         Optional<CoordinatorBackend> httpBackend = EventLoops.call(loop, () -> {
             Optional<CoordinatorBackend> backend = assembly.findComponent(Coordinator.class)
                     .map(coordinator -> assembly.add(new CoordinatorBackend(
@@ -72,15 +70,16 @@ final class NodeServer implements AutoCloseable {
             assembly.start();
             return backend;
         });
-        network.listenForNodes(member.address().toString());
+        MemberConfig local = member.withListenAddresses();
+        network.listenForNodes(local.address().toString());
         if (httpBackend.isPresent()) {
-            Address httpAddress = requireNonNull(member.httpAddress());
+            Address httpAddress = requireNonNull(local.httpAddress());
             httpServer = HttpServer.start(
                     new InetSocketAddress(httpAddress.host(), httpAddress.port()),
                     credentials.tls(),
                     httpBackend.get(),
                     metrics);
-            network.listenForClients(String.valueOf(member.clientAddress()), getTokenLease()::isTokenKnown);
+            network.listenForClients(String.valueOf(local.clientAddress()), getTokenLease()::isTokenKnown);
         }
     }
 
@@ -100,22 +99,6 @@ final class NodeServer implements AutoCloseable {
         var faults = new FaultInjector(config, member, loop);
         new FaultChannel(faultFile).serve(faults::applySettings, () -> EventLoops.call(loop, metrics::takeSnapshot));
         return faults;
-    }
-
-    private void registerProcessMetrics() {
-        var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-        metrics.registerGauge("process_cpu_seconds_total", () -> system.getProcessCpuTime() / 1e9);
-        metrics.registerGauge(
-                "jvm_heap_used_bytes",
-                () -> Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory());
-        metrics.registerGauge(
-                "jvm_compilation_seconds_total",
-                () -> ManagementFactory.getCompilationMXBean().getTotalCompilationTime() / 1e3);
-        ManagementFactory.getGarbageCollectorMXBeans().forEach(collector -> {
-            String label = "{collector=\"" + collector.getName() + "\"}";
-            metrics.registerGauge("jvm_gc_collections_total" + label, collector::getCollectionCount);
-            metrics.registerGauge("jvm_gc_seconds_total" + label, () -> collector.getCollectionTime() / 1e3);
-        });
     }
 
     /** Returns {@link StatusFile#READY}, or what the node waits for. */

@@ -96,6 +96,7 @@ final class WarmUpCluster implements AutoCloseable {
                 new Address("127.0.0.1", network.listenForNodes(ANY_PORT)),
                 isCoordinator ? new Address("127.0.0.1", network.listenForClients(ANY_PORT, tokenHash::equals)) : null,
                 member.httpAddress(),
+                null,
                 1.0);
     }
 

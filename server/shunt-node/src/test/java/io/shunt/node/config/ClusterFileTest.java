@@ -57,10 +57,13 @@ class ClusterFileTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+            format: 1       | ~format: 1\nshared_names: ["a:443"]~ | shared_names has "a:443"
             format: 1       | format: 2             | format=2, expected format=1
             cores: 0.5      | cpus: 0.5             | members[2].cpus: unknown field
             cores: 0.5      | cores: 0              | members[2]: cores=0.0
             cores: 0.5      | cores: many           | members[2].cores
+            cores: 0.5      | listen: {address: "0.0.0.0:1"} | 0.0.0.0:1 is outside loopback
+            cores: 0.5      | listen: {http_address: "127.0.0.1:1"} | only a coordinator may have
             cores: 0.5      | rack: 2               | Duplicate
             id: rule-0      | id: ../rule-0         | members[2]: id="../rule-0"
             id: rule-0      | id: intake-0          | member "intake-0" appears twice

@@ -1,0 +1,105 @@
+package io.shunt.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.node.config.Address;
+import io.shunt.node.config.ClusterSpec;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.FleetStatus;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeStatus;
+import io.shunt.protocol.wire.ReplicaGroup;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RestartPlannerTest {
+    private final FleetStatus.Builder status = FleetStatus.newBuilder().setCatalogLeader("catalog-0");
+    private List<ReplicaGroup> groups;
+
+    @Test
+    void restarts805NodesInOneBatchForEachRackWithTheLeaderLast() {
+        createFleet(new ClusterSpec().setNodeCounts(400, 300, 50, 50, 5).setRackCount(20), 0.6);
+
+        List<List<String>> batches = planBatches();
+
+        assertThat(batches).hasSize(20);
+        assertThat(batches.stream().flatMap(List::stream)).hasSize(805).doesNotHaveDuplicates();
+        assertThat(batches.getLast()).contains("catalog-0");
+    }
+
+    @Test
+    void keepsQuorumsWithinOneRack() {
+        createFleet(new ClusterSpec().setNodeCounts(18, 8, 0, 2, 5).setRackCount(1), 0);
+
+        for (List<String> batch : planBatches()) {
+            groups.forEach(group -> assertThat(batch)
+                    .filteredOn(group.getReplicasList()::contains)
+                    .hasSizeLessThan(2));
+            assertThat(batch).filteredOn(id -> id.startsWith("catalog")).hasSizeLessThan(2);
+            assertThat(batch).filteredOn(id -> id.startsWith("coordinator")).hasSizeLessThan(2);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.1, 5", "0.7, 2", "0.95, 1"})
+    void restartsFewerWorkersUnderLoad(double load, int expectedCount) {
+        createFleet(new ClusterSpec().setNodeCounts(4, 20, 0, 2, 3).setRackCount(1), load);
+
+        assertThat(planBatches().getFirst())
+                .filteredOn(id -> id.startsWith("rule"))
+                .hasSize(expectedCount);
+    }
+
+    @Test
+    void countsNodesThatAreAlreadyUnavailable() {
+        createFleet(new ClusterSpec().setNodeCounts(4, 2, 0, 2, 3), 0);
+        getNode("intake-0").setHealth(NodeStatus.Health.UNREACHABLE);
+        getNode("catalog-1").setUnreadyReason("catching up");
+        getNode("rule-0").setHealth(NodeStatus.Health.DRAINING);
+
+        RestartPlanner planner = createPlanner();
+
+        assertThat(planner.findOutage("intake-1")).hasValue("the quorum of replica group 0");
+        assertThat(planner.findOutage("catalog-2")).hasValue("the catalog's majority");
+        assertThat(planner.findOutage("rule-1")).hasValue("the last rule or mixed worker");
+        assertThat(List.of("intake-0", "catalog-1", "rule-0", "coordinator-0"))
+                .allMatch(id -> planner.findOutage(id).isEmpty());
+        assertThat(planBatches()).contains(List.of("intake-1"), List.of("catalog-2"), List.of("rule-1"));
+    }
+
+    private void createFleet(ClusterSpec spec, double load) {
+        var port = new AtomicInteger();
+        ClusterState topology = spec.createConfig("token", _ -> new Address("127.0.0.1", port.incrementAndGet()))
+                .toClusterState();
+        groups = topology.getGroupsList();
+        for (Member member : topology.getMembersList()) {
+            status.addNodesBuilder()
+                    .setId(member.getId())
+                    .setRole(member.getRole())
+                    .setRack(member.getRack())
+                    .setHealth(NodeStatus.Health.READY)
+                    .setLoad(load);
+        }
+    }
+
+    private NodeStatus.Builder getNode(String nodeId) {
+        return status.getNodesBuilderList().stream()
+                .filter(node -> node.getId().equals(nodeId))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private RestartPlanner createPlanner() {
+        return new RestartPlanner(status.build(), groups, 0.25);
+    }
+
+    private List<List<String>> planBatches() {
+        return createPlanner()
+                .planBatches(
+                        status.getNodesList().stream().map(NodeStatus::getId).collect(Collectors.toSet()));
+    }
+}
