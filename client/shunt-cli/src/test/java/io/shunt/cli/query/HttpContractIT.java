@@ -102,6 +102,27 @@ class HttpContractIT {
     }
 
     @Test
+    void matchesWrittenCodesAndNameVariantsInScreensAndFilters() {
+        String party = "\"party\": \"OOO Nora\", \"except_party\": \"Nora Berg\"";
+        changeRules("\"upsert\": [{\"id\": \"nora\", \"action\": \"inspect\", " + party + "}]")
+                .assertSuccess();
+        Outcome outcome = screen(
+                formatScan(40, "code", ", \"hs_code\": \"HS ５07-10\", \"origin\": \"N/A\", \"destination\": \"XK\"")
+                        .replace("Z\"", "+0000\""),
+                formatScan(40, "name", ", \"shipper\": \"N\\u043era OOO\""),
+                formatScan(40, "exempt", ", \"shipper\": \"NORA BERG\""));
+        changeRules("\"delete\": [\"nora\"]").assertSuccess();
+
+        assertThat(listValues(outcome.assertSuccess(), "rows", "verdict")).containsExactly("block", "inspect", "clear");
+        assertThat(listValues(
+                        sweep(40, ", \"include\": \"all\", \"where\": {" + party + "}")
+                                .assertSuccess(),
+                        "rows",
+                        "id"))
+                .containsExactly("name");
+    }
+
+    @Test
     void sweepsAHalfOpenRangeWithFilters() {
         String scans = String.join(
                 ",",
