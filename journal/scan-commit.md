@@ -98,5 +98,5 @@ calls, 2 writes, a sync and an eventfd write. The kernel has 37% of the samples,
 | The writer sends 25 writes a second, with fewer rows in all | 45.6 against 73.4 | One run | The largest gain, and the writer knows the slack |
 
 **Two wrong guesses.** In a C program at the same rate, direct writes took 279 to 291 µs for a commit, against 359 to 387. None of that showed
-on a node. And the first comparisons gave opposite results, because the first node of a group takes up to 10% more CPU than the others.
-Differences below that mean nothing without rotation.
+on a node. And the first comparisons gave opposite results, because the first node of a group takes 5% more CPU than the last on average.
+Small differences mean nothing without rotation.
