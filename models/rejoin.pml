@@ -1,18 +1,34 @@
 /*
- * Raft with replicas that restart on an old or empty disk (RejoinGuard).
+ * Raft with replicas that restart on an old or empty disk (RejoinGuard), and with witnesses (QuorumGate, CatalogWitness).
  *
  * A log is its last term, its length, and whether it has one tracked change. Replication copies a whole log. A candidate
  * keeps the votes and a leader the acknowledgements of a replica that has since lost them, which also stands for messages
  * in flight. At most a minority of disks is behind at a time; a disk stops counting when its replica has caught up.
  *
+ * An election or a commit needs every replica, or a majority of replicas and then a majority of the W witnesses.
+ * W=0 stands for witnesses that grant every request and supply no floor: the other two floors must be safe without them.
+ *
  * Safety (P2): a term has one leader, and every leader after the change was committed has it.
+ * Availability (P7): every majority of disks that are not behind has a log that each witness accepts.
  *
  * Variants that must fail:
- *   STOCK           a restarted replica takes part at once
- *   NO_TERM_FLOOR   the floor has only the log position
- *   UNFENCED_CHECK  the floor comes from enough peers to intersect every majority, with no marker (needs N=5)
- *   WITNESS         the real protocol, asserting that no leader is elected after all replicas have restarted together
+ *   STOCK           a restarted replica takes part at once (needs W=0)
+ *   NO_TERM_FLOOR   the floor has only the log position (needs W=0)
+ *   UNFENCED_CHECK  the floor comes from enough peers to intersect every majority, with no marker (needs W=0 and N=5)
+ *   LATE_STORE      a majority of replicas commits, and the witnesses learn of it afterwards
+ *   EARLY_STORE     the witnesses store a position before a majority of replicas holds it
+ *   UNFENCED_VOTES  a majority of replicas elects a leader without the witnesses
+ *   UNFENCED_STORE  a witness stores the position of a leader of an earlier term
+ *   WITNESSES_ALONE a floor from the witnesses needs no terms of a majority of replicas
+ *   RECOVERS        the real protocol, asserting that no majority catches up after all replicas have restarted together,
+ *                   apart from those in the bit mask DEAD
  */
+#ifndef W
+#define W 1
+#endif
+#ifndef DEAD
+#define DEAD 0
+#endif
 #ifndef N
 #define N 3
 #endif
@@ -36,6 +52,23 @@
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define POSITION(term, length) ((term) * 32 + (length))
 
+/* A set of nodes has a bit for each replica, followed by a bit for each witness. */
+#define REPLICAS (BIT(N) - 1)
+#define HAS_MAJORITY(m) (COUNT((m) & REPLICAS) >= MAJORITY)
+#define HAS_WITNESSES(m) (COUNT((m) >> N) > W / 2)
+#define IS_QUORUM(m) (((m) & REPLICAS) == REPLICAS || (HAS_MAJORITY(m) && (W == 0 || HAS_WITNESSES(m))))
+#ifdef LATE_STORE
+#define COMMITS(m) HAS_MAJORITY(m)
+#else
+#define COMMITS(m) IS_QUORUM(m)
+#endif
+#ifdef UNFENCED_VOTES
+#define ELECTS(m) HAS_MAJORITY(m)
+#else
+#define ELECTS(m) IS_QUORUM(m)
+#endif
+#define IS_RUNNING(r) (!all_restarted || !(DEAD & BIT(r)))
+
 typedef Disk {
     byte term;
     byte vote; /* 1 + the index of the candidate, or 0 */
@@ -43,15 +76,23 @@ typedef Disk {
     bool has_change
 }
 
-mtype = { FOLLOWER, CANDIDATE, LEADER, CHECKING, CATCHING_UP, CURRENT };
+mtype = { FOLLOWER, CANDIDATE, LEADER, CHECKING, CATCHING_UP, CURRENT, PEERS, MARKER, WITNESSES };
 
 Disk disk[N];
 mtype role[N] = FOLLOWER;
 byte votes[N];
 byte change_acks[N]; /* of a leader: who acknowledged an entry of its term at or after the change */
+#if W > 0
+byte change_last[N]; /* of a leader: POSITION of the first such entry */
+byte witness_term[W] = 1;
+byte witness_last[W] = POSITION(1, 1);
+#define SET_CHANGE_LAST(r, last) change_last[r] = last
+#else
+#define SET_CHANGE_LAST(r, last) skip
+#endif
 
 mtype phase[N] = CURRENT;
-bool floor_from_marker[N]; /* chosen at the restart, because the source that loses the race has no effect */
+mtype floor_source[N] = PEERS; /* chosen at the restart, because the source that loses the race has no effect */
 byte heard[N];
 byte floor_term[N];
 byte floor_last[N];
@@ -65,7 +106,9 @@ byte restart_count;
 byte terms_with_leader = BIT(1);
 bool change_proposed;
 byte change_commit_term;
+byte term_without_change; /* the highest term whose leader was elected without the change */
 bool all_restarted;
+byte recovered;
 hidden byte k;
 
 #ifdef NO_TERM_FLOOR
@@ -78,7 +121,7 @@ hidden byte k;
 #define ACCEPTS_LEADER(r, term) (phase[r] != CHECKING && (term) >= FLOOR_TERM(r))
 
 inline step_down(r) {
-    role[r] = FOLLOWER; votes[r] = 0; change_acks[r] = 0
+    role[r] = FOLLOWER; votes[r] = 0; change_acks[r] = 0; SET_CHANGE_LAST(r, 0)
 }
 
 inline observe_term(r, new_term) {
@@ -95,26 +138,47 @@ inline campaign(c) {
     votes[c] = BIT(c)
 }
 
+inline count_vote(c, voter) {
+    votes[c] = votes[c] | BIT(voter);
+    if
+    :: ELECTS(votes[c]) ->
+        assert((terms_with_leader & BIT(disk[c].term)) == 0);
+        assert(change_commit_term == 0 || disk[c].term < change_commit_term || disk[c].has_change);
+        terms_with_leader = terms_with_leader | BIT(disk[c].term);
+        term_without_change = (disk[c].has_change -> term_without_change : MAX(term_without_change, disk[c].term));
+        role[c] = LEADER;
+        votes[c] = 0;
+        disk[c].last = POSITION(disk[c].term, disk[c].last % 32 + 1);
+        change_acks[c] = (disk[c].has_change && change_commit_term == 0 -> BIT(c) : 0);
+        SET_CHANGE_LAST(c, (change_acks[c] -> disk[c].last : 0))
+    :: else
+    fi
+}
+
 inline request_vote(c, v) {
     observe_term(v, disk[c].term);
     if
     :: (disk[v].vote == 0 || disk[v].vote == c + 1) && disk[c].last >= disk[v].last ->
         disk[v].vote = c + 1;
-        votes[c] = votes[c] | BIT(v)
+        count_vote(c, v)
     :: else
-    fi;
+    fi
+}
+
+inline count_change_ack(l, sender) {
+    change_acks[l] = change_acks[l] | BIT(sender);
     if
-    :: COUNT(votes[c]) >= MAJORITY ->
-        assert((terms_with_leader & BIT(disk[c].term)) == 0);
-        assert(change_commit_term == 0 || disk[c].term < change_commit_term || disk[c].has_change);
-#ifdef WITNESS
-        assert(!all_restarted);
-#endif
-        terms_with_leader = terms_with_leader | BIT(disk[c].term);
-        role[c] = LEADER;
-        votes[c] = 0;
-        disk[c].last = POSITION(disk[c].term, disk[c].last % 32 + 1);
-        change_acks[c] = (disk[c].has_change -> BIT(c) : 0)
+    :: COMMITS(change_acks[l]) ->
+        assert(term_without_change <= disk[l].term);
+        change_commit_term = disk[l].term; change_acks[l] = 0; SET_CHANGE_LAST(l, 0)
+    :: else
+    fi
+}
+
+inline count_marker_ack(r, sender) {
+    marker_acks[r] = (marker_committed[r] -> 0 : marker_acks[r] | BIT(sender));
+    if
+    :: COMMITS(marker_acks[r]) -> marker_committed[r] = true; marker_acks[r] = 0
     :: else
     fi
 }
@@ -124,6 +188,10 @@ inline check_caught_up(r) {
     :: phase[r] == CATCHING_UP && marker_committed[r] && has_marker[r] ->
         phase[r] = CURRENT;
         behind = behind & ~BIT(r);
+#ifdef RECOVERS
+        recovered = (all_restarted -> recovered | BIT(r) : 0);
+        assert(COUNT(recovered) < MAJORITY);
+#endif
         floor_last[r] = 0; marker[r] = 0; marker_acks[r] = 0; marker_committed[r] = false; has_marker[r] = false
     :: else
     fi
@@ -135,24 +203,14 @@ inline replicate(l, f) {
     disk[f].last = disk[l].last;
     disk[f].has_change = disk[l].has_change;
     if
-    :: disk[l].has_change && change_commit_term == 0 ->
-        change_acks[l] = change_acks[l] | BIT(f);
-        change_commit_term = (COUNT(change_acks[l]) >= MAJORITY -> disk[l].term : 0);
-        change_acks[l] = (change_commit_term == 0 -> change_acks[l] : 0)
+    :: disk[l].has_change && change_commit_term == 0 -> count_change_ack(l, f)
     :: else
     fi;
     for (k : 0 .. N - 1) {
         if
         :: marker[k] != 0 && marker[k] / 32 == disk[l].term ->
             has_marker[k] = has_marker[k] || k == f;
-            if
-            :: !marker_committed[k] -> marker_acks[k] = marker_acks[k] | BIT(f)
-            :: else
-            fi;
-            if
-            :: COUNT(marker_acks[k]) >= MAJORITY -> marker_committed[k] = true; marker_acks[k] = 0
-            :: else
-            fi
+            count_marker_ack(k, f)
         :: else
         fi;
         check_caught_up(k)
@@ -165,7 +223,7 @@ inline restart(r) {
 #ifndef STOCK
     phase[r] = CHECKING;
 #endif
-    floor_from_marker[r] = false; heard[r] = BIT(r); floor_term[r] = 0; floor_last[r] = 0;
+    floor_source[r] = PEERS; heard[r] = BIT(r); floor_term[r] = 0; floor_last[r] = 0;
     marker[r] = 0; marker_acks[r] = 0; marker_committed[r] = false; has_marker[r] = false
 }
 
@@ -176,8 +234,8 @@ inline roll_back(r, old_term) {
     disk[r].has_change = false
 }
 
-/* With N=5, a replica whose floor comes from log ends never catches up, and keeps that floor. */
-#define MAY_PROPOSE_MARKER(r) (N == 3 || floor_from_marker[r])
+/* With N=5, a replica whose floor comes from no marker never catches up, and keeps that floor. */
+#define MAY_PROPOSE_MARKER(r) (N == 3 || floor_source[r] == MARKER)
 
 #ifdef UNFENCED_CHECK
 #define ENOUGH_HEARD (N - MAJORITY + 2)
@@ -185,15 +243,74 @@ inline roll_back(r, old_term) {
 #define ENOUGH_HEARD N
 #endif
 
+#ifdef WITNESSES_ALONE
+#define NEEDS_LOG_END(r) (floor_source[r] == PEERS)
+#else
+#define NEEDS_LOG_END(r) (floor_source[r] == PEERS || (floor_source[r] == WITNESSES && !HAS_MAJORITY(heard[r])))
+#endif
+
 inline read_log_end(r, p) {
     heard[r] = heard[r] | BIT(p);
     floor_term[r] = MAX(floor_term[r], disk[p].term);
-    floor_last[r] = MAX(floor_last[r], disk[p].last);
+    floor_last[r] = (floor_source[r] == PEERS -> MAX(floor_last[r], disk[p].last) : 0);
     if
     :: COUNT(heard[r]) >= ENOUGH_HEARD -> phase[r] = CATCHING_UP; heard[r] = 0
     :: else
     fi
 }
+
+#if W > 0
+#ifdef EARLY_STORE
+#define AWAITS_WITNESS(m, w) ((m) != 0 && !((m) & BIT(N + w)))
+#else
+#define AWAITS_WITNESS(m, w) (HAS_MAJORITY(m) && !((m) & BIT(N + w)))
+#endif
+#ifdef UNFENCED_STORE
+#define STORES(w, last) true
+#else
+#define STORES(w, last) ((last) / 32 >= witness_term[w])
+#endif
+
+inline store_position(w, last) {
+    witness_term[w] = MAX(witness_term[w], last / 32);
+    witness_last[w] = MAX(witness_last[w], last)
+}
+
+#define LACKS(r, w) (r < N && !(behind & BIT(r)) && disk[r % N].last < witness_last[w] -> 1 : 0)
+
+/* The requests to witness w for the election, the change, the marker and the floor of replica i. */
+proctype Witness(byte i, w) {
+end:
+    do
+    :: d_step {
+        AWAITS_WITNESS(votes[i], w) && disk[i].term > witness_term[w] && disk[i].last >= witness_last[w] ->
+        witness_term[w] = disk[i].term; count_vote(i, N + w)
+    }
+    :: d_step {
+        change_commit_term == 0 && AWAITS_WITNESS(change_acks[i], w) && STORES(w, change_last[i]) ->
+        store_position(w, change_last[i]); count_change_ack(i, N + w)
+    }
+    :: d_step {
+        AWAITS_WITNESS(marker_acks[i], w) && STORES(w, marker[i]) ->
+        store_position(w, marker[i]); count_marker_ack(i, N + w); check_caught_up(i)
+    }
+    :: d_step {
+        phase[i] == CHECKING && floor_source[i] == WITNESSES && !NEEDS_LOG_END(i) && !(heard[i] & BIT(N + w)) ->
+        heard[i] = heard[i] | BIT(N + w);
+        floor_term[i] = MAX(floor_term[i], witness_term[w]);
+        floor_last[i] = MAX(floor_last[i], witness_last[w]);
+        if
+        :: HAS_WITNESSES(heard[i]) -> phase[i] = CATCHING_UP; heard[i] = 0; floor_source[i] = PEERS
+        :: else
+        fi
+    }
+    :: d_step {
+        i == 0 && LACKS(0, w) + LACKS(1, w) + LACKS(2, w) + LACKS(3, w) + LACKS(4, w) >= MAJORITY ->
+        assert(witness_last[w] == 0)
+    }
+    od
+}
+#endif
 
 /* The actions of replica i towards replica j, or on its own if they are equal. */
 proctype Pair(byte i, j) {
@@ -204,27 +321,30 @@ end:
             ACCEPTS_CANDIDATE(i, MAX_TERM, disk[i].last) -> campaign(i)
     }
     :: d_step {
-        i != j && role[i] == CANDIDATE && disk[i].term >= disk[j].term &&
+        i != j && IS_RUNNING(i) && IS_RUNNING(j) && role[i] == CANDIDATE && disk[i].term >= disk[j].term &&
             ACCEPTS_CANDIDATE(j, disk[i].term, disk[i].last) -> request_vote(i, j)
     }
     :: d_step {
-        i != j && role[i] == LEADER && disk[i].term >= disk[j].term && ACCEPTS_LEADER(j, disk[i].term) ->
-        replicate(i, j)
+        i != j && IS_RUNNING(j) && role[i] == LEADER && disk[i].term >= disk[j].term &&
+            ACCEPTS_LEADER(j, disk[i].term) -> replicate(i, j)
     }
     :: d_step {
         i == j && role[i] == LEADER && !change_proposed ->
-        change_proposed = true; disk[i].last++; disk[i].has_change = true; change_acks[i] = BIT(i)
+        change_proposed = true; disk[i].last++; disk[i].has_change = true; change_acks[i] = BIT(i);
+        SET_CHANGE_LAST(i, disk[i].last)
     }
-    :: d_step { phase[i] == CHECKING && !floor_from_marker[i] && !(heard[i] & BIT(j)) -> read_log_end(i, j) }
+    :: d_step {
+        phase[i] == CHECKING && NEEDS_LOG_END(i) && IS_RUNNING(j) && !(heard[i] & BIT(j)) -> read_log_end(i, j)
+    }
     :: d_step {
         role[i] == LEADER && phase[j] != CURRENT && !marker_committed[j] && marker[j] / 32 < disk[i].term &&
             MAY_PROPOSE_MARKER(j) ->
         disk[i].last++; marker[j] = disk[i].last; marker_acks[j] = BIT(i); has_marker[j] = (i == j)
     }
     :: d_step {
-        i == j && phase[i] == CHECKING && floor_from_marker[i] && marker_committed[i] ->
+        i == j && phase[i] == CHECKING && floor_source[i] == MARKER && marker_committed[i] ->
         phase[i] = CATCHING_UP; heard[i] = 0; floor_term[i] = marker[i] / 32; floor_last[i] = marker[i];
-        floor_from_marker[i] = false
+        floor_source[i] = PEERS
     }
     :: atomic {
         i == j && (RESTARTING & BIT(i)) && restart_count < RESTARTS ->
@@ -236,14 +356,14 @@ end:
         fi;
         d_step { restart(i) }
 #ifndef UNFENCED_CHECK
-        if :: floor_from_marker[i] = true :: skip fi
+        if :: floor_source[i] = MARKER :: W > 0 -> floor_source[i] = WITNESSES :: skip fi
 #endif
     }
 #ifdef WHOLE_CLUSTER_RESTART
     :: d_step {
         i + j == 0 && !all_restarted ->
         all_restarted = true;
-        for (k : 0 .. N - 1) { restart(k) }
+        for (k : 0 .. N - 1) { restart(k); floor_source[k] = (DEAD -> WITNESSES : PEERS) }
         skip
     }
 #endif
@@ -256,5 +376,8 @@ init {
         for (index : 0 .. N - 1) { disk[index].term = 1; disk[index].vote = 1; disk[index].last = POSITION(1, 1) }
         role[0] = LEADER;
         for (index : 0 .. N * N - 1) { run Pair(index / N, index % N) }
+#if W > 0
+        for (index : 0 .. N * W - 1) { run Witness(index / W, index % W) }
+#endif
     }
 }

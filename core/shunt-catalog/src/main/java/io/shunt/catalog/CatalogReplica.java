@@ -10,6 +10,7 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Announcement;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogPosition;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
@@ -75,7 +76,7 @@ public final class CatalogReplica implements Component {
         versionServer = new VersionServer(replica);
         activator = new Activator(replica);
         slowLeaderDetector = new SlowLeaderDetector(replica, requestServer::hasLargeRequest);
-        subscription = new TopologySubscription(context, onNewTopology);
+        subscription = new TopologySubscription(context, onNewTopology, this::hasOwnAddress);
         Metrics metrics = context.metrics();
         pinCounter = metrics.getCounter("catalog_pin_requests_total");
         metrics.registerGauge("catalog_leader", () -> replica.isLeader() ? 1 : 0);
@@ -125,6 +126,13 @@ public final class CatalogReplica implements Component {
             case SUBSCRIBE -> {
                 subscriberById.put(sender.getId(), sender);
                 announce(sender, message.getSubscribe());
+                // This replica may know only former addresses of its peers, so it asks on their connections.
+                if (!isCurrent && message.getSubscribe() > known.topology().getEpoch()) {
+                    CatalogMessages.send(
+                            sender,
+                            CatalogMessage.newBuilder()
+                                    .setSubscribe(known.topology().getEpoch()));
+                }
             }
             default -> {
                 if (envelope.getWitness().hasSurveyReply()) {
@@ -215,11 +223,20 @@ public final class CatalogReplica implements Component {
         }
         CatalogPosition position = state.getPosition(known.topology().getEpoch());
         applied = position.toBuilder().clearTopology().build();
-        learn(position.toBuilder().clearActiveVersion().build());
+        if (isCurrent || hasOwnAddress(position.getTopology())) {
+            learn(position.toBuilder().clearActiveVersion().build());
+        }
         learnAppliedVersion();
         if (isNewVersion && replica.handover().isRunning() && replica.isLeader()) {
             replica.handover().requestConsent(createHandoverNotice());
         }
+    }
+
+    /** A topology from before this machine replaced another is older than its cluster file. */
+    private boolean hasOwnAddress(ClusterState topology) {
+        return CatalogMessages.getAddress(new Topology(topology), replica.node().nodeId())
+                        .hashCode()
+                == addressHash;
     }
 
     private void update() {

@@ -43,6 +43,11 @@ final class CatalogStateMachine implements ReplicatedLog.StateMachine {
     }
 
     @Override
+    public long getHeadVersion() {
+        return state.headVersion();
+    }
+
+    @Override
     public List<ByteString> createSnapshot() {
         CatalogState snapshot = state;
         ByteString header = SnapshotHeader.newBuilder()

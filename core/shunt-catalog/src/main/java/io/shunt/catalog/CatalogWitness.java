@@ -90,28 +90,28 @@ public final class CatalogWitness implements Component {
     }
 
     private void answerRequest(Peer replica, WitnessRequest request) {
-        if (request.getCatalogId() != record.getTopology().getCatalogId()
-                || pendingReplies.size() >= MAX_PENDING_REPLY_COUNT) {
+        if (pendingReplies.size() >= MAX_PENDING_REPLY_COUNT) {
             return;
         }
-        raiseVersion(request.getHeadVersion());
-        WitnessReply.Builder reply = WitnessReply.newBuilder()
-                .setId(request.getId())
-                .setIsGranted(applyRequest(request))
-                .setPosition(record.getPosition())
-                .setEpoch(record.getTopology().getEpoch());
+        WitnessReply.Builder reply = WitnessReply.newBuilder().setId(request.getId());
+        if (request.getCatalogId() == record.getTopology().getCatalogId()) {
+            raiseVersion(request.getHeadVersion());
+            reply.setIsGranted(applyRequest(request))
+                    .setPosition(record.getPosition())
+                    .setEpoch(record.getTopology().getEpoch());
+        }
         pendingReplies.add(() -> replica.send(Envelope.newBuilder()
                 .setWitness(WitnessMessage.newBuilder().setReply(reply))
                 .build()));
         flushRecord();
     }
 
-    /** A witness without a position may have lost one, so it grants nothing but a leader's request to store one. */
+    /** A witness without an entry may have lost it, so it supplies no floor. */
     private boolean applyRequest(WitnessRequest request) {
         return switch (request.getKindCase()) {
             case STORE -> storePosition(request.getStore());
-            case VOTE -> record.hasPosition() && grantVote(request.getId(), request.getVote());
-            case KIND_NOT_SET -> record.hasPosition();
+            case VOTE -> grantVote(request.getId(), request.getVote());
+            case KIND_NOT_SET -> record.getPosition().getEntryTerm() > 0;
         };
     }
 

@@ -41,6 +41,9 @@ public interface ReplicatedLog extends Component {
         /** Applies the next committed command. An empty command has no effect. */
         void apply(ByteString command);
 
+        /** Returns the newest rule version. Any thread may call it at any time. */
+        long getHeadVersion();
+
         /** Returns records from which {@link #restoreSnapshot} rebuilds the current state. */
         List<ByteString> createSnapshot();
 

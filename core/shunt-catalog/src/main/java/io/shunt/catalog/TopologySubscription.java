@@ -12,9 +12,11 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Announcement;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogPosition;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the topology through one catalog replica, at the cost of one exchange every two seconds. */
@@ -27,6 +29,7 @@ public final class TopologySubscription implements Component {
 
     private final NodeContext context;
     private final Consumer<Topology> onNewTopology;
+    private final Predicate<ClusterState> acceptsUnconfirmed;
     private Topology topology = Positions.EMPTY.topology();
     private List<String> replicaIds = List.of();
     private int replicaIndex;
@@ -35,7 +38,17 @@ public final class TopologySubscription implements Component {
     private boolean hasCaughtUp;
 
     public TopologySubscription(NodeContext context, Consumer<Topology> onNewTopology) {
+        this(context, onNewTopology, _ -> false);
+    }
+
+    /**
+     * @param acceptsUnconfirmed tests a topology from a replica that has not caught up. It can be older than the cluster
+     *     file, and then name only dead replicas, from which the node would never learn a newer one
+     */
+    TopologySubscription(
+            NodeContext context, Consumer<Topology> onNewTopology, Predicate<ClusterState> acceptsUnconfirmed) {
         this.context = context;
+        this.acceptsUnconfirmed = acceptsUnconfirmed;
         this.onNewTopology = onNewTopology;
     }
 
@@ -63,11 +76,12 @@ public final class TopologySubscription implements Component {
         if (!message.hasAnnouncement() || !Positions.isSameCatalog(topology, position)) {
             return;
         }
-        if (position.getTopology().getEpoch() > topology.getEpoch()) {
+        if (position.getTopology().getEpoch() > topology.getEpoch()
+                && (announcement.getIsCurrent() || acceptsUnconfirmed.test(position.getTopology()))) {
             topology = new Topology(position.getTopology());
             onNewTopology.accept(topology);
         }
-        boolean isBehind = position.getEpoch() > topology.getEpoch();
+        boolean isBehind = position.getEpoch() > topology.getEpoch() && !position.hasTopology();
         hasCaughtUp |= announcement.getIsCurrent() && !isBehind;
         if (isSubscribedTo(sender) && !announcement.getReadinessRequested()) {
             isReplicaCurrent = announcement.getIsCurrent() || isBehind;

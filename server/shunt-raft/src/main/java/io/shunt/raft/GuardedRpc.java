@@ -1,7 +1,12 @@
 package io.shunt.raft;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.shunt.catalog.LogPositions;
+import io.shunt.catalog.QuorumGate;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.Blob;
 import io.shunt.protocol.wire.RaftMessage;
@@ -10,12 +15,15 @@ import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -37,11 +45,20 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
 
-/** Ratis's RPC layer on a {@link RaftChannel}. Every vote and acknowledgement passes the {@link RejoinGuard}. */
+/**
+ * Ratis's RPC layer on a {@link RaftChannel}. Every vote and acknowledgement passes the {@link RejoinGuard} at its
+ * sender, and a {@link QuorumGate} at its receiver.
+ */
 final class GuardedRpc implements ServerFactory, RaftServerRpc {
+    private static final long FLUSH_POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(250);
+
     private final RaftChannel channel;
     private final RejoinGuard guard;
+    private final RatisDirectory directory;
+    private final QuorumGate voteGate;
+    private final QuorumGate commitGate;
     private final Map<String, FollowerInfo> followerById = new ConcurrentHashMap<>();
+    private volatile @Nullable RaftLog leaderLog;
     private volatile boolean isCandidacySuspended;
 
     /** Ratis instantiates it by name, and passes it the parameters that hold the RPC layer. */
@@ -57,9 +74,17 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
         }
     }
 
-    GuardedRpc(RaftChannel channel, RejoinGuard guard) {
+    GuardedRpc(
+            RaftChannel channel,
+            RejoinGuard guard,
+            RatisDirectory directory,
+            QuorumGate voteGate,
+            QuorumGate commitGate) {
         this.channel = channel;
         this.guard = guard;
+        this.directory = directory;
+        this.voteGate = voteGate;
+        this.commitGate = commitGate;
     }
 
     void setCandidacySuspended(boolean isSuspended) {
@@ -72,35 +97,79 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
             case REQUEST_VOTE ->
                 channel.serve(caller, callId, message.getRequestVote(), bytes -> {
                     RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(bytes.toByteArray());
-                    return guard.acceptsCandidate(request) ? encode(server.requestVote(request)) : null;
+                    return syncAndEncode(
+                            guard.acceptsCandidate(request) ? server.requestVote(request) : rejectCandidate(request));
                 });
             case APPEND_ENTRIES ->
                 channel.serve(caller, callId, message.getAppendEntries(), bytes -> {
                     AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(createAliasingInput(bytes));
-                    return guard.acceptsLeader(request.getLeaderTerm()) ? encode(server.appendEntries(request)) : null;
+                    return serveAppend(server, request);
                 });
             case INSTALL_SNAPSHOT ->
                 channel.serve(caller, callId, message.getInstallSnapshot(), bytes -> {
                     InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(bytes.toByteArray());
-                    return guard.acceptsLeader(request.getLeaderTerm())
-                            ? encode(server.installSnapshot(request))
-                            : null;
+                    return serveSnapshot(server, request);
                 });
             default -> {}
         }
     }
 
+    private @Nullable ByteString serveAppend(RaftServer server, AppendEntriesRequestProto request) throws IOException {
+        if (guard.acceptsLeader(request.getLeaderTerm())) {
+            // A server that stops in an append never completes it, which would block the leader's requests to the next
+            // one.
+            AppendEntriesReplyProto reply = RaftChannel.awaitReply(
+                    "the local log", server.appendEntriesAsync(request), RaftChannel.CALL_TIMEOUT_NANOS);
+            return request.getEntriesCount() == 0 ? encode(reply) : syncAndEncode(reply);
+        }
+        // Only an election in a higher term lets this replica take part.
+        return request.getLeaderTerm() < guard.getFloorTerm()
+                ? encode(AppendEntriesReplyProto.newBuilder()
+                        .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+                        .setTerm(guard.getFloorTerm())
+                        .build())
+                : null;
+    }
+
+    private @Nullable ByteString serveSnapshot(RaftServer server, InstallSnapshotRequestProto request)
+            throws IOException {
+        if (guard.acceptsLeader(request.getLeaderTerm())) {
+            InstallSnapshotReplyProto reply = server.installSnapshot(request);
+            if (request.getSnapshotChunk().getDone()) {
+                directory.syncSnapshotDirectories();
+            }
+            return syncAndEncode(reply);
+        }
+        return request.getLeaderTerm() < guard.getFloorTerm()
+                ? encode(InstallSnapshotReplyProto.newBuilder()
+                        .setResult(InstallSnapshotResult.NOT_LEADER)
+                        .setTerm(guard.getFloorTerm())
+                        .build())
+                : null;
+    }
+
+    /** The rejection raises the candidate's term to the floor if it is lower. */
+    private RequestVoteReplyProto rejectCandidate(RequestVoteRequestProto request) {
+        return RequestVoteReplyProto.newBuilder()
+                .setServerReply(RaftRpcReplyProto.newBuilder()
+                        .setReplyId(request.getServerRequest().getReplyId()))
+                .setTerm(guard.getFloorTerm())
+                .build();
+    }
+
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        RaftRpcRequestProto header = request.getServerRequest();
         if (isCandidacySuspended || !guard.acceptsCandidate(request)) {
-            // A rejection on the peer's behalf. It raises this replica's term to the floor if it is lower.
-            return RequestVoteReplyProto.newBuilder()
-                    .setServerReply(RaftRpcReplyProto.newBuilder().setReplyId(header.getReplyId()))
-                    .setTerm(guard.getFloorTerm())
-                    .build();
+            return rejectCandidate(request);
         }
-        return RequestVoteReplyProto.parseFrom(call(header, RaftMessage.Builder::setRequestVote, request));
+        directory.syncLog();
+        RaftRpcRequestProto header = request.getServerRequest();
+        RequestVoteReplyProto reply =
+                RequestVoteReplyProto.parseFrom(call(header, RaftMessage.Builder::setRequestVote, request));
+        if (reply.getServerReply().getSuccess() && !request.getPreVote()) {
+            channel.passGate(voteGate, header.getReplyId().toStringUtf8(), RejoinGuard.getCandidatePosition(request));
+        }
+        return reply;
     }
 
     @Override
@@ -116,7 +185,32 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
             // this is its only operation that lowers that index.
             follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
         }
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS && request.getEntriesCount() > 0) {
+            LogEntryProto last = request.getEntriesList().getLast();
+            long term = request.getLeaderTerm();
+            // Neither a heartbeat nor an entry of an earlier term commits anything.
+            if (last.getTerm() == term) {
+                awaitOwnFlush(last.getIndex());
+                channel.passGate(
+                        commitGate,
+                        header.getReplyId().toStringUtf8(),
+                        LogPositions.create(term, term, last.getIndex()));
+            }
+        }
         return reply;
+    }
+
+    /** The gate counts the leader's own copy, which Ratis writes while it replicates and has no callback for. */
+    private void awaitOwnFlush(long index) throws IOException {
+        RaftLog log = requireNonNull(leaderLog);
+        long deadlineNanos = System.nanoTime() + RaftChannel.CALL_TIMEOUT_NANOS;
+        while (log.getFlushIndex() < index) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IOException("the leader has not flushed index=" + index);
+            }
+            LockSupport.parkNanos(FLUSH_POLL_INTERVAL_NANOS);
+        }
+        directory.syncLog();
     }
 
     @Override
@@ -147,6 +241,11 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
         return input;
     }
 
+    private ByteString syncAndEncode(MessageLite reply) throws IOException {
+        directory.syncLog();
+        return encode(reply);
+    }
+
     private static ByteString encode(MessageLite message) {
         return UnsafeByteOperations.unsafeWrap(message.toByteArray());
     }
@@ -154,6 +253,7 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
         followerById.put(follower.getId().toString(), follower);
+        leaderLog = server.getRaftLog();
         return ServerFactory.super.newLogAppender(server, state, follower);
     }
 

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.BlobTransfers;
 import io.shunt.catalog.CatalogMessages;
+import io.shunt.catalog.QuorumGate;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
@@ -14,6 +15,7 @@ import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Blob;
 import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.RaftMessage;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -24,6 +26,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
@@ -35,13 +38,14 @@ import org.slf4j.LoggerFactory;
 /** Calls between catalog replicas over the node's own network, which supplies TLS, authentication and addresses. */
 final class RaftChannel implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftChannel.class);
-    private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(1);
+    static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(1);
     private static final int MAX_QUEUED_REQUEST_COUNT = 16;
 
     private final NodeContext context;
     private final EventLoop loop;
     private final BlobTransfers blobs;
     private final String ownAddress;
+    private final List<String> peerIds;
     private final Map<Long, Call> callById = new HashMap<>();
 
     /** One thread for each peer, because Ratis blocks on its disk while it handles a request. */
@@ -57,12 +61,15 @@ final class RaftChannel implements AutoCloseable {
         ByteString handle(ByteString request) throws IOException;
     }
 
-    RaftChannel(NodeContext context, Topology topology, List<String> peerIds) {
+    RaftChannel(NodeContext context, Topology topology) {
         this.context = context;
         this.topology = topology;
         loop = context.loop();
         blobs = new BlobTransfers(loop);
         ownAddress = CatalogMessages.getAddress(topology, context.nodeId());
+        peerIds = CatalogMessages.getReplicaIds(topology).stream()
+                .filter(id -> !id.equals(context.nodeId()))
+                .toList();
         for (String peerId : peerIds) {
             executorByPeer.put(
                     peerId,
@@ -78,6 +85,10 @@ final class RaftChannel implements AutoCloseable {
                                     .factory(),
                             new ThreadPoolExecutor.DiscardPolicy()));
         }
+    }
+
+    List<String> getPeerIds() {
+        return peerIds;
     }
 
     void setTopology(Topology newTopology) {
@@ -96,14 +107,28 @@ final class RaftChannel implements AutoCloseable {
             kindSetter.accept(message, blobs.offer(id, request));
             send(peer, message);
         });
+        // The second timeout covers a stopped event loop.
+        return awaitReply(peerId, reply, 2 * CALL_TIMEOUT_NANOS);
+    }
+
+    /** Blocks until {@code gate} releases the peer's consent to {@code position}. Only Ratis's threads call it. */
+    void passGate(QuorumGate gate, String peerId, LogPosition position) throws IOException {
+        CompletableFuture<LogPosition> release = new CompletableFuture<>();
+        loop.execute(() -> {
+            Cancellable hold = gate.holdReply(peerId, position, () -> release.complete(position));
+            loop.schedule(CALL_TIMEOUT_NANOS, hold::cancel);
+        });
+        var _ = awaitReply("the witnesses", release, CALL_TIMEOUT_NANOS);
+    }
+
+    static <T> T awaitReply(String source, Future<T> reply, long timeoutNanos) throws IOException {
         try {
-            // The second timeout covers a stopped event loop.
-            return reply.get(2 * CALL_TIMEOUT_NANOS, NANOSECONDS);
+            return reply.get(timeoutNanos, NANOSECONDS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new InterruptedIOException("interrupted in a call to " + peerId);
+            throw new InterruptedIOException("interrupted in a call to " + source);
         } catch (ExecutionException | TimeoutException e) {
-            throw new IOException(peerId + " refused the call or did not answer");
+            throw new IOException(source + " refused the call or did not answer", e);
         }
     }
 

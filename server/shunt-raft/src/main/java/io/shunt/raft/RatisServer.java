@@ -1,13 +1,15 @@
 package io.shunt.raft;
 
+import static io.shunt.raft.RatisDirectory.GROUP_ID;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import io.shunt.catalog.LogPositions;
+import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.wire.LogPosition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,7 +20,6 @@ import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
-import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
@@ -35,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A configured Ratis server with one group, whose members are fixed and are identified by node id. Thread-safe. */
 final class RatisServer implements AutoCloseable {
-    private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
     private static final long SNAPSHOT_TIMEOUT_MILLIS = 60_000;
     private static final long STEP_DOWN_TIMEOUT_MILLIS = 3_000;
 
@@ -48,14 +48,15 @@ final class RatisServer implements AutoCloseable {
     RatisServer(
             String nodeId,
             List<String> replicaIds,
-            Path directory,
+            RatisDirectory directory,
             long snapshotIntervalBytes,
             RatisStateMachine stateMachine,
             GuardedRpc rpc)
             throws IOException {
+        DurableFiles.createDirectories(directory.getRoot());
         Parameters parameters = new Parameters();
         parameters.put(rpc.getRpcType().name(), rpc, GuardedRpc.class);
-        RaftProperties properties = createProperties(directory, snapshotIntervalBytes);
+        RaftProperties properties = createProperties(directory.getRoot(), snapshotIntervalBytes);
         RaftConfigKeys.Rpc.setType(properties, rpc.getRpcType());
         List<RaftPeer> peers = replicaIds.stream()
                 .map(id -> RaftPeer.newBuilder().setId(id).build())
@@ -68,8 +69,14 @@ final class RatisServer implements AutoCloseable {
                 .setParameters(parameters)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
-        server.start();
-        division = server.getDivision(GROUP_ID);
+        try {
+            server.start();
+            division = server.getDivision(GROUP_ID);
+            directory.syncSnapshotDirectories();
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw e;
+        }
     }
 
     private static RaftProperties createProperties(Path directory, long snapshotIntervalBytes) {
@@ -104,6 +111,10 @@ final class RatisServer implements AutoCloseable {
         return server;
     }
 
+    boolean isAlive() {
+        return division.getInfo().isAlive();
+    }
+
     /** A leader names itself only once it accepts commands. */
     @Nullable
     String getLeaderId() {
@@ -121,8 +132,8 @@ final class RatisServer implements AutoCloseable {
         if (snapshot != null && (last == null || last.getIndex() < snapshot.getIndex())) {
             last = snapshot.getTermIndex();
         }
-        LogPosition.Builder position =
-                RejoinGuard.LOWEST.toBuilder().setCurrentTerm(division.getInfo().getCurrentTerm());
+        LogPosition.Builder position = LogPositions.LOWEST.toBuilder()
+                .setCurrentTerm(division.getInfo().getCurrentTerm());
         return (last == null ? position : position.setEntryTerm(last.getTerm()).setEntryIndex(last.getIndex())).build();
     }
 

@@ -4,11 +4,11 @@ import com.google.protobuf.ByteString;
 import io.shunt.catalog.ReplicatedLog;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
@@ -34,9 +34,13 @@ final class RatisStateMachine extends BaseStateMachine {
 
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final ReplicatedLog.StateMachine catalog;
+    private final RatisDirectory directory;
     private final long snapshotIntervalBytes;
     private final Listener listener;
     private long bytesSinceSnapshot;
+
+    /** The last entry that the catalog has. A reopened log replays earlier ones, which must not set the catalog back. */
+    private volatile long catalogIndex;
 
     /** The fragments so far of the one command that may be incomplete, and their term. */
     private @Nullable Fragment partialCommand;
@@ -51,15 +55,26 @@ final class RatisStateMachine extends BaseStateMachine {
 
         void onSnapshotDue();
 
-        void onShutdown();
+        void onFailure(String cause);
     }
 
-    RatisStateMachine(ReplicatedLog.StateMachine catalog, long snapshotIntervalBytes, Listener listener) {
+    RatisStateMachine(
+            ReplicatedLog.StateMachine catalog,
+            long catalogIndex,
+            RatisDirectory directory,
+            long snapshotIntervalBytes,
+            Listener listener) {
         this.catalog = catalog;
+        this.catalogIndex = catalogIndex;
+        this.directory = directory;
         this.snapshotIntervalBytes = snapshotIntervalBytes;
         this.listener = listener;
         // Keeps the replicas from taking their snapshots, and the GC pauses that follow, at the same entry.
         bytesSinceSnapshot = ThreadLocalRandom.current().nextLong(snapshotIntervalBytes / 2);
+    }
+
+    long getCatalogIndex() {
+        return catalogIndex;
     }
 
     @Override
@@ -69,8 +84,14 @@ final class RatisStateMachine extends BaseStateMachine {
         reinitialize();
     }
 
+    /** Ratis calls it when a received snapshot is about to replace the previous one and the log. */
     @Override
     public void pause() {
+        try {
+            directory.syncReceivedSnapshot();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
             getLifeCycle().transition(LifeCycle.State.PAUSED);
         }
@@ -85,8 +106,11 @@ final class RatisStateMachine extends BaseStateMachine {
     private void loadSnapshot() throws IOException {
         SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
         if (snapshot != null) {
-            catalog.restoreSnapshot(
-                    SnapshotFiles.map(snapshot.getFile().getPath().toFile()));
+            if (snapshot.getIndex() > catalogIndex) {
+                catalog.restoreSnapshot(
+                        SnapshotFiles.map(snapshot.getFile().getPath().toFile()));
+                catalogIndex = snapshot.getIndex();
+            }
             partialCommand = null;
             setLastAppliedTermIndex(snapshot.getTermIndex());
         }
@@ -106,7 +130,7 @@ final class RatisStateMachine extends BaseStateMachine {
         }
         Fragment fragment =
                 Fragment.decode(entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
-        boolean isAccepted = applyFragment(fragment);
+        boolean isAccepted = applyFragment(fragment, entry.getIndex());
         partialCommandTerm = entry.getTerm();
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         listener.onApplied();
@@ -119,7 +143,7 @@ final class RatisStateMachine extends BaseStateMachine {
                 isAccepted ? Message.valueOf(Long.toString(entry.getTerm())) : Message.EMPTY);
     }
 
-    private boolean applyFragment(Fragment fragment) {
+    private boolean applyFragment(Fragment fragment, long index) {
         ByteString content = fragment.data();
         if (fragment.offset() > 0) {
             if (partialCommand == null
@@ -130,24 +154,27 @@ final class RatisStateMachine extends BaseStateMachine {
             content = partialCommand.data().concat(content);
             partialCommand = null;
         }
-        if (fragment.isLast()) {
-            catalog.apply(content);
-        } else {
+        if (!fragment.isLast()) {
             partialCommand = new Fragment(fragment.commandId(), 0, fragment.commandSize(), content);
+        } else if (index > catalogIndex) {
+            catalog.apply(content);
+            catalogIndex = index;
         }
         return true;
     }
 
     @Override
     public long takeSnapshot() throws IOException {
-        if (partialCommand != null) {
+        TermIndex position = getLastAppliedTermIndex();
+        if (partialCommand != null || position.getIndex() < catalogIndex) {
             bytesSinceSnapshot = snapshotIntervalBytes;
             return RaftLog.INVALID_LOG_INDEX;
         }
-        TermIndex position = getLastAppliedTermIndex();
         File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
         SnapshotFiles.write(file, catalog.createSnapshot());
         FileInfo fileInfo = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+        // Ratis deletes the log up to the snapshot next.
+        directory.syncSnapshotDirectories();
         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(fileInfo, position));
         // The same state, now backed by the file instead of the heap.
         catalog.restoreSnapshot(SnapshotFiles.map(file));
@@ -170,7 +197,7 @@ final class RatisStateMachine extends BaseStateMachine {
     }
 
     @Override
-    public void notifyServerShutdown(RoleInfoProto roleInfo, boolean allServers) {
-        listener.onShutdown();
+    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+        listener.onFailure(cause.toString());
     }
 }

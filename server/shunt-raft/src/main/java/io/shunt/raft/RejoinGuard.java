@@ -1,25 +1,27 @@
 package io.shunt.raft;
 
+import io.shunt.catalog.LogPositions;
 import io.shunt.protocol.wire.LogPosition;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which Raft messages a replica may act on, given that every start may be on an old or empty disk.
  *
  * <p>The replica takes no part until it has a <em>floor</em>: a term and a log position at least as high as anything
- * that it voted for or acknowledged before, and that can still matter. There are two sources:
+ * that it voted for or acknowledged before, and that can still matter. There are three sources:
  *
  * <ul>
  *   <li>a marker: an entry that the other replicas committed without this one, after this start;
  *   <li>the terms and log ends of all other replicas, which needs no leader and so serves a whole-cluster restart and the
- *       first start.
+ *       first start. The witnesses' position is added if they answer in time, which detects even a majority of old disks;
+ *   <li>the position of a majority of witnesses, with the terms of a majority of replicas. This serves while a replica
+ *       is dead, unless the log is empty.
  * </ul>
  *
  * <p>From then on it behaves as if its disk held the floor: it accepts no leader of a lower term, votes only in higher
@@ -27,54 +29,87 @@ import org.jspecify.annotations.Nullable;
  * most a minority of disks is behind. See models/rejoin.pml. Thread-safe.
  */
 final class RejoinGuard {
-    private static final Comparator<LogPosition> ENTRY_ORDER =
-            Comparator.comparingLong(LogPosition::getEntryTerm).thenComparingLong(LogPosition::getEntryIndex);
-
-    /** Not above the end of an empty log. */
-    static final LogPosition LOWEST = LogPosition.newBuilder().setEntryIndex(-1).build();
-
     private final List<String> peerIds;
     private final Map<String, LogPosition> logEndByPeer = new HashMap<>();
-    private final boolean trustDisk;
+    private LogPosition ownLogEnd = LogPositions.LOWEST;
+    private @Nullable LogPosition witnessPosition;
+    private boolean hasCheckTimedOut;
     private @Nullable LogPosition floor;
+    private boolean isFloorFinal;
     private @Nullable LogPosition marker;
     private boolean hasCaughtUp;
 
-    RejoinGuard(List<String> peerIds, boolean trustDisk) {
+    RejoinGuard(List<String> peerIds) {
         this.peerIds = peerIds;
-        this.trustDisk = trustDisk;
-        floor = trustDisk || peerIds.isEmpty() ? LOWEST : null;
+        if (peerIds.isEmpty()) {
+            override(0);
+        }
+    }
+
+    /** Accepts any log, in any term above {@code floorTerm}. */
+    synchronized void override(long floorTerm) {
+        floor = LogPositions.LOWEST.toBuilder().setCurrentTerm(floorTerm).build();
+        isFloorFinal = true;
+    }
+
+    /** Called before any answer of another node. */
+    synchronized void onOwnLogEnd(LogPosition logEnd) {
+        ownLogEnd = logEnd;
+    }
+
+    synchronized boolean needsWitnesses() {
+        return !isFloorFinal && ownLogEnd.getEntryIndex() >= 0;
     }
 
     synchronized void onLogEnd(String peerId, LogPosition logEnd) {
-        logEndByPeer.put(peerId, logEnd);
-        if (floor == null && logEndByPeer.keySet().containsAll(peerIds)) {
-            Collection<LogPosition> logEnds = logEndByPeer.values();
-            long term = logEnds.stream()
-                    .mapToLong(LogPosition::getCurrentTerm)
-                    .max()
-                    .orElseThrow();
-            floor = Collections.max(logEnds, ENTRY_ORDER).toBuilder()
-                    .setCurrentTerm(term)
+        logEndByPeer.putIfAbsent(peerId, logEnd);
+        updateFloor();
+    }
+
+    synchronized void onWitnessPosition(LogPosition position) {
+        witnessPosition = position;
+        updateFloor();
+    }
+
+    /**
+     * From now on one source suffices: the witnesses may be down, or the peer with the longest log may have died after
+     * its answer.
+     */
+    synchronized void onCheckTimeout() {
+        hasCheckTimedOut = true;
+        updateFloor();
+    }
+
+    private void updateFloor() {
+        if (isFloorFinal) {
+            return;
+        }
+        LogPosition highest = logEndByPeer.values().stream()
+                .reduce(Objects.requireNonNullElse(witnessPosition, LogPositions.LOWEST), LogPositions::merge);
+        boolean hasAllPeers = logEndByPeer.size() == peerIds.size();
+        if (witnessPosition == null) {
+            floor = hasAllPeers && (hasCheckTimedOut || !needsWitnesses()) ? highest : null;
+        } else if (hasAllPeers && !hasCheckTimedOut) {
+            floor = highest;
+        } else if (2 * logEndByPeer.size() >= peerIds.size()) {
+            floor = witnessPosition.toBuilder()
+                    .setCurrentTerm(highest.getCurrentTerm())
                     .build();
         }
     }
 
     synchronized void onMarker(LogPosition position) {
-        if (marker == null) {
-            marker = position;
-        }
-        if (floor == null) {
-            floor = position;
-        }
+        marker = Objects.requireNonNullElse(marker, position);
+        floor = Objects.requireNonNullElse(floor, position);
+        isFloorFinal = true;
     }
 
     /**
-     * Peers answer only a replica whose address they accept. The marker waits for enough answers that no majority can
-     * still include a machine that this one has replaced.
+     * Peers answer only a replica whose address they accept. Without a floor, the marker waits for enough answers that
+     * no majority can still include a machine that this one has replaced.
      */
     synchronized boolean needsMarker() {
-        return marker == null && (trustDisk || logEndByPeer.size() >= Math.min(peerIds.size(), peerIds.size() / 2 + 1));
+        return marker == null && (floor != null || logEndByPeer.size() > peerIds.size() / 2);
     }
 
     synchronized boolean hasMarker() {
@@ -97,13 +132,14 @@ final class RejoinGuard {
     /** Applies to this replica's own candidacy too. A pre-vote carries the term before the one that it is for. */
     synchronized boolean acceptsCandidate(RequestVoteRequestProto request) {
         long term = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
-        LogPosition logEnd = LogPosition.newBuilder()
-                .setEntryTerm(request.getCandidateLastEntry().getTerm())
-                .setEntryIndex(request.getCandidateLastEntry().getIndex())
-                .build();
         return floor != null
                 && term > floor.getCurrentTerm()
-                && (hasCaughtUp || ENTRY_ORDER.compare(logEnd, floor) >= 0);
+                && (hasCaughtUp || LogPositions.coversEntry(getCandidatePosition(request), floor));
+    }
+
+    static LogPosition getCandidatePosition(RequestVoteRequestProto request) {
+        TermIndexProto lastEntry = request.getCandidateLastEntry();
+        return LogPositions.create(request.getCandidateTerm(), lastEntry.getTerm(), lastEntry.getIndex());
     }
 
     synchronized long getFloorTerm() {
@@ -114,12 +150,20 @@ final class RejoinGuard {
         if (hasCaughtUp) {
             return null;
         }
+        List<String> silentIds =
+                peerIds.stream().filter(id -> !logEndByPeer.containsKey(id)).toList();
         if (floor == null) {
-            return ("this disk may be old, and checking it needs a working majority of the other catalog replicas or an"
-                            + " answer from all; no answer from %s (override: --trust-catalog-disk)")
-                    .formatted(peerIds.stream()
-                            .filter(id -> !logEndByPeer.containsKey(id))
-                            .toList());
+            return ("this disk may be old, and checking it needs a working majority of the other catalog replicas, or an"
+                            + " answer from all%s; no answer from %s (override: --trust-catalog-disk)")
+                    .formatted(
+                            needsWitnesses() ? ", or from half of them and most nodes outside the catalog" : "",
+                            silentIds);
+        }
+        LogPosition longestLogEnd = logEndByPeer.values().stream().reduce(ownLogEnd, LogPositions::merge);
+        if (marker == null && !LogPositions.coversEntry(longestLogEnd, floor)) {
+            return ("a catalog disk is old: other nodes have seen log index %d, but the replicas that answer end at %d; no"
+                            + " answer from %s (override: --trust-catalog-disk)")
+                    .formatted(floor.getEntryIndex(), longestLogEnd.getEntryIndex(), silentIds);
         }
         return marker == null ? "waiting for a catalog leader" : "catching up to log index " + marker.getEntryIndex();
     }

@@ -65,6 +65,15 @@ class RandomFaultsIT {
                         }
                     }
                 }
+                if (isWholeCluster) {
+                    // The majority that committed the last changes recovers by itself, and then restarts with the rest.
+                    int[] majority = IntStream.range(first + replicaCount / 2, first + replicaCount)
+                            .map(index -> index % replicaCount)
+                            .toArray();
+                    catalog.start(majority);
+                    awaitChanges.run();
+                    catalog.stop(majority);
+                }
                 catalog.start(restarted);
                 awaitChanges.run();
             }

@@ -7,14 +7,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RatisLogIT {
@@ -78,15 +83,118 @@ class RatisLogIT {
         assertThat(catalog.addRules("second", 1)).isEqualTo(2);
     }
 
-    /** The override turns the guard off, so this is also what stock Ratis does in the previous test. */
+    /** The override turns the guard off, so stock Ratis loses the same change in the previous test. */
     @Test
-    void overrideOnOldDiskLosesAcknowledgedChange() throws IOException {
+    void overrideOnOldDiskLosesAcknowledgedChangeButNotItsNumber() throws IOException {
         leaveSecondVersionOnlyOnFirstDisk();
 
         catalog.start(1, true);
         catalog.start(2, true);
+        catalog.waitUntilReady(1, 2);
+        long version = catalog.addRules("third", 1);
+        catalog.stop(1, 2);
+        catalog.start(1, 2);
 
-        assertRules(1, 1);
+        assertThat(version).isGreaterThan(2);
+        assertRules(version, 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1, 1", "3, 1, 2", "5, 1, 2", "5, 2, 3"})
+    void restartedMajorityAnswersWhileOthersStayDead(int replicaCount, int deadCount, int restartedCount)
+            throws IOException {
+        startCatalog(replicaCount);
+        catalog.stop(IntStream.range(replicaCount - deadCount, replicaCount).toArray());
+        catalog.addRules("second", 1);
+        int[] restarted = IntStream.range(0, restartedCount).toArray();
+        catalog.stop(restarted);
+        catalog.stopWitnesses();
+
+        catalog.start(restarted);
+        catalog.startWitnesses();
+
+        assertRules(2, 2);
+        assertThat(catalog.addRules("third", 1)).isEqualTo(3);
+    }
+
+    @Test
+    void allReplicasRestartAndCommitWithoutWitnesses() throws IOException {
+        startCatalog(3);
+        catalog.stopWitnesses();
+        catalog.stop(0, 1, 2);
+
+        catalog.start(0, 1);
+        assertUnavailable();
+        catalog.start(2);
+
+        assertThat(catalog.addRules("second", 1)).isEqualTo(2);
+    }
+
+    @Test
+    void staysUnavailableWhenEveryDiskIsOld() throws IOException {
+        startCatalog(3);
+        catalog.stop(0, 1, 2);
+        for (int index = 0; index < 3; index++) {
+            catalog.saveDisk(index);
+        }
+        catalog.start(0, 1, 2);
+        catalog.waitUntilWitnessed(catalog.addRules("second", 1));
+        catalog.stop(0, 1, 2);
+        for (int index = 0; index < 3; index++) {
+            catalog.restoreSavedDisk(index);
+        }
+
+        catalog.start(0, 1, 2);
+
+        assertUnavailable();
+        catalog.waitUntil(() -> catalog.getNode(0).getUnreadyReason().contains("a catalog disk is old"));
+    }
+
+    @Test
+    void restartsAfterEveryReplicaWasReplaced() throws IOException {
+        startCatalog(3);
+        for (int index = 0; index < 3; index++) {
+            catalog.replace(index);
+            catalog.stopReplacedMachines();
+            catalog.waitUntilReady(index);
+        }
+        catalog.stop(0, 1, 2);
+        catalog.stopWitnesses();
+
+        catalog.startWitnesses();
+        catalog.start(0, 1, 2);
+
+        catalog.waitUntilWitnessed(catalog.addRules("second", 1));
+        assertRules(2, 2);
+    }
+
+    /** Links take the name of the next segment. A dangling one causes an I/O error, another an unchecked exception. */
+    @ParameterizedTest
+    @ValueSource(strings = {"missing/file", "."})
+    void followerReportsAFailedWriteAndRecoversWithoutARestart(String linkTarget) throws IOException {
+        startCatalog(3);
+        int leader = catalog.findLeader();
+        int follower = (leader + 1) % 3;
+        Path logDirectory = catalog.getDirectory(follower).resolve(RatisDirectory.GROUP_ID.getUuid() + "/current");
+        List<Path> links = new ArrayList<>();
+        for (int index = 1; index < 100; index++) {
+            Path segment = logDirectory.resolve("log_inprogress_" + index);
+            if (Files.notExists(segment)) {
+                links.add(Files.createSymbolicLink(segment, root.resolve(linkTarget)));
+            }
+        }
+        catalog.addRules("import", 30_000);
+        catalog.waitUntil(() ->
+                String.valueOf(catalog.getNode(follower).getUnreadyReason()).contains("after a failure"));
+
+        for (Path link : links) {
+            Files.deleteIfExists(link);
+        }
+        catalog.waitUntilReady(follower);
+        catalog.stop(leader);
+
+        assertThat(catalog.addRules("third", 1)).isEqualTo(3);
+        assertRules(3, 30_002);
     }
 
     @Test
@@ -101,10 +209,15 @@ class RatisLogIT {
         catalog.stop(erased, (leader + 2) % 5);
         catalog.eraseDisk(erased);
 
-        catalog.start(erased);
-        catalog.waitUntilReady(erased);
+        List<String> syncedPaths = recordSyncedPaths(() -> {
+            catalog.start(erased);
+            catalog.waitUntilReady(erased);
+        });
         catalog.stop(leader);
 
+        assertThat(syncedPaths)
+                .anyMatch(path -> path.matches(".*/tmp/snapshot-[^/]+/snapshot\\.[0-9_]+"))
+                .anyMatch(path -> path.endsWith("/sm"));
         assertThat(catalog.addRules("last", 1)).isEqualTo(23);
         assertRules(23, 30_022);
         try (Stream<Path> paths = Files.walk(catalog.getDirectory(erased))) {
@@ -219,6 +332,19 @@ class RatisLogIT {
         catalog.stop(1);
 
         assertThat(catalog.addRules("second", 1)).isEqualTo(2);
+    }
+
+    private List<String> recordSyncedPaths(Runnable action) throws IOException {
+        Path recordingFile = root.resolve("syncs.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            action.run();
+            recording.dump(recordingFile);
+        }
+        return RecordingFile.readAllEvents(recordingFile).stream()
+                .map(event -> event.getString("path"))
+                .toList();
     }
 
     private void startCatalog(int replicaCount) throws IOException {

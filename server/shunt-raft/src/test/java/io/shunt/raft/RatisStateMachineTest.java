@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.ReplicatedLog;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -18,8 +19,12 @@ class RatisStateMachineTest {
     private static final ByteString SMALL_COMMAND = ByteString.copyFromUtf8("activate");
 
     private final List<ByteString> appliedCommands = new ArrayList<>();
-    private final RatisStateMachine stateMachine =
-            new RatisStateMachine(new Recorder(), Long.MAX_VALUE, new Recorder());
+    private final RatisStateMachine stateMachine = new RatisStateMachine(
+            new Recorder(),
+            RaftLog.INVALID_LOG_INDEX,
+            new RatisDirectory(Path.of("unused")),
+            Long.MAX_VALUE,
+            new Recorder());
     private final Fragment first = Fragment.slice(1, LARGE_COMMAND, 0);
     private final Fragment second = Fragment.slice(1, LARGE_COMMAND, first.getEndOffset());
     private final Fragment third = Fragment.slice(1, LARGE_COMMAND, second.getEndOffset());
@@ -87,6 +92,11 @@ class RatisStateMachineTest {
         public void onSnapshotDue() {}
 
         @Override
-        public void onShutdown() {}
+        public void onFailure(String cause) {}
+
+        @Override
+        public long getHeadVersion() {
+            return 0;
+        }
     }
 }

@@ -2,7 +2,7 @@ package io.shunt.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.protocol.wire.LogPosition;
+import io.shunt.catalog.LogPositions;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
@@ -10,18 +10,18 @@ import org.junit.jupiter.api.Test;
 
 /** Replica R has restarted, in a group with A, B, C and the leader L. */
 class RejoinGuardTest {
-    private final RejoinGuard guard = new RejoinGuard(List.of("A", "B", "C", "L"), false);
+    private final RejoinGuard guard = new RejoinGuard(List.of("A", "B", "C", "L"));
 
     /** R acknowledged entry (1, 6) to L and lost it. L can still commit it with A, so A, B and C prove nothing. */
     @Test
     void peersThatLackEntryInFlightDoNotAdmitReplica() {
-        List.of("A", "B", "C").forEach(peerId -> guard.onLogEnd(peerId, createPosition(1, 1, 5)));
+        List.of("A", "B", "C").forEach(peerId -> guard.onLogEnd(peerId, LogPositions.create(1, 1, 5)));
 
         assertThat(guard.acceptsCandidate(createVoteRequest(2, 1, 5))).isFalse();
         assertThat(guard.acceptsLeader(1)).isFalse();
         assertThat(guard.getUnreadyReason()).contains("no answer from [L]");
 
-        guard.onLogEnd("L", createPosition(1, 1, 6));
+        guard.onLogEnd("L", LogPositions.create(1, 1, 6));
 
         assertThat(guard.acceptsCandidate(createVoteRequest(2, 1, 5))).isFalse();
         assertThat(guard.acceptsCandidate(createVoteRequest(2, 1, 6))).isTrue();
@@ -30,9 +30,9 @@ class RejoinGuardTest {
     /** R voted for C in term 4 and lost that vote. */
     @Test
     void neitherVotesTwiceInTermNorAcknowledgesOlderLeader() {
-        List.of("A", "B", "L").forEach(peerId -> guard.onLogEnd(peerId, createPosition(3, 3, 9)));
-        guard.onLogEnd("C", createPosition(4, 3, 8));
-        guard.onMarker(createPosition(4, 4, 11));
+        List.of("A", "B", "L").forEach(peerId -> guard.onLogEnd(peerId, LogPositions.create(3, 3, 9)));
+        guard.onLogEnd("C", LogPositions.create(4, 3, 8));
+        guard.onMarker(LogPositions.create(4, 4, 11));
         guard.onApplied(11);
 
         assertThat(guard.acceptsLeader(3)).isFalse();
@@ -46,12 +46,12 @@ class RejoinGuardTest {
 
     @Test
     void markerAdmitsReplicaWhilePeerStaysDead() {
-        List.of("A", "L").forEach(peerId -> guard.onLogEnd(peerId, createPosition(2, 2, 7)));
+        List.of("A", "L").forEach(peerId -> guard.onLogEnd(peerId, LogPositions.create(2, 2, 7)));
         assertThat(guard.needsMarker()).isFalse();
-        guard.onLogEnd("B", createPosition(2, 2, 7));
+        guard.onLogEnd("B", LogPositions.create(2, 2, 7));
         assertThat(guard.needsMarker()).isTrue();
 
-        guard.onMarker(createPosition(2, 2, 8));
+        guard.onMarker(LogPositions.create(2, 2, 8));
 
         assertThat(guard.acceptsLeader(2)).isTrue();
         assertThat(guard.acceptsCandidate(createVoteRequest(3, 2, 7))).isFalse();
@@ -61,9 +61,9 @@ class RejoinGuardTest {
     /** A new leader's commit index can be below what R had applied and reported before its restart. */
     @Test
     void isReadyOnlyAfterApplyingEntryProposedAfterItsStart() {
-        List.of("A", "B", "C", "L").forEach(peerId -> guard.onLogEnd(peerId, createPosition(2, 2, 7)));
+        List.of("A", "B", "C", "L").forEach(peerId -> guard.onLogEnd(peerId, LogPositions.create(2, 2, 7)));
         assertThat(guard.onApplied(7)).isFalse();
-        guard.onMarker(createPosition(3, 3, 9));
+        guard.onMarker(LogPositions.create(3, 3, 9));
         assertThat(guard.onApplied(8)).isFalse();
         assertThat(guard.getUnreadyReason()).contains("index 9");
 
@@ -71,12 +71,33 @@ class RejoinGuardTest {
         assertThat(guard.getUnreadyReason()).isNull();
     }
 
-    private static LogPosition createPosition(long currentTerm, long entryTerm, long entryIndex) {
-        return LogPosition.newBuilder()
-                .setCurrentTerm(currentTerm)
-                .setEntryTerm(entryTerm)
-                .setEntryIndex(entryIndex)
-                .build();
+    @Test
+    void witnessesAdmitReplicaWithTheTermsOfAMajority() {
+        guard.onOwnLogEnd(LogPositions.create(1, 1, 5));
+        guard.onWitnessPosition(LogPositions.create(2, 2, 7));
+        guard.onLogEnd("A", LogPositions.create(2, 1, 6));
+        assertThat(guard.acceptsCandidate(createVoteRequest(4, 2, 7))).isFalse();
+
+        guard.onLogEnd("B", LogPositions.create(3, 1, 6));
+
+        assertThat(guard.acceptsCandidate(createVoteRequest(3, 2, 7))).isFalse();
+        assertThat(guard.acceptsCandidate(createVoteRequest(4, 1, 6))).isFalse();
+        assertThat(guard.acceptsCandidate(createVoteRequest(4, 2, 7))).isTrue();
+        assertThat(guard.getUnreadyReason()).contains("log index 7", "end at 6", "no answer from [C, L]");
+    }
+
+    @Test
+    void uncommittedEntryOfAPeerThatDiedAfterItsAnswerBlocksOnlyUntilTheTimeout() {
+        guard.onOwnLogEnd(LogPositions.create(2, 2, 7));
+        guard.onWitnessPosition(LogPositions.create(2, 2, 7));
+        List.of("A", "B", "C").forEach(peerId -> guard.onLogEnd(peerId, LogPositions.create(2, 2, 7)));
+        guard.onLogEnd("L", LogPositions.create(2, 2, 8));
+        assertThat(guard.acceptsCandidate(createVoteRequest(3, 2, 7))).isFalse();
+
+        guard.onCheckTimeout();
+
+        assertThat(guard.acceptsCandidate(createVoteRequest(3, 2, 7))).isTrue();
+        assertThat(guard.acceptsCandidate(createVoteRequest(3, 2, 6))).isFalse();
     }
 
     private static RequestVoteRequestProto createVoteRequest(long term, long entryTerm, long entryIndex) {

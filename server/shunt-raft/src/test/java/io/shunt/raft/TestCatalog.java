@@ -10,6 +10,9 @@ import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
 import io.shunt.catalog.CatalogClient;
 import io.shunt.catalog.CatalogReplica;
+import io.shunt.catalog.CatalogWitness;
+import io.shunt.catalog.TopologySubscription;
+import io.shunt.catalog.WitnessFile;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogRequest;
@@ -20,7 +23,9 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
+import io.shunt.protocol.wire.WitnessRecord;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -43,7 +48,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 
-/** Catalog replicas on Ratis in this JVM, on real disks and sockets. Replicas are named by index. */
+/** Catalog replicas on Ratis in this JVM, on real disks and sockets. Replicas are named by index. There are three witnesses. */
 final class TestCatalog implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final long SNAPSHOT_INTERVAL_BYTES = 128 << 10;
@@ -59,6 +64,7 @@ final class TestCatalog implements AutoCloseable {
     private final Map<Integer, Replica> replicaByIndex = new ConcurrentSkipListMap<>();
     private final List<Replica> replacedReplicas = new ArrayList<>();
     private final List<Socket> portReservations = new ArrayList<>();
+    private final List<TestNode> witnesses = new ArrayList<>();
     private TestNode coordinator;
     private CatalogClient client;
 
@@ -78,7 +84,47 @@ final class TestCatalog implements AutoCloseable {
                     .setRole(NodeRole.CATALOG)
                     .setAddress(reserveAddress()));
         }
+        for (int index = 0; index < 3; index++) {
+            clusterFile.addMembers(Member.newBuilder()
+                    .setId("witness-" + index)
+                    .setRole(NodeRole.COORDINATOR)
+                    .setAddress(reserveAddress()));
+        }
+        startWitnesses();
         restartCoordinator();
+    }
+
+    void startWitnesses() throws IOException {
+        Topology topology = new Topology(clusterFile.build());
+        for (Member member : topology.getMembers(NodeRole.COORDINATOR)) {
+            TestNode node = new TestNode(member.getId());
+            witnesses.add(node);
+            node.start(
+                    topology,
+                    new TopologySubscription(node.context, node::setTopology),
+                    new CatalogWitness(node.context.loop(), getWitnessFile(node), node.background));
+        }
+    }
+
+    /** Waits until every witness has recorded {@code version}. */
+    void waitUntilWitnessed(long version) {
+        waitUntil(() -> witnesses.stream().allMatch(node -> {
+            try {
+                WitnessRecord record = getWitnessFile(node).readRecord();
+                return record.hasPosition() && record.getHighestVersion() >= version;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }));
+    }
+
+    private WitnessFile getWitnessFile(TestNode node) {
+        return new WitnessFile(root.resolve(node.context.nodeId()));
+    }
+
+    void stopWitnesses() {
+        witnesses.forEach(TestNode::close);
+        witnesses.clear();
     }
 
     static String getId(int index) {
@@ -92,7 +138,7 @@ final class TestCatalog implements AutoCloseable {
         }
         coordinator = new TestNode("coordinator-0");
         client = new CatalogClient(coordinator.context, coordinator::setTopology);
-        coordinator.start(client, new Topology(clusterFile.build()));
+        coordinator.start(new Topology(clusterFile.build()), client);
     }
 
     void start(int... indexes) {
@@ -104,8 +150,8 @@ final class TestCatalog implements AutoCloseable {
         RatisLog log = new RatisLog(node.context, getDirectory(index), trustDisk, SNAPSHOT_INTERVAL_BYTES);
         replicaByIndex.put(index, new Replica(node, log));
         node.start(
-                new CatalogReplica(node.context, log, node.background, node::setTopology),
-                new Topology(clusterFile.build()));
+                new Topology(clusterFile.build()),
+                new CatalogReplica(node.context, log, node.background, node::setTopology));
     }
 
     void stop(int... indexes) throws IOException {
@@ -127,6 +173,12 @@ final class TestCatalog implements AutoCloseable {
         return previous.node();
     }
 
+    void stopReplacedMachines() throws IOException {
+        while (!replacedReplicas.isEmpty()) {
+            replacedReplicas.removeLast().close();
+        }
+    }
+
     void stepDown(int index) {
         getNode(index).context.loop().execute(replicaByIndex.get(index).log()::stepDown);
     }
@@ -144,10 +196,13 @@ final class TestCatalog implements AutoCloseable {
     }
 
     void saveDisk(int index) throws IOException {
-        Path directory = getDirectory(index);
-        try (Stream<Path> paths = Files.walk(directory)) {
+        copyTree(getDirectory(index), root.resolve("saved-" + index));
+    }
+
+    static void copyTree(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
             for (Path path : paths.toList()) {
-                Files.copy(path, root.resolve("saved-" + index).resolve(directory.relativize(path)));
+                Files.copy(path, target.resolve(source.relativize(path)));
             }
         }
     }
@@ -176,15 +231,18 @@ final class TestCatalog implements AutoCloseable {
 
     /** Adds {@code ruleCount} rules as one version. A repeat with the same name is the same change. */
     long addRules(String name, int ruleCount) {
-        List<Rule> rules = IntStream.range(0, ruleCount)
+        RuleChange change = new RuleChange(createRules(name, ruleCount), List.of(), false, "", null, name, false);
+        return callUntilAnswered(CatalogCodec.encodeChange(change)).getVersion();
+    }
+
+    static List<Rule> createRules(String name, int ruleCount) {
+        return IntStream.range(0, ruleCount)
                 .mapToObj(index -> new Rule(
                         name + "-" + index,
                         Action.BLOCK,
                         "",
                         Conditions.builder().keyword(name + index).build()))
                 .toList();
-        RuleChange change = new RuleChange(rules, List.of(), false, "", null, name, false);
-        return callUntilAnswered(CatalogCodec.encodeChange(change)).getVersion();
     }
 
     RuleSet getRules() {
@@ -241,9 +299,8 @@ final class TestCatalog implements AutoCloseable {
     public void close() throws IOException {
         coordinator.close();
         replacedReplicas.addAll(replicaByIndex.values());
-        for (Replica replica : replacedReplicas) {
-            replica.close();
-        }
+        stopReplacedMachines();
+        stopWitnesses();
         for (Socket reservation : portReservations) {
             reservation.close();
         }

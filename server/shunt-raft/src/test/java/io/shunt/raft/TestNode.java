@@ -12,6 +12,7 @@ import io.shunt.transport.NettyEventLoop;
 import io.shunt.transport.NettyNetwork;
 import io.shunt.transport.NodeCredentials;
 import io.shunt.transport.TransportFaults;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -22,7 +23,7 @@ final class TestNode implements AutoCloseable {
     final BackgroundThread background;
     private final NettyEventLoop loop;
     private final NettyNetwork network;
-    private Component component;
+    private List<Component> components;
 
     TestNode(String nodeId) {
         Metrics metrics = new Metrics();
@@ -33,12 +34,12 @@ final class TestNode implements AutoCloseable {
         context = new NodeContext(nodeId, loop, network, metrics);
     }
 
-    void start(Component startedComponent, Topology topology) {
+    void start(Topology topology, Component... startedComponents) {
         callOnLoop(() -> {
-            component = startedComponent;
-            network.addComponent(component);
+            components = List.of(startedComponents);
+            components.forEach(network::addComponent);
             setTopology(topology);
-            component.start();
+            components.forEach(Component::start);
             return null;
         });
         Member member = topology.findMember(context.nodeId());
@@ -49,11 +50,11 @@ final class TestNode implements AutoCloseable {
 
     void setTopology(Topology topology) {
         topology.getState().getMembersList().forEach(member -> network.setAddress(member.getId(), member.getAddress()));
-        component.onTopology(topology);
+        components.forEach(component -> component.onTopology(topology));
     }
 
     String getUnreadyReason() {
-        return callOnLoop(component::getUnreadyReason);
+        return callOnLoop(components.getFirst()::getUnreadyReason);
     }
 
     double readMetric(String name) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.shunt.catalog.IndexCache;
 import io.shunt.catalog.ReplicatedLog;
+import io.shunt.catalog.WitnessStore;
 import io.shunt.coordinator.Coordinator;
 import io.shunt.coordinator.QueryObserver;
 import io.shunt.node.NodeAssembly;
@@ -50,6 +51,7 @@ final class Machine {
 
     private final List<SlowRequest> slowRequests = new ArrayList<>();
     private MemoryDisk disk = new MemoryDisk();
+    private WitnessStore witnessStore = new WitnessStore.InMemory();
     private FaultSettings settings = FaultSettings.NONE;
     private long retiredCpuNanos;
     private boolean paused;
@@ -162,6 +164,9 @@ final class Machine {
     }
 
     void replaceDisk(Fault.Disk state, int snapshotId) {
+        if (state != Fault.Disk.KEEP) {
+            witnessStore = new WitnessStore.InMemory();
+        }
         disk = switch (state) {
             case KEEP -> disk;
             case EMPTY -> new MemoryDisk();
@@ -248,6 +253,7 @@ final class Machine {
                 owner.getLoop().recordOtherThreadCpu(Hardware.WAKE_UP_CPU_NANOS);
                 return switch (name) {
                     case "scan-write" -> Hardware.drawFsyncNanos(random) + settings.fsyncDelayNanos();
+                    case "witness" -> 2 * (Hardware.drawFsyncNanos(random) + settings.fsyncDelayNanos());
                     case "rule-index" -> Hardware.drawIndexBuildNanos(random);
                     default -> Hardware.drawHandOffNanos(random);
                 };
@@ -274,6 +280,11 @@ final class Machine {
                     throw new IllegalStateException(node.id() + " died before the sync");
                 }
             });
+        }
+
+        @Override
+        public WitnessStore openWitnessStore() {
+            return witnessStore;
         }
 
         @Override

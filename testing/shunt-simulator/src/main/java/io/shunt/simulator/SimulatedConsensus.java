@@ -4,7 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import io.shunt.catalog.LogPositions;
 import io.shunt.catalog.ReplicatedLog;
+import io.shunt.catalog.WitnessQuorum;
+import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.Peer;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.LogPosition;
 import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.VirtualScheduler;
@@ -20,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stands in for Raft with one global list of committed commands. It commits only while its leader reaches a majority,
  * and exercises what {@link ReplicatedLog} allows: lagging followers, a deposed leader that does not know it, a failed
- * append that commits later, and catch-up by snapshot. It sends no messages, and cannot lose a commit.
+ * append that commits later, and catch-up by snapshot. It cannot lose a commit. Its only messages are those
+ * to the witnesses, which a commit and a restarted replica need while some replica is out of reach.
  */
 final class SimulatedConsensus {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
@@ -37,6 +45,7 @@ final class SimulatedConsensus {
     private final List<Proposal> proposals = new ArrayList<>();
 
     private @Nullable Replica leader;
+    private long term;
     private long electionDueNanos;
     private double stallProbability;
 
@@ -51,7 +60,7 @@ final class SimulatedConsensus {
 
     /** Returns the log of a new process of {@code node}. */
     ReplicatedLog openLog(SimulatedNode node) {
-        Replica replica = new Replica(node.getId(), node.getLoop());
+        Replica replica = new Replica(node);
         replicaById.put(node.getId(), replica);
         return replica;
     }
@@ -68,6 +77,7 @@ final class SimulatedConsensus {
 
     private void tick() {
         scheduler.schedule(TICK_NANOS, this::tick);
+        replicaById.values().forEach(replica -> replica.hasFloor = replica.hasFloor || canCheckDisk(replica));
         if (leader != null && hasQuorum(leader)) {
             electionDueNanos = drawElectionDueNanos();
         } else if (scheduler.nanoTime() >= electionDueNanos) {
@@ -89,12 +99,14 @@ final class SimulatedConsensus {
         List<Replica> candidates =
                 replicaById.values().stream().filter(this::hasQuorum).toList();
         leader = candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
+        term++;
         electionDueNanos = drawElectionDueNanos();
         // The new leader's log holds some prefix of the uncommitted commands.
         int survivorCount = leader == null ? 0 : random.nextInt(proposals.size() + 1);
         proposals.subList(0, survivorCount).forEach(proposal -> committed.add(proposal.command()));
         proposals.forEach(proposal -> proposal.proposer().rejectLater(proposal.onFinished()));
         proposals.clear();
+        replicaById.values().forEach(Replica::cancelStore);
         replicaById.values().forEach(Replica::suspectLeader);
     }
 
@@ -102,22 +114,43 @@ final class SimulatedConsensus {
         if (leader == null || proposals.isEmpty() || !hasQuorum(leader)) {
             return;
         }
-        for (Proposal proposal : proposals) {
+        boolean reachesAll = countReplicas(leader, this::areConnected) == replicaCount;
+        while (!proposals.isEmpty() && (reachesAll || leader.witnessedCount > committed.size())) {
+            Proposal proposal = proposals.removeFirst();
             committed.add(proposal.command());
             leader.applyCommitted();
             leader.loop.execute(() -> proposal.onFinished().accept(true));
         }
-        proposals.clear();
+        if (proposals.isEmpty()) {
+            leader.cancelStore();
+        } else {
+            leader.storePosition(committed.size() + proposals.size());
+        }
+    }
+
+    /** The three sources of a floor: a marker, all peers, or the witnesses with a majority of replicas. */
+    private boolean canCheckDisk(Replica replica) {
+        long reachableCount = countReplicas(replica, this::canReach);
+        return (leader != null && hasQuorum(leader) && canReach(replica, leader))
+                || reachableCount == replicaCount
+                || (replica.hasReadWitnesses && reachableCount > replicaCount / 2);
     }
 
     private boolean hasQuorum(Replica replica) {
+        return countReplicas(replica, this::areConnected) > replicaCount / 2;
+    }
+
+    private long countReplicas(Replica replica, BiPredicate<Replica, Replica> relation) {
         return replicaById.values().stream()
-                        .filter(other -> areConnected(replica, other))
-                        .count()
-                > replicaCount / 2;
+                .filter(other -> relation.test(replica, other))
+                .count();
     }
 
     private boolean areConnected(Replica left, Replica right) {
+        return left.hasFloor && right.hasFloor && canReach(left, right);
+    }
+
+    private boolean canReach(Replica left, Replica right) {
         return left.isRunning() && right.isRunning() && isLinkUp.test(left.id, right.id);
     }
 
@@ -126,6 +159,7 @@ final class SimulatedConsensus {
     private final class Replica implements ReplicatedLog {
         private final String id;
         private final SimulatedEventLoop loop;
+        private final WitnessQuorum witnesses;
         private @Nullable StateMachine stateMachine;
         private Runnable onStatusChanged = () -> {};
         private @Nullable String believedLeaderId;
@@ -133,10 +167,39 @@ final class SimulatedConsensus {
         private int deliveredCount;
         private int appliedCount;
         private boolean caughtUp;
+        private boolean hasFloor;
+        private boolean hasReadWitnesses;
+        private int witnessedCount;
+        private @Nullable Cancellable pendingStore;
 
-        private Replica(String id, SimulatedEventLoop loop) {
-            this.id = id;
-            this.loop = loop;
+        private Replica(SimulatedNode node) {
+            id = node.getId();
+            loop = node.getLoop();
+            witnesses = new WitnessQuorum(
+                    node.getContext(),
+                    () -> requireNonNull(stateMachine).getHeadVersion(),
+                    () -> equals(leader) ? LogPositions.create(term, term, appliedCount) : null);
+        }
+
+        @Override
+        public void onTopology(Topology topology) {
+            witnesses.onTopology(topology);
+        }
+
+        @Override
+        public void start() {
+            witnesses.start();
+            witnesses.readPosition(_ -> hasReadWitnesses = true);
+        }
+
+        @Override
+        public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
+            witnesses.onMessage(sender, envelope, delayNanos);
+        }
+
+        @Override
+        public void onDisconnect(Peer peer) {
+            witnesses.onDisconnect(peer);
         }
 
         @Override
@@ -162,6 +225,25 @@ final class SimulatedConsensus {
                 scheduler.schedule(2 * Hardware.drawFsyncNanos(random), SimulatedConsensus.this::commitProposals);
             } else {
                 rejectLater(onFinished);
+            }
+        }
+
+        private void storePosition(int commandCount) {
+            if (pendingStore == null) {
+                LogPosition position = LogPositions.create(term, term, commandCount);
+                Runnable onStored = () -> {
+                    pendingStore = null;
+                    witnessedCount = commandCount;
+                    scheduler.schedule(0, SimulatedConsensus.this::commitProposals);
+                };
+                pendingStore = loop.schedule(0, () -> pendingStore = witnesses.storePosition(position, onStored));
+            }
+        }
+
+        private void cancelStore() {
+            if (pendingStore != null) {
+                pendingStore.cancel();
+                pendingStore = null;
             }
         }
 

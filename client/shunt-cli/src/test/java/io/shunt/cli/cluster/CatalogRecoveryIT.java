@@ -114,6 +114,22 @@ class CatalogRecoveryIT {
     }
 
     @Test
+    void restartedMajorityAnswersWhileOthersStayDead() throws Exception {
+        CLUSTER.getProcesses().kill(List.of("catalog-4"));
+        changeRulesAndScreen();
+        CLUSTER.getProcesses().kill(REPLICA_IDS.subList(0, 2));
+        start(REPLICA_IDS.subList(0, 2));
+        changeRulesAndScreen();
+
+        List<String> nodeIds = new ArrayList<>(CLUSTER.getDirectory().getNodeIds());
+        CLUSTER.getProcesses().kill(nodeIds);
+        nodeIds.removeAll(REPLICA_IDS.subList(3, 5));
+        start(nodeIds);
+
+        changeRulesAndScreen();
+    }
+
+    @Test
     void wholeClusterRestartWaitsForOnlyDiskWithLatestChange() throws Exception {
         CLUSTER.getProcesses().kill(REPLICA_IDS.subList(3, 5));
         changeRulesAndScreen();

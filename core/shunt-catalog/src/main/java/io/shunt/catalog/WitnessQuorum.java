@@ -1,0 +1,220 @@
+package io.shunt.catalog;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.Component;
+import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.Peer;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.LogPosition;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.WitnessMessage;
+import io.shunt.protocol.wire.WitnessReply;
+import io.shunt.protocol.wire.WitnessRequest;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's requests to a majority of the {@link CatalogWitness}es, each repeated until it is granted or cancelled. In
+ * the background it keeps a connection to every witness, and on the leader it brings each one up to date.
+ */
+public final class WitnessQuorum implements Component {
+    /** Requests are sent in batches, between which the event loop answers pins. */
+    private static final int BATCH_SIZE = 32;
+
+    private static final long BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+    private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+    private static final long REFRESH_BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+    private static final long REFRESH_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
+
+    private final NodeContext context;
+    private final EventLoop loop;
+    private final LongSupplier headVersion;
+    private final Supplier<@Nullable LogPosition> leaderPosition;
+    private final Map<Long, Round> roundById = new HashMap<>();
+    private Map<String, Witness> witnessById = new LinkedHashMap<>();
+    private ClusterState topology = ClusterState.getDefaultInstance();
+
+    private static final class Witness {
+        final Peer peer;
+        long nextRefreshNanos;
+
+        /** From the last reply on the current connection. */
+        @Nullable
+        LogPosition position;
+
+        Witness(Peer peer) {
+            this.peer = peer;
+        }
+
+        boolean needsRefresh(@Nullable LogPosition committed) {
+            return position == null || (committed != null && !LogPositions.coversEntry(position, committed));
+        }
+    }
+
+    /** {@code leaderPosition} supplies the last committed entry while this replica leads, and otherwise null. */
+    public WitnessQuorum(
+            NodeContext context, LongSupplier headVersion, Supplier<@Nullable LogPosition> leaderPosition) {
+        this.context = context;
+        this.headVersion = headVersion;
+        this.leaderPosition = leaderPosition;
+        loop = context.loop();
+    }
+
+    /** Reports the highest term and entry of a majority. */
+    public Cancellable readPosition(Consumer<LogPosition> onRead) {
+        return startRound(WitnessRequest.newBuilder(), onRead);
+    }
+
+    public Cancellable requestVotes(LogPosition candidate, Runnable onGranted) {
+        return startRound(WitnessRequest.newBuilder().setVote(candidate), _ -> onGranted.run());
+    }
+
+    /** A majority of replicas must already hold the entry, or no replica might ever satisfy the witnesses. */
+    public Cancellable storePosition(LogPosition position, Runnable onStored) {
+        return startRound(WitnessRequest.newBuilder().setStore(position), _ -> onStored.run());
+    }
+
+    @Override
+    public void onTopology(Topology newTopology) {
+        topology = newTopology.getState();
+        Map<String, Witness> witnesses = new LinkedHashMap<>();
+        for (Member member : topology.getMembersList()) {
+            String id = member.getId();
+            if (member.getRole() != NodeRole.CATALOG) {
+                witnesses.put(
+                        id,
+                        witnessById.getOrDefault(
+                                id, new Witness(context.network().getPeer(id))));
+            }
+        }
+        witnessById = witnesses;
+    }
+
+    @Override
+    public void start() {
+        refreshWitnesses();
+    }
+
+    @Override
+    public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
+        Witness witness = envelope.getWitness().hasReply() ? findWitness(sender) : null;
+        if (witness == null) {
+            return;
+        }
+        WitnessReply reply = envelope.getWitness().getReply();
+        witness.position = reply.getPosition();
+        witness.nextRefreshNanos = loop.nanoTime();
+        Round round = roundById.get(reply.getId());
+        // An epoch changes at most one member, so only the majorities of adjacent epochs are sure to intersect.
+        if (round != null && reply.getIsGranted() && reply.getEpoch() <= topology.getEpoch() + 1) {
+            round.countGrant(sender.getId(), reply.getPosition());
+        }
+    }
+
+    @Override
+    public void onDisconnect(Peer peer) {
+        Witness witness = findWitness(peer);
+        if (witness != null) {
+            witness.position = null;
+        }
+    }
+
+    private @Nullable Witness findWitness(Peer peer) {
+        Witness witness = witnessById.get(peer.getId());
+        return witness != null && witness.peer.equals(peer) ? witness : null;
+    }
+
+    private Round startRound(WitnessRequest.Builder request, Consumer<LogPosition> onGranted) {
+        Round round = new Round(request.setId(loop.random().nextLong() | 1), onGranted);
+        roundById.put(request.getId(), round);
+        round.sendBatch();
+        return round;
+    }
+
+    private void refreshWitnesses() {
+        loop.schedule(REFRESH_BATCH_INTERVAL_NANOS, this::refreshWitnesses);
+        long now = loop.nanoTime();
+        LogPosition committed = leaderPosition.get();
+        WitnessRequest.Builder request = WitnessRequest.newBuilder();
+        if (committed != null) {
+            request.setStore(committed);
+        }
+        witnessById.values().stream()
+                .filter(witness -> now >= witness.nextRefreshNanos && witness.needsRefresh(committed))
+                .sorted(Comparator.comparingLong(witness -> witness.nextRefreshNanos))
+                .limit(BATCH_SIZE)
+                .forEach(witness -> {
+                    witness.nextRefreshNanos = now + REFRESH_RETRY_DELAY_NANOS;
+                    sendRequest(witness, request);
+                });
+    }
+
+    private void sendRequest(Witness witness, WitnessRequest.Builder request) {
+        if (topology.getCatalogId() != 0 && witness.peer.isWritable()) {
+            request.setCatalogId(topology.getCatalogId()).setHeadVersion(headVersion.getAsLong());
+            witness.peer.send(Envelope.newBuilder()
+                    .setWitness(WitnessMessage.newBuilder().setRequest(request))
+                    .build());
+        }
+    }
+
+    private final class Round implements Cancellable {
+        private final WitnessRequest.Builder request;
+        private final Consumer<LogPosition> onGranted;
+        private final Set<String> grantedIds = new HashSet<>();
+        private final Deque<Witness> sendQueue = new ArrayDeque<>();
+        private LogPosition highestPosition = LogPositions.LOWEST;
+        private Cancellable timer = () -> {};
+
+        Round(WitnessRequest.Builder request, Consumer<LogPosition> onGranted) {
+            this.request = request;
+            this.onGranted = onGranted;
+        }
+
+        void sendBatch() {
+            if (sendQueue.isEmpty()) {
+                witnessById.values().stream()
+                        .filter(witness -> !grantedIds.contains(witness.peer.getId()))
+                        .forEach(sendQueue::add);
+            }
+            for (int count = 0; count < BATCH_SIZE && !sendQueue.isEmpty(); count++) {
+                sendRequest(sendQueue.remove(), request);
+            }
+            timer = loop.schedule(sendQueue.isEmpty() ? RETRY_DELAY_NANOS : BATCH_INTERVAL_NANOS, this::sendBatch);
+        }
+
+        void countGrant(String witnessId, LogPosition position) {
+            grantedIds.add(witnessId);
+            highestPosition = LogPositions.merge(highestPosition, position);
+            int halfCount = witnessById.size() / 2;
+            if (grantedIds.size() > halfCount
+                    && grantedIds.stream().filter(witnessById::containsKey).count() > halfCount) {
+                cancel();
+                onGranted.accept(highestPosition);
+            }
+        }
+
+        @Override
+        public void cancel() {
+            timer.cancel();
+            roundById.remove(request.getId());
+        }
+    }
+}

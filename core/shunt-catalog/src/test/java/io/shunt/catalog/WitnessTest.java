@@ -1,0 +1,211 @@
+package io.shunt.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.protocol.BackgroundExecutor;
+import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.LogPosition;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.WitnessRecord;
+import io.shunt.testkit.SimulatedBackgroundExecutor;
+import io.shunt.testkit.SimulatedNetwork;
+import io.shunt.testkit.SimulatedNode;
+import io.shunt.testkit.VirtualScheduler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The gates of two of five replicas, with three witnesses. The other replicas' answers are scripted. */
+class WitnessTest {
+    private static final List<String> WITNESS_IDS = List.of("intake-0", "intake-1", "intake-2");
+    private static final long CATALOG_ID = 7;
+
+    private final VirtualScheduler scheduler = new VirtualScheduler(1);
+    private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
+    private final Map<String, SimulatedNode> nodeById = new HashMap<>();
+    private final Map<String, WitnessStore> storeById = new HashMap<>();
+    private Topology topology = createTopology(CATALOG_ID, 1);
+    private final Replica leader = new Replica("catalog-0");
+    private final Replica candidate = new Replica("catalog-1");
+    private Duration writeDuration = Duration.ofMillis(1);
+
+    private final class Replica {
+        final SimulatedNode node;
+        final WitnessQuorum witnesses;
+        final QuorumGate voteGate;
+        final QuorumGate commitGate;
+        LogPosition committedPosition;
+
+        Replica(String nodeId) {
+            node = network.addNode(nodeId);
+            witnesses = new WitnessQuorum(node.getContext(), () -> 8, () -> committedPosition);
+            voteGate = new QuorumGate(node.getLoop(), 4, witnesses::requestVotes);
+            commitGate = new QuorumGate(node.getLoop(), 4, witnesses::storePosition);
+            node.start(topology, witnesses);
+        }
+
+        List<String> acknowledge(long term, long index, String... peerIds) {
+            return passGate(commitGate, LogPositions.create(term, term, index), peerIds);
+        }
+
+        List<String> vote(long term, long entryTerm, long entryIndex) {
+            return passGate(voteGate, LogPositions.create(term, entryTerm, entryIndex), "A", "B");
+        }
+
+        /** Returns a live list of the peers whose replies the gate has released. */
+        List<String> passGate(QuorumGate gate, LogPosition position, String... peerIds) {
+            List<String> releasedIds = new ArrayList<>();
+            for (String peerId : peerIds) {
+                node.getLoop().execute(() -> gate.holdReply(peerId, position, () -> releasedIds.add(peerId)));
+            }
+            runUntilIdle();
+            return releasedIds;
+        }
+
+        CompletableFuture<LogPosition> readPosition() {
+            CompletableFuture<LogPosition> position = new CompletableFuture<>();
+            node.getLoop().execute(() -> witnesses.readPosition(position::complete));
+            runUntilIdle();
+            return position;
+        }
+    }
+
+    @BeforeEach
+    void restartWitnesses() throws IOException {
+        for (String nodeId : WITNESS_IDS) {
+            Optional.ofNullable(nodeById.get(nodeId)).ifPresent(SimulatedNode::crash);
+            SimulatedNode node = network.addNode(nodeId);
+            nodeById.put(nodeId, node);
+            WitnessStore store = storeById.computeIfAbsent(nodeId, _ -> new WitnessStore.InMemory());
+            BackgroundExecutor background =
+                    new SimulatedBackgroundExecutor(node.getLoop(), () -> writeDuration.toNanos());
+            node.start(topology, new CatalogWitness(node.getLoop(), store, background));
+        }
+    }
+
+    @Test
+    void commitsWithoutWitnessesOnlyWhenEveryReplicaAcknowledges() {
+        WITNESS_IDS.forEach(network::isolate);
+
+        List<String> releasedIds = leader.acknowledge(1, 5, "A", "B", "C");
+        assertThat(releasedIds).containsExactly("A");
+
+        assertThat(leader.acknowledge(1, 5, "D")).containsExactly("D");
+        assertThat(releasedIds).containsExactly("A", "B", "C");
+    }
+
+    /** Otherwise a query could return the version, one holder die, and the others restart on old disks. */
+    @Test
+    void commitsOnlyAfterMostWitnessesHaveSyncedThePosition() throws IOException {
+        runUntilIdle();
+        writeDuration = Duration.ofSeconds(3);
+        Cancellable isolation = network.isolate("intake-0");
+
+        List<String> releasedIds = leader.acknowledge(1, 5, "A", "B");
+        assertThat(releasedIds).containsExactly("A");
+        runUntilIdle();
+        assertThat(releasedIds).containsExactly("A", "B");
+
+        restartWitnesses();
+        isolation.cancel();
+        assertThat(candidate.readPosition()).isCompletedWithValue(LogPositions.create(1, 1, 5));
+        assertThat(storeById.get("intake-1").readRecord().getHighestVersion()).isEqualTo(8);
+    }
+
+    @Test
+    void storesNoEntryThatOnlyAMinorityHolds() {
+        leader.acknowledge(1, 9, "A");
+        leader.acknowledge(1, 5, "B");
+
+        assertThat(candidate.readPosition()).isCompletedWithValue(LogPositions.create(1, 1, 5));
+    }
+
+    /** A and B acknowledged index 6, lost it, and read the witnesses before the leader stored it there. */
+    @Test
+    void electsNoCandidateThatLacksACommittedEntry() {
+        leader.acknowledge(1, 6, "A", "B");
+
+        assertThat(candidate.vote(2, 1, 5)).containsExactly("A");
+        assertThat(candidate.vote(3, 1, 6)).containsExactly("A", "B");
+    }
+
+    /** The other order of the same race. */
+    @Test
+    void commitsNothingInATermBeforeAnElection() throws IOException {
+        leader.acknowledge(1, 5, "A", "B");
+        assertThat(candidate.vote(2, 1, 5)).containsExactly("A", "B");
+        restartWitnesses();
+
+        assertThat(leader.acknowledge(1, 6, "A", "B")).containsExactly("A");
+    }
+
+    @Test
+    void electsOneLeaderWhenReplicasVoteTwiceInATerm() {
+        network.setDuplicationProbability(1);
+
+        assertThat(leader.vote(2, 1, 5)).containsExactly("A", "B");
+        assertThat(candidate.vote(2, 1, 5)).containsExactly("A");
+    }
+
+    @Test
+    void witnessesOnEmptyDisksSupplyNoFloorUntilTheLeaderRefreshesThem() throws IOException {
+        leader.acknowledge(1, 5, "A", "B");
+        storeById.keySet().retainAll(Set.of("intake-0"));
+        restartWitnesses();
+        leader.vote(2, 1, 5);
+
+        CompletableFuture<LogPosition> position = candidate.readPosition();
+        assertThat(position).isNotDone();
+        leader.committedPosition = LogPositions.create(2, 2, 6);
+        runUntilIdle();
+
+        assertThat(position).isCompletedWithValue(leader.committedPosition);
+    }
+
+    @Test
+    void countsNoWitnessOfALaterMembershipOrOfAnotherCatalog() throws IOException {
+        for (Topology other : List.of(createTopology(CATALOG_ID, 3), createTopology(CATALOG_ID + 2, 1))) {
+            topology = other;
+            restartWitnesses();
+
+            assertThat(leader.acknowledge(1, 5, "A", "B")).doesNotContain("B");
+        }
+    }
+
+    @Test
+    void readsACorruptFileAsEmpty(@TempDir Path directory) throws IOException {
+        WitnessFile file = new WitnessFile(directory.resolve("witness"));
+        file.writeRecord(WitnessRecord.newBuilder().setHighestVersion(8).build());
+        assertThat(file.readRecord().getHighestVersion()).isEqualTo(8);
+
+        byte[] content = Files.readAllBytes(file.path());
+        content[content.length - 1]--;
+        Files.write(file.path(), content);
+
+        assertThat(file.readRecord()).isEqualTo(WitnessRecord.getDefaultInstance());
+    }
+
+    private void runUntilIdle() {
+        scheduler.runFor(Duration.ofSeconds(2));
+    }
+
+    private static Topology createTopology(long catalogId, long epoch) {
+        ClusterState.Builder state =
+                ClusterState.newBuilder().setCatalogId(catalogId).setEpoch(epoch);
+        WITNESS_IDS.forEach(id -> state.addMembers(TestCluster.createMember(id, NodeRole.INTAKE, 0)));
+        return new Topology(state.build());
+    }
+}

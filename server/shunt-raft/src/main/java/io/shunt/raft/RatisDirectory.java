@@ -1,0 +1,61 @@
+package io.shunt.raft;
+
+import io.shunt.protocol.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.ratis.protocol.RaftGroupId;
+
+/** The files of the Raft group, with the syncs that Ratis omits: it syncs no directory and no received snapshot. */
+final class RatisDirectory {
+    static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+
+    private final Path root;
+    private final Path groupDirectory;
+
+    /** The names in the log's directory, and the content of its file with term and vote, at the last sync. */
+    private List<String> syncedLogState = List.of();
+
+    RatisDirectory(Path root) {
+        this.root = root;
+        groupDirectory = root.resolve(GROUP_ID.getUuid().toString());
+    }
+
+    Path getRoot() {
+        return root;
+    }
+
+    /** Makes new segments and a replaced term and vote durable. Without such a change it does not sync. */
+    synchronized void syncLog() throws IOException {
+        Path logDirectory = groupDirectory.resolve("current");
+        List<String> logState = new ArrayList<>();
+        try (Stream<Path> paths = Files.list(logDirectory)) {
+            paths.map(Path::toString).sorted().forEach(logState::add);
+        }
+        logState.add(Files.readString(logDirectory.resolve("raft-meta")));
+        if (!logState.equals(syncedLogState)) {
+            DurableFiles.sync(logDirectory);
+            syncedLogState = logState;
+        }
+    }
+
+    /** Syncs a received snapshot while it is still in the temporary directory. */
+    void syncReceivedSnapshot() throws IOException {
+        try (Stream<Path> paths = Files.walk(groupDirectory.resolve("tmp"))) {
+            for (Path path : paths.toList()) {
+                DurableFiles.sync(path);
+            }
+        }
+    }
+
+    /** Syncs the directories on the path to the snapshots. */
+    void syncSnapshotDirectories() throws IOException {
+        for (Path directory : List.of(groupDirectory.resolve("sm"), groupDirectory, root)) {
+            DurableFiles.sync(directory);
+        }
+    }
+}

@@ -1,0 +1,330 @@
+package io.shunt.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.shunt.catalog.LogPositions;
+import io.shunt.catalog.QuorumGate;
+import io.shunt.catalog.ReplicatedLog;
+import io.shunt.catalog.WitnessQuorum;
+import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.Peer;
+import io.shunt.protocol.wire.LogPosition;
+import io.shunt.protocol.wire.RaftMessage;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One Ratis server, from the opening of its log through its rejoin to its failure. Only the event loop calls it. */
+final class RatisSession {
+    private static final Logger LOG = LoggerFactory.getLogger(RatisSession.class);
+    private static final long REJOIN_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+    private static final long WATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
+    /** Gives precedence to a marker, whose safety depends on no witness's disk. */
+    private static final long WITNESS_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
+    private static final long CHECK_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+    /** After it steps down, a replica requests no votes for over twice the election timeout of the others. */
+    private static final long CANDIDACY_SUSPENSION_NANOS = MILLISECONDS.toNanos(1_500);
+
+    private final Environment environment;
+    private final EventLoop loop;
+    private final RaftChannel channel;
+    private final RejoinGuard guard;
+    private final GuardedRpc rpc;
+    private final RatisStateMachine stateMachine;
+    private final Consumer<String> onFailure;
+    private final CompletableFuture<RatisServer> server = new CompletableFuture<>();
+
+    /** Tells the answers to this session from those to an earlier one. */
+    private final long rejoinId;
+
+    private Cancellable witnessRead = () -> {};
+    private boolean skipsWitnesses;
+    private boolean hasFailed;
+
+    /** What the sessions of one process share. */
+    record Environment(
+            NodeContext node,
+            List<String> replicaIds,
+            RatisDirectory directory,
+            long snapshotIntervalBytes,
+            RaftChannel channel,
+            WitnessQuorum witnesses,
+            ReplicatedLog.StateMachine catalog,
+            Runnable onStatusChanged) {}
+
+    /**
+     * @param catalogIndex the last entry that an earlier session applied to the catalog
+     * @param onFailure runs at most once, on the event loop
+     */
+    RatisSession(Environment environment, long catalogIndex, Consumer<String> onFailure) {
+        this.environment = environment;
+        this.onFailure = onFailure;
+        loop = environment.node().loop();
+        channel = environment.channel();
+        rejoinId = loop.random().nextLong();
+        guard = new RejoinGuard(channel.getPeerIds());
+        WitnessQuorum witnesses = environment.witnesses();
+        rpc = new GuardedRpc(
+                channel,
+                guard,
+                environment.directory(),
+                createGate(witnesses::requestVotes),
+                createGate(witnesses::storePosition));
+        stateMachine = new RatisStateMachine(
+                environment.catalog(),
+                catalogIndex,
+                environment.directory(),
+                environment.snapshotIntervalBytes(),
+                new RatisListener());
+    }
+
+    private QuorumGate createGate(BiFunction<LogPosition, Runnable, Cancellable> askWitnesses) {
+        return new QuorumGate(
+                loop,
+                channel.getPeerIds().size(),
+                (position, onGranted) ->
+                        skipsWitnesses ? loop.schedule(0, onGranted) : askWitnesses.apply(position, onGranted));
+    }
+
+    /**
+     * The operator's override. The wall clock supplies a term above any that the lost disks and the witnesses hold, and
+     * a bare majority decides until the witnesses answer again.
+     */
+    void trustDisk() {
+        guard.override(loop.wallTimeMillis());
+        skipsWitnesses = true;
+    }
+
+    void start() {
+        Thread.ofPlatform().daemon().name("raft-start").start(this::openServer);
+    }
+
+    @Nullable
+    String getLeaderId() {
+        RatisServer running = getRunningServer();
+        return running == null ? null : running.getLeaderId();
+    }
+
+    /** Returns the last applied entry if this replica leads. */
+    @Nullable
+    LogPosition getLeaderPosition() {
+        TermIndex applied = isLeader() ? stateMachine.getLastAppliedTermIndex() : null;
+        return applied == null ? null : LogPositions.create(applied.getTerm(), applied.getTerm(), applied.getIndex());
+    }
+
+    long getCatalogIndex() {
+        return stateMachine.getCatalogIndex();
+    }
+
+    @Nullable
+    String getUnreadyReason() {
+        return getRunningServer() == null ? "opening the catalog log" : guard.getUnreadyReason();
+    }
+
+    void append(ByteString command, Consumer<@Nullable LogPosition> onFinished) {
+        long commandId = loop.random().nextLong();
+        var _ = server.thenCompose(running -> running.append(commandId, command))
+                .whenComplete((position, _) -> loop.execute(() -> onFinished.accept(position)));
+    }
+
+    void stepDown() {
+        RatisServer running = getRunningServer();
+        if (running == null || channel.getPeerIds().isEmpty()) {
+            return;
+        }
+        LOG.warn("stepping down as catalog leader, because this replica is slow");
+        rpc.setCandidacySuspended(true);
+        loop.schedule(CANDIDACY_SUSPENSION_NANOS, () -> rpc.setCandidacySuspended(false));
+        Thread.startVirtualThread(() -> {
+            try {
+                running.stepDown();
+            } catch (IOException e) {
+                LOG.warn("cannot step down as catalog leader", e);
+            }
+        });
+    }
+
+    void onMessage(Peer sender, RaftMessage message) {
+        RatisServer running = getRunningServer();
+        if (running == null) {
+            return;
+        }
+        if (message.hasLogEnd() && message.getCallId() == rejoinId) {
+            guard.onLogEnd(sender.getId(), message.getLogEnd());
+        } else if (message.hasMarker() && message.getCallId() == rejoinId) {
+            onMarker(message.getMarker());
+        } else if (message.hasRejoin()) {
+            answerRejoin(running, sender, message);
+        } else {
+            rpc.serve(running.getRaftServer(), sender, message);
+        }
+    }
+
+    /** Blocks until Ratis has stopped. Any thread may call it, after {@link #start}. */
+    void closeServer() throws IOException {
+        RatisServer opened = server.exceptionally(_ -> null).join();
+        if (opened != null) {
+            opened.close();
+        }
+    }
+
+    private void openServer() {
+        try {
+            RatisServer opened = new RatisServer(
+                    environment.node().nodeId(),
+                    environment.replicaIds(),
+                    environment.directory(),
+                    environment.snapshotIntervalBytes(),
+                    stateMachine,
+                    rpc);
+            server.complete(opened);
+            LogPosition logEnd = opened.readLogEnd();
+            loop.execute(() -> startRejoin(logEnd));
+        } catch (IOException | RuntimeException e) {
+            LOG.error(
+                    "cannot open the catalog log in {}", environment.directory().getRoot(), e);
+            server.completeExceptionally(e);
+            fail(e.toString());
+        }
+    }
+
+    private void startRejoin(LogPosition logEnd) {
+        guard.onOwnLogEnd(logEnd);
+        if (guard.needsWitnesses()) {
+            witnessRead = loop.schedule(
+                    WITNESS_DELAY_NANOS,
+                    () -> witnessRead = environment.witnesses().readPosition(guard::onWitnessPosition));
+        }
+        loop.schedule(CHECK_TIMEOUT_NANOS, guard::onCheckTimeout);
+        requestRejoin();
+        watchServer();
+        environment.onStatusChanged().run();
+    }
+
+    /** Ratis closes itself without a notification when one of its threads throws an unchecked exception. */
+    private void watchServer() {
+        if (server.resultNow().isAlive()) {
+            loop.schedule(WATCH_INTERVAL_NANOS, this::watchServer);
+        } else {
+            fail("the Raft server stopped (the node's log has the cause)");
+        }
+    }
+
+    private void requestRejoin() {
+        if (guard.hasMarker() || hasFailed) {
+            return;
+        }
+        boolean needsMarker = guard.needsMarker();
+        for (String peerId : channel.getPeerIds()) {
+            channel.send(
+                    environment.node().network().getPeer(peerId),
+                    RaftMessage.newBuilder().setCallId(rejoinId).setRejoin(needsMarker));
+        }
+        if (needsMarker) {
+            commitMarkerIfLeader(this::onMarker);
+        }
+        loop.schedule(REJOIN_INTERVAL_NANOS, this::requestRejoin);
+    }
+
+    private void answerRejoin(RatisServer running, Peer sender, RaftMessage request) {
+        RaftMessage.Builder reply = RaftMessage.newBuilder().setCallId(request.getCallId());
+        channel.runOffLoop(sender, () -> {
+            LogPosition logEnd = running.readLogEnd();
+            loop.execute(() -> channel.send(sender, reply.setLogEnd(logEnd)));
+        });
+        if (request.getRejoin()) {
+            commitMarkerIfLeader(marker -> channel.send(sender, reply.setMarker(marker)));
+        }
+    }
+
+    private void commitMarkerIfLeader(Consumer<LogPosition> onCommitted) {
+        if (isLeader()) {
+            append(ByteString.EMPTY, position -> {
+                if (position != null) {
+                    onCommitted.accept(position);
+                }
+            });
+        }
+    }
+
+    private void onMarker(LogPosition marker) {
+        guard.onMarker(marker);
+        checkCaughtUp();
+    }
+
+    private void checkCaughtUp() {
+        TermIndex applied = stateMachine.getLastAppliedTermIndex();
+        if (applied != null && guard.onApplied(applied.getIndex())) {
+            LOG.info("caught up with the catalog log at {}", applied);
+            witnessRead.cancel();
+            if (skipsWitnesses) {
+                witnessRead = environment.witnesses().readPosition(_ -> skipsWitnesses = false);
+            }
+            environment.onStatusChanged().run();
+        }
+    }
+
+    private boolean isLeader() {
+        return environment.node().nodeId().equals(getLeaderId());
+    }
+
+    private @Nullable RatisServer getRunningServer() {
+        return server.state() == Future.State.SUCCESS && !hasFailed ? server.resultNow() : null;
+    }
+
+    /** Any thread may call it. */
+    private void fail(String cause) {
+        loop.execute(() -> {
+            if (!hasFailed) {
+                hasFailed = true;
+                witnessRead.cancel();
+                onFailure.accept(cause);
+            }
+        });
+    }
+
+    private final class RatisListener implements RatisStateMachine.Listener {
+        @Override
+        public void onApplied() {
+            loop.execute(RatisSession.this::checkCaughtUp);
+        }
+
+        @Override
+        public void onLeaderChanged() {
+            loop.execute(environment.onStatusChanged());
+        }
+
+        @Override
+        public void onSnapshotDue() {
+            Thread.startVirtualThread(() -> {
+                try {
+                    server.join().takeSnapshot();
+                } catch (IOException e) {
+                    LOG.warn(
+                            "cannot write a snapshot in {}",
+                            environment.directory().getRoot(),
+                            e);
+                }
+            });
+        }
+
+        @Override
+        public void onFailure(String cause) {
+            fail(cause);
+        }
+    }
+}
