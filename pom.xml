@@ -23,8 +23,8 @@
     <module>core/shunt-catalog</module>
     <module>core/shunt-coordinator</module>
     <module>core/shunt-json</module>
-    <module>core/shunt-planner</module>
     <module>core/shunt-protocol</module>
+    <module>core/shunt-query</module>
     <module>core/shunt-rules</module>
     <module>core/shunt-storage</module>
     <module>core/shunt-transport</module>
@@ -34,6 +34,7 @@
     <module>server/shunt-launcher</module>
     <module>server/shunt-node</module>
     <module>server/shunt-raft</module>
+    <module>testing/shunt-baselines</module>
     <module>testing/shunt-checker</module>
     <module>testing/shunt-simulator</module>
     <module>testing/shunt-testkit</module>
@@ -87,7 +88,12 @@
       </dependency>
       <dependency>
         <groupId>io.shunt</groupId>
-        <artifactId>shunt-planner</artifactId>
+        <artifactId>shunt-query</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.shunt</groupId>
+        <artifactId>shunt-baselines</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

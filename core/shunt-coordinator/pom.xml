@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>shunt-coordinator</artifactId>
-  <description>Query execution, health tracking and admission</description>
+  <description>Authorizes and routes the requests of clients, and collects status</description>
 
   <dependencies>
     <dependency>
@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>io.shunt</groupId>
-      <artifactId>shunt-planner</artifactId>
+      <artifactId>shunt-query</artifactId>
     </dependency>
     <dependency>
       <groupId>io.shunt</groupId>
@@ -37,6 +37,11 @@
     <dependency>
       <groupId>io.shunt</groupId>
       <artifactId>shunt-worker</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-baselines</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -41,5 +41,9 @@
       <groupId>io.shunt</groupId>
       <artifactId>shunt-testkit</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-baselines</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -9,8 +9,8 @@ import io.shunt.peer.wire.Publication;
 import io.shunt.peer.wire.QueryBatch;
 import io.shunt.peer.wire.ResponseBatch;
 import io.shunt.peer.wire.StoreMessage;
-import io.shunt.protocol.wire.Task;
-import io.shunt.protocol.wire.TaskOutput;
+import io.shunt.peer.wire.Task;
+import io.shunt.peer.wire.TaskOutput;
 
 /** The gRPC methods. Screens and sweeps have their own, because a hedging policy belongs to a method. */
 final class Methods {

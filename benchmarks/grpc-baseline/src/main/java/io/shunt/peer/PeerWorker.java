@@ -10,13 +10,13 @@ import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
 import io.shunt.api.Verdict;
 import io.shunt.peer.wire.JoinResponse;
+import io.shunt.peer.wire.Task;
+import io.shunt.peer.wire.TaskOutput;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Processor;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.wire.ScanPage;
-import io.shunt.protocol.wire.Task;
-import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.worker.PageFilter;
 import io.shunt.worker.StandInScorer;
 import java.util.ArrayDeque;
@@ -108,7 +108,9 @@ final class PeerWorker {
     /** Reads a page, and scores its rows if the task asks for that. */
     CompletableFuture<TaskOutput> read(ScanSource source, Task task, Context context) {
         var read = new CompletableFuture<ScanPage>();
-        source.read(task.getRange(), page -> read.complete(pageFilter.filterPage(page, task)));
+        source.read(
+                task.getRange(),
+                page -> read.complete(pageFilter.filterPage(page, task.hasWhere() ? task.getWhere() : null)));
         return read.thenCompose(page -> {
             Task.Builder scoring = task.toBuilder();
             if (task.getScoreReadRows()) {

@@ -2,11 +2,11 @@ package io.shunt.peer;
 
 import io.grpc.Channel;
 import io.grpc.Context;
+import io.shunt.peer.wire.Task;
+import io.shunt.peer.wire.TaskOutput;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.wire.ScanPage;
-import io.shunt.protocol.wire.Task;
-import io.shunt.protocol.wire.TaskOutput;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -15,9 +15,10 @@ class ArchitectureTest {
     /** A module may depend only on the modules of earlier layers. */
     private static final List<List<String>> LAYERS = List.of(
             List.of("api"),
-            List.of("protocol", "json", "planner", "checker"),
+            List.of("protocol", "json", "checker"),
             List.of("transport", "testkit", "rules", "storage"),
-            List.of("catalog", "worker", "coordinator", "client"),
+            List.of("catalog", "worker", "query", "client"),
+            List.of("coordinator", "baselines"),
             List.of("raft", "http", "decisionlog", "examples"),
             List.of("node"),
             List.of("launcher", "workload"),
@@ -27,7 +28,7 @@ class ArchitectureTest {
     /** The packages that the simulator runs on its virtual clock. */
     private static final String[] STATE_MACHINE_PACKAGES = {
         "io.shunt.protocol..",
-        "io.shunt.planner..",
+        "io.shunt.query..",
         "io.shunt.storage..",
         "io.shunt.catalog..",
         "io.shunt.worker..",

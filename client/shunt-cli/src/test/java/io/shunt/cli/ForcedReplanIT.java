@@ -76,8 +76,7 @@ class ForcedReplanIT {
     void replanningChangesNoRowVerdictOrVersion(String checkpoint) throws Exception {
         CLUSTER.getProcesses().stop(List.of("coordinator-0"));
         Files.writeString(
-                getClusterFile(),
-                staticClusterFile.replace(STATIC_POLICY, "tuning: {force_replan: " + checkpoint + "}"));
+                getClusterFile(), staticClusterFile.replace(STATIC_POLICY, "policy: replan-at-" + checkpoint));
         CLUSTER.start("coordinator-0");
 
         try (ShuntClient client = CLUSTER.getDirectory().connectClient()) {

@@ -7,19 +7,25 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
     private final long id;
     private final CoordinatorLink link;
+    private final long startNanos;
     private RoutedCall<?> call;
     private boolean running = true;
-    private long pinnedVersion;
+
     private @Nullable ResultAssembler assembler;
 
     Attempt(long id, RoutedCall<?> call, CoordinatorLink link) {
         this.id = id;
         this.call = call;
         this.link = link;
+        this.startNanos = call.nanoTime();
     }
 
     long getId() {
         return id;
+    }
+
+    long getStartNanos() {
+        return startNanos;
     }
 
     RoutedCall<?> getCall() {
@@ -37,15 +43,6 @@ final class Attempt {
     /** Returns whether the call still expects a reply. A stopped attempt's result is used if it arrives first. */
     boolean isRunning() {
         return running;
-    }
-
-    /** Returns 0 until the coordinator has reported the version. */
-    long getPinnedVersion() {
-        return pinnedVersion;
-    }
-
-    void setPinnedVersion(long version) {
-        pinnedVersion = version;
     }
 
     ResultAssembler getAssembler() {

@@ -5,6 +5,7 @@ import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.wire.Failure;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request of the application, from submission until its future completes. It owns the future and enforces the
@@ -38,6 +39,12 @@ abstract class Call<T> {
     /** Returns whether the call has sent a request that changes something. */
     boolean hasSentWrite() {
         return false;
+    }
+
+    /** Returns a failure that says more than a timeout does, if there is one. */
+    @Nullable
+    Failure findTimeoutCause() {
+        return context.getCoordinators().findConnectionFailure();
     }
 
     String describeTimeout() {
@@ -122,11 +129,8 @@ abstract class Call<T> {
     }
 
     final void expire() {
-        Failure connectionFailure = context.getCoordinators().findConnectionFailure();
-        failWithUnknownOutcome(
-                connectionFailure != null
-                        ? connectionFailure
-                        : Failures.create(ErrorCode.DEADLINE_EXCEEDED, describeTimeout()));
+        Failure cause = findTimeoutCause();
+        failWithUnknownOutcome(cause != null ? cause : Failures.create(ErrorCode.DEADLINE_EXCEEDED, describeTimeout()));
     }
 
     private void finish() {

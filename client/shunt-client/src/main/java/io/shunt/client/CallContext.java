@@ -20,10 +20,11 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** What the calls of one client share: the table of attempts, the retry budgets and the coordinators. */
+/** What the calls of one client share: the table of attempts, the budget of resends and the coordinators. */
 final class CallContext {
     static final Failure CLOSED = Failures.create(ErrorCode.DEADLINE_EXCEEDED, "the client was closed");
 
+    private static final double LATENCY_GAIN = 1.0 / 16;
     private static final int MAX_RESEND_CALL_COUNT = 50_000;
     private static final long MAX_RESEND_BYTES = 128 << 20;
 
@@ -36,19 +37,13 @@ final class CallContext {
     private final Map<AttemptReason, LongAdder> attemptCounts = new EnumMap<>(AttemptReason.class);
     private final LongAdder deniedRetryCount;
 
-    /** For retries with evidence against one coordinator. The balance covers all that one has in flight. */
-    private final RetryBudget failoverBudget = new RetryBudget(0.1, 2_000);
-
-    /** For retries that an overload would also cause. They have their own budget, so they cannot starve failovers. */
-    private final RetryBudget hedgeBudget = new RetryBudget(0.01, 100);
-
+    private final RetryBudget retryBudget = new RetryBudget();
     /** Resends continue when no new calls come, so time refills their budget. */
     private final RateLimiter resendLimiter = new RateLimiter(MICROSECONDS.toNanos(500), 500);
 
-    private final RoundTripEstimator sweepLatency = new RoundTripEstimator();
-
     private volatile int activeCallCount;
     private long lastRequestId;
+    private double screenLatencyNanos;
     private int resendCallCount;
     private long resendBytes;
     private boolean closed;
@@ -66,10 +61,6 @@ final class CallContext {
         }
         deniedRetryCount = metrics.getCounter("client_retries_denied_total");
         coordinators = coordinatorsFactory.apply(this);
-    }
-
-    RoundTripEstimator getSweepLatency() {
-        return sweepLatency;
     }
 
     EventLoop getLoop() {
@@ -118,15 +109,12 @@ final class CallContext {
     }
 
     Attempt addAttempt(RoutedCall<?> call, CoordinatorLink link, AttemptReason reason) {
-        if (reason == AttemptReason.FIRST) {
-            failoverBudget.deposit();
-            hedgeBudget.deposit();
-        }
+
         requireNonNull(attemptCounts.get(reason)).increment();
         Attempt attempt = new Attempt(++lastRequestId, call, link);
         attemptById.put(attempt.getId(), attempt);
         link.addAttempt(attempt);
-        coordinators.onAttemptStarted();
+
         return attempt;
     }
 
@@ -141,25 +129,30 @@ final class CallContext {
         attempt.stop();
     }
 
-    /** Counts a denied failover without the search for its target, which every overdue call would repeat on each check. */
-    boolean lacksRetryBudget(AttemptReason reason) {
-        boolean lacksBudget = reason == AttemptReason.FAILOVER && failoverBudget.isEmpty();
-        if (lacksBudget) {
-            deniedRetryCount.increment();
-        }
-        return lacksBudget;
+    /** Returns the mean time in which the winning attempt of a small screen was answered. */
+    double getScreenLatencyNanos() {
+        return screenLatencyNanos;
     }
 
-    /** Takes one retry from the budget that covers {@code reason}. */
-    boolean tryAcquireRetry(AttemptReason reason) {
-        boolean acquired = switch (reason) {
-            case FAILOVER, UNAVAILABLE -> failoverBudget.tryWithdraw();
-            case HEDGE, OVERLOADED -> hedgeBudget.tryWithdraw();
-            case STRAGGLER -> hedgeBudget.tryWithdraw() || failoverBudget.tryWithdraw();
-            case RESEND -> resendLimiter.tryAcquire(loop.nanoTime());
-            // Load does not cause these, and each call has a limit on its attempts.
-            case FIRST, DISCONNECT, VERSION -> true;
-        };
+    void recordScreenLatency(long latencyNanos) {
+        screenLatencyNanos += (Math.min((double) latencyNanos, 2 * screenLatencyNanos + RoutedCall.MIN_RETRY_TIME_NANOS)
+                        - screenLatencyNanos)
+                * LATENCY_GAIN;
+    }
+
+    RetryBudget getRetryBudget() {
+        return retryBudget;
+    }
+
+    boolean tryAcquireRetry() {
+        return countIfDenied(retryBudget.tryWithdraw(activeCallCount));
+    }
+
+    boolean tryAcquireResend() {
+        return countIfDenied(resendLimiter.tryAcquire(loop.nanoTime()));
+    }
+
+    private boolean countIfDenied(boolean acquired) {
         if (!acquired) {
             deniedRetryCount.increment();
         }

@@ -19,8 +19,8 @@ final class CatalogCall extends RoutedCall<CatalogResponse> {
     /** A rule change up to this size is cheap to repeat, and delays no ping behind it. */
     private static final int MAX_SMALL_CHANGE_BYTES = 16 << 10;
 
-    private static final long SMALL_CHANGE_SILENCE_NANOS = MILLISECONDS.toNanos(25);
     private static final long SMALL_CHANGE_HEDGE_DELAY_NANOS = SECONDS.toNanos(1);
+    private static final long SMALL_CHANGE_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 
     private final CatalogRequest catalogRequest;
     private final long deliveredVersion;
@@ -56,19 +56,19 @@ final class CatalogCall extends RoutedCall<CatalogResponse> {
     }
 
     @Override
-    long getSilenceToleranceNanos() {
-        long toleranceNanos = super.getSilenceToleranceNanos();
-        return isSmallChange() ? Math.min(toleranceNanos, SMALL_CHANGE_SILENCE_NANOS) : toleranceNanos;
+    long getPingIntervalNanos() {
+        return isSmallChange() ? SMALL_CHANGE_PING_INTERVAL_NANOS : super.getPingIntervalNanos();
     }
 
     /** The delay triples with each attempt, because an activation can wait for seconds. */
     @Override
-    long getMaxHedgeDelayNanos() {
+    long getHedgeDelayNanos() {
         return isSmallChange()
-                ? SMALL_CHANGE_HEDGE_DELAY_NANOS
-                        * (long) Math.pow(3, getAttempts().size())
-                        / 3
-                : super.getMaxHedgeDelayNanos();
+                ? Math.min(
+                        super.getHedgeDelayNanos(),
+                        SMALL_CHANGE_HEDGE_DELAY_NANOS
+                                * (long) Math.pow(3, getAttempts().size() - 1))
+                : super.getHedgeDelayNanos();
     }
 
     @Override

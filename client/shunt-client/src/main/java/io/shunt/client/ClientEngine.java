@@ -10,6 +10,7 @@ import io.shunt.protocol.Failures;
 import io.shunt.protocol.Metrics;
 import io.shunt.protocol.Network;
 import io.shunt.protocol.Peer;
+import io.shunt.protocol.ResultPages;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
@@ -29,8 +30,6 @@ import java.util.function.Function;
  * this class lets the simulator and a coordinator's HTTP server run the client on their own event loops.
  */
 public final class ClientEngine implements Component {
-    /** A part of a wide sweep then takes its coordinator about 12 ms. See journal/real-machines.md. */
-    public static final int DEFAULT_PART_GROUP_COUNT = 16;
 
     private static final int MAX_PENDING_CALL_COUNT = 100_000;
 
@@ -64,19 +63,13 @@ public final class ClientEngine implements Component {
     /** Creates an engine that discovers coordinators from {@code seedAddresses}, or is given them by {@link #onTopology}. */
     public static ClientEngine createForCluster(
             EventLoop loop, Network network, Metrics metrics, List<String> seedAddresses) {
-        return createForCluster(loop, network, metrics, seedAddresses, DEFAULT_PART_GROUP_COUNT);
-    }
 
-    /** Creates an engine that splits a sweep into parts of {@code partGroupCount} replica groups, given enough coordinators. */
-    public static ClientEngine createForCluster(
-            EventLoop loop, Network network, Metrics metrics, List<String> seedAddresses, int partGroupCount) {
         return new ClientEngine(
                 new CallContext(
                         loop,
                         metrics,
                         new VersionSequencer(loop),
-                        context -> new CoordinatorPool(
-                                context, network, metrics, List.copyOf(seedAddresses), partGroupCount)),
+                        context -> new CoordinatorPool(context, network, List.copyOf(seedAddresses))),
                 metrics,
                 BATCH_INTERVAL_NANOS);
     }
@@ -104,14 +97,8 @@ public final class ClientEngine implements Component {
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         coordinators.onMessage(sender, envelope, delayNanos);
         ClientMessage message = envelope.getClient();
-        long requestId = switch (message.getKindCase()) {
-            case RESPONSE -> message.getResponse().getRequestId();
-            case RESULT_PAGE -> message.getResultPage().getRequestId();
-            case STORE_OUTCOME -> message.getStoreOutcome().getRequestId();
-            case PROGRESS -> message.getProgress().getRequestId();
-            default -> 0;
-        };
-        Attempt attempt = context.findAttempt(requestId);
+
+        Attempt attempt = context.findAttempt(ResultPages.getRequestId(message));
         if (attempt != null) {
             attempt.getCall().onMessage(attempt, message);
         }

@@ -1,55 +1,51 @@
 package io.shunt.client;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.CoordinatorStatus;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Member;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The client's view of one coordinator: its running attempts, its health and its share of the load. */
+/** The client's view of one coordinator: its running attempts, its own last report, and whether it has fallen silent. */
 final class CoordinatorLink {
-    private static final long MIN_RAMP_NANOS = MILLISECONDS.toNanos(250);
-    private static final long MAX_RAMP_NANOS = SECONDS.toNanos(4);
-    private static final double MIN_WEIGHT = 0.01;
-    private static final double MAX_LOAD = 2;
-    private static final double MIN_KEPT_SHARE = 0.02;
-    private static final double KEPT_SHARE_RESPONSE_NANOS = MILLISECONDS.toNanos(300);
-    private static final double LOAD_MEMORY_NANOS = MILLISECONDS.toNanos(500);
+    /** A message that took this much longer than usual does not show that the coordinator answers now. */
+    private static final long MAX_PROMPT_DELAY_NANOS = MILLISECONDS.toNanos(15);
 
-    private static final double EXCLUSION_MEMORY_NANOS = SECONDS.toNanos(10);
+    static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+    /** A slow worker makes a few screens of any coordinator lose to their hedges. */
+    private static final int MAX_LOST_RACE_COUNT = 4;
 
-    /** In order of preference. */
-    enum Health {
-        HEALTHY,
-        /** It answers pings, but is starting, draining or cut off from the catalog. */
-        NOT_ACCEPTING,
-        /** It is connected, but its pongs are late or missing. */
-        UNRESPONSIVE,
+    private static final long MAX_AVOIDANCE_NANOS = SECONDS.toNanos(4);
+
+    enum Connection {
         /** It has not answered yet. */
         CONNECTING,
+        CONNECTED,
         DISCONNECTED
     }
 
     private final Peer peer;
     private final Set<Attempt> attempts = new LinkedHashSet<>();
     private @Nullable Member member;
-    private Health health = Health.CONNECTING;
-    private long silenceToleranceNanos;
-    private boolean pingRequested;
-    private long rampNanos = MIN_RAMP_NANOS;
-    private long rampStartNanos = -2 * MAX_RAMP_NANOS;
-    private double load;
-    private double keptShare = 1;
-    private long loadReportedAtNanos;
-    private double exclusionCount;
-    private long excludedAtNanos;
+    private Connection connection = Connection.CONNECTING;
+    private CoordinatorStatus status = CoordinatorStatus.getDefaultInstance();
+    private @Nullable Failure refusal;
+    private boolean silent;
+    private int lostRaceCount;
+    private long avoidanceNanos;
+    private long avoidedUntilNanos;
+    private long heardAtNanos;
+    private long nextPingNanos;
 
     CoordinatorLink(Peer peer) {
         this.peer = peer;
@@ -57,10 +53,6 @@ final class CoordinatorLink {
 
     String getId() {
         return member == null ? peer.getId() : member.getId();
-    }
-
-    Peer getPeer() {
-        return peer;
     }
 
     /** Returns null for a seed address that no discovered coordinator has. */
@@ -77,78 +69,87 @@ final class CoordinatorLink {
         return member != null && other.member != null && member.getRack() == other.member.getRack();
     }
 
-    Health getHealth() {
-        return health == Health.HEALTHY && member != null && member.getDraining() ? Health.NOT_ACCEPTING : health;
+    Connection getConnection() {
+        return connection;
     }
 
-    boolean isHealthy() {
-        return getHealth() == Health.HEALTHY;
+    /** Returns why the last handshake failed, or null. */
+    @Nullable
+    Failure getRefusal() {
+        return refusal;
     }
 
-    void setHealth(Health newHealth, long nowNanos) {
-        if (newHealth == Health.HEALTHY && health != Health.HEALTHY && health != Health.CONNECTING) {
-            restartSlowStart(nowNanos);
-        } else if (newHealth == Health.UNRESPONSIVE && health == Health.HEALTHY) {
-            exclusionCount = getRecentExclusionCount(nowNanos) + 1;
-            excludedAtNanos = nowNanos;
+    void recordRefusal(Failure failure) {
+        refusal = failure;
+    }
+
+    void recordStatus(CoordinatorStatus newStatus, long delayNanos, long nowNanos) {
+        connection = Connection.CONNECTED;
+        status = newStatus;
+        refusal = null;
+        if (delayNanos <= MAX_PROMPT_DELAY_NANOS) {
+            silent &= nowNanos < avoidedUntilNanos;
+            heardAtNanos = nowNanos;
         }
-        health = newHealth;
     }
 
-    /** Returns how often the link has become unresponsive, with older events counting less. */
-    double getRecentExclusionCount(long nowNanos) {
-        return exclusionCount * Math.max(0, 1 - (nowNanos - excludedAtNanos) / EXCLUSION_MEMORY_NANOS);
-    }
-
-    /** Drops the link's share of new calls to almost none, from where it rises. A relapse makes the rise slower. */
-    void restartSlowStart(long nowNanos) {
-        long elapsedNanos = nowNanos - rampStartNanos;
-        if (elapsedNanos > 2 * rampNanos) {
-            rampNanos = MIN_RAMP_NANOS;
-        } else if (elapsedNanos > rampNanos / 2) {
-            // Otherwise the brief stalls of a busy coordinator would keep it on the longest ramp.
-            rampNanos = Math.max(MIN_RAMP_NANOS, rampNanos / 2);
-        } else if (elapsedNanos > rampNanos / 8) {
-            rampNanos = Math.min(MAX_RAMP_NANOS, 2 * rampNanos);
+    void recordDisconnect() {
+        connection = Connection.DISCONNECTED;
+        for (Attempt attempt : List.copyOf(attempts)) {
+            if (attempt.isRunning()) {
+                attempt.getCall().onDisconnect(attempt);
+            }
         }
-        rampStartNanos = nowNanos;
     }
 
-    /** Returns the share of its usual load that the link should get, from 0 to 1. */
-    double getWeight(long nowNanos) {
-        return Math.clamp((double) (nowNanos - rampStartNanos) / rampNanos, MIN_WEIGHT, 1);
+    double getScreenLatencyNanos() {
+        return (double) MICROSECONDS.toNanos(status.getScreenLatencyMicros());
     }
 
-    /** Returns the reported load. It fades, because a link that gets no calls gets few pings. */
-    double getLoad(long nowNanos) {
-        return load * LOAD_MEMORY_NANOS / (LOAD_MEMORY_NANOS + (double) (nowNanos - loadReportedAtNanos));
+    long getHeardAtNanos() {
+        return heardAtNanos;
     }
 
-    /** Returns the share of the calls that prefer this link which it can take without exceeding its target load. */
-    double getKeptShare() {
-        return keptShare;
+    void recordAnswer() {
+        lostRaceCount = 0;
+        avoidanceNanos /= 2;
     }
 
-    void adjustKeptShare(double targetLoad, long elapsedNanos, long nowNanos) {
-        double excess = Math.min(1, getLoad(nowNanos) / targetLoad - 1);
-        keptShare =
-                Math.clamp(keptShare * Math.exp(-excess * elapsedNanos / KEPT_SHARE_RESPONSE_NANOS), MIN_KEPT_SHARE, 1);
+    /** Notes that a hedge answered first. A coordinator that keeps losing is avoided, for longer each time. */
+    void recordLostRace(long nowNanos) {
+        if (++lostRaceCount >= MAX_LOST_RACE_COUNT && nowNanos >= avoidedUntilNanos) {
+            silent = true;
+            avoidanceNanos = Math.clamp(2 * avoidanceNanos, PING_INTERVAL_NANOS, MAX_AVOIDANCE_NANOS);
+            avoidedUntilNanos = nowNanos + avoidanceNanos;
+        }
     }
 
-    void setLoad(double reportedLoad, long nowNanos) {
-        load = Math.min(MAX_LOAD, reportedLoad);
-        loadReportedAtNanos = nowNanos;
+    /** Avoids the coordinator until its next prompt message, unless it has sent one since {@code sinceNanos}. */
+    void markSilentIfUnheardSince(long sinceNanos) {
+        silent |= heardAtNanos < sinceNanos;
     }
 
-    /** Asks for a ping at the next health check. */
-    void requestPing() {
-        pingRequested = true;
+    /** Returns the load on the scale of {@link CoordinatorRouting}, which is infinite without a connection. */
+    double getLoad() {
+        if (connection != Connection.CONNECTED) {
+            return Double.POSITIVE_INFINITY;
+        }
+        boolean isDraining = status.getDraining() || (member != null && member.getDraining());
+        return (peer.isWritable() ? status.getLoad() : CoordinatorRouting.STALLING_LOAD)
+                + (isDraining ? CoordinatorRouting.DRAINING_LOAD : 0)
+                + (silent ? CoordinatorRouting.SILENT_LOAD : 0);
     }
 
-    boolean takePingRequest() {
-        boolean requested = pingRequested;
-        pingRequested = false;
-        return requested;
+    /** Asks for the coordinator's status, unless it was asked lately. */
+    void refreshStatus(long nowNanos) {
+        if (nowNanos >= Math.max(nextPingNanos, heardAtNanos + PING_INTERVAL_NANOS)) {
+            sendPing(nowNanos);
+        }
+    }
+
+    void sendPing(long nowNanos) {
+        nextPingNanos = nowNanos + PING_INTERVAL_NANOS;
+        send(ClientMessage.newBuilder().setPing(nowNanos));
     }
 
     void send(ClientMessage.Builder message) {
@@ -156,30 +157,10 @@ final class CoordinatorLink {
     }
 
     void addAttempt(Attempt attempt) {
-        long toleranceNanos = attempt.getCall().getSilenceToleranceNanos();
-        silenceToleranceNanos = attempts.isEmpty() ? toleranceNanos : Math.min(silenceToleranceNanos, toleranceNanos);
         attempts.add(attempt);
     }
 
     void removeAttempt(Attempt attempt) {
         attempts.remove(attempt);
-    }
-
-    int getAttemptCount() {
-        return attempts.size();
-    }
-
-    /** Calls {@code action} for each attempt that is still running when its turn comes. */
-    void forEachAttempt(Consumer<Attempt> action) {
-        for (Attempt attempt : List.copyOf(attempts)) {
-            if (attempt.isRunning()) {
-                action.accept(attempt);
-            }
-        }
-    }
-
-    /** Returns the lowest silence tolerance of the calls since the link was last idle. */
-    long getSilenceToleranceNanos() {
-        return silenceToleranceNanos;
     }
 }

@@ -1,14 +1,12 @@
 package io.shunt.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
-import io.shunt.client.CoordinatorLink.Health;
 import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Failures;
-import io.shunt.protocol.Metrics;
 import io.shunt.protocol.Network;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
@@ -17,24 +15,15 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Member;
-import io.shunt.protocol.wire.NodeRole;
-import io.shunt.protocol.wire.Pong;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The coordinators of a cluster: it discovers them, checks their health while they have work, and routes to them. */
+/** The coordinators of a cluster: it discovers them, keeps a connection to each, and routes to them. */
 final class CoordinatorPool implements Coordinators {
-    private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
-
-    /** A longer gap between two checks is a pause of the client, and counts as this much silence. */
-    private static final long MAX_CHECK_STEP_NANOS = MILLISECONDS.toNanos(6);
-
-    /** A round trip that spans a longer gap between two checks says nothing about the coordinator. */
-    private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(20);
-
     /** One coordinator is pinged this often, so that an idle client learns of a new topology. */
     private static final long REFRESH_INTERVAL_NANOS = SECONDS.toNanos(1);
 
@@ -43,28 +32,18 @@ final class CoordinatorPool implements Coordinators {
     private final CallContext context;
     private final EventLoop loop;
     private final Network network;
-    private final Metrics metrics;
     private final List<String> seedAddresses;
-    private final int partGroupCount;
     private final Router router;
-    private final RoundTripEstimator roundTrip = new RoundTripEstimator();
-    private final Map<String, LinkMonitor> monitorByPeerId = new LinkedHashMap<>();
+    private final Map<String, CoordinatorLink> linkByPeerId = new LinkedHashMap<>();
     private Cancellable refreshTimer = () -> {};
-    private volatile SweepSplitter sweepSplitter = SweepSplitter.NONE;
     private long topologyEpoch = -1;
     private boolean discovering;
-    private boolean checkScheduled;
-    private long lastCheckNanos;
-    private long lastPauseEndNanos;
     private int refreshCount;
 
-    CoordinatorPool(
-            CallContext context, Network network, Metrics metrics, List<String> seedAddresses, int partGroupCount) {
+    CoordinatorPool(CallContext context, Network network, List<String> seedAddresses) {
         this.context = context;
         this.network = network;
-        this.metrics = metrics;
         this.seedAddresses = seedAddresses;
-        this.partGroupCount = partGroupCount;
         loop = context.getLoop();
         router = new Router(loop);
     }
@@ -74,14 +53,15 @@ final class CoordinatorPool implements Coordinators {
         if (topologyEpoch < 0) {
             updateLinks(ClusterState.getDefaultInstance());
         }
-        refreshTimer = loop.schedule(REFRESH_INTERVAL_NANOS, this::refresh);
+        // Clients that start together must not all ping the same coordinator at once.
+        refreshCount = loop.random().nextInt();
+        refreshTimer = loop.schedule(loop.random().nextLong(REFRESH_INTERVAL_NANOS), this::refresh);
     }
 
     @Override
     public void close() {
         refreshTimer.cancel();
-        monitorByPeerId.values().forEach(LinkMonitor::stopProbing);
-        monitorByPeerId.clear();
+        linkByPeerId.clear();
     }
 
     @Override
@@ -91,40 +71,38 @@ final class CoordinatorPool implements Coordinators {
 
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
-        LinkMonitor monitor = monitorByPeerId.get(sender.getId());
-        if (monitor == null) {
+        CoordinatorLink link = linkByPeerId.get(sender.getId());
+        ClientMessage message = envelope.getClient();
+        if (link == null) {
             return;
         }
-        monitor.onMessage(delayNanos);
-        ClientMessage message = envelope.getClient();
-        if (message.hasPong()) {
-            onPong(monitor, message.getPong());
+        if (message.hasStatus()) {
+            link.recordStatus(message.getStatus(), delayNanos, loop.nanoTime());
+            context.resumeWaitingCalls();
+            if (message.getStatus().getTopologyEpoch() > topologyEpoch && !discovering) {
+                discover();
+            }
         } else if (message.getResponse().hasFailure() && message.getResponse().getRequestId() == 0) {
-            monitor.onRefusal(message.getResponse().getFailure());
+            link.recordRefusal(message.getResponse().getFailure());
         }
     }
 
     @Override
     public void onDisconnect(Peer peer) {
-        LinkMonitor monitor = monitorByPeerId.get(peer.getId());
-        if (monitor != null) {
-            monitor.onDisconnect();
+        CoordinatorLink link = linkByPeerId.get(peer.getId());
+        if (link != null) {
+            link.recordDisconnect();
+            loop.schedule(CoordinatorLink.PING_INTERVAL_NANOS, () -> {
+                if (linkByPeerId.containsValue(link)) {
+                    link.refreshStatus(loop.nanoTime());
+                }
+            });
         }
     }
 
     @Override
     public @Nullable CoordinatorLink select(RoutedCall<?> call) {
-        return router.select(call, false);
-    }
-
-    @Override
-    public @Nullable CoordinatorLink selectAlternative(RoutedCall<?> call) {
-        return router.select(call, true);
-    }
-
-    @Override
-    public SweepSplitter getSweepSplitter() {
-        return sweepSplitter;
+        return router.select(call);
     }
 
     @Override
@@ -135,90 +113,39 @@ final class CoordinatorPool implements Coordinators {
     @Override
     public @Nullable Failure findConnectionFailure() {
         Failure refusal = null;
-        for (LinkMonitor monitor : monitorByPeerId.values()) {
-            if (monitor.getLink().getHealth() != Health.DISCONNECTED) {
+        for (CoordinatorLink link : linkByPeerId.values()) {
+            if (link.getConnection() != CoordinatorLink.Connection.DISCONNECTED) {
                 return null;
             }
-            refusal = refusal == null ? monitor.getRefusal() : refusal;
+            refusal = refusal == null ? link.getRefusal() : refusal;
         }
         return refusal != null
                 ? refusal
                 : Failures.create(
                         ErrorCode.CATALOG_UNAVAILABLE,
-                        "cannot connect to any of coordinators=" + monitorByPeerId.keySet()
+                        "cannot connect to any of coordinators=" + linkByPeerId.keySet()
                                 + "; check the addresses, and whether the cluster uses TLS");
-    }
-
-    @Override
-    public void onAttemptStarted() {
-        if (!checkScheduled) {
-            lastCheckNanos = loop.nanoTime();
-            scheduleCheck();
-        }
-    }
-
-    private void scheduleCheck() {
-        checkScheduled = true;
-        loop.schedule(CHECK_INTERVAL_NANOS, this::checkLinks);
-    }
-
-    private void checkLinks() {
-        long nowNanos = loop.nanoTime();
-        detectPause(nowNanos);
-        long gapNanos = nowNanos - lastCheckNanos;
-        lastCheckNanos = nowNanos;
-        boolean busy = false;
-        for (LinkMonitor monitor : monitorByPeerId.values()) {
-            busy |= monitor.check(Math.min(gapNanos, MAX_CHECK_STEP_NANOS));
-        }
-        checkScheduled = false;
-        if (busy) {
-            scheduleCheck();
-        }
-    }
-
-    private void onPong(LinkMonitor monitor, Pong pong) {
-        CoordinatorLink link = monitor.getLink();
-        // A slow coordinator must not raise the timeout that judges it, unless all of them are slow.
-        boolean isRepresentative = link.isHealthy() || (link.getHealth() == Health.UNRESPONSIVE && !hasHealthyLink());
-        detectPause(loop.nanoTime());
-        if (isRepresentative && pong.getPing() >= lastPauseEndNanos) {
-            roundTrip.addSample(loop.nanoTime() - pong.getPing());
-        }
-        monitor.onPong(pong);
-        context.resumeWaitingCalls();
-        if (pong.getTopologyEpoch() > topologyEpoch && !discovering) {
-            discover();
-        }
-    }
-
-    private void detectPause(long nowNanos) {
-        if (checkScheduled && nowNanos - lastCheckNanos > MIN_PAUSE_NANOS) {
-            lastPauseEndNanos = nowNanos;
-        }
-    }
-
-    private boolean hasHealthyLink() {
-        return monitorByPeerId.values().stream()
-                .anyMatch(monitor -> monitor.getLink().isHealthy());
     }
 
     private void refresh() {
         refreshTimer = loop.schedule(REFRESH_INTERVAL_NANOS, this::refresh);
-        List<LinkMonitor> monitors = List.copyOf(monitorByPeerId.values());
-        if (!monitors.isEmpty()) {
-            monitors.get(Math.floorMod(refreshCount++, monitors.size())).sendPing();
+        int index = ++refreshCount;
+        for (CoordinatorLink link : linkByPeerId.values()) {
+            if (index++ % linkByPeerId.size() == 0 || link.getConnection() != CoordinatorLink.Connection.CONNECTED) {
+                link.sendPing(loop.nanoTime());
+            }
         }
     }
 
-    /** A failed or stale discovery is repeated on the next pong that reports a newer epoch. */
+    /** A failed or stale discovery is repeated on a later status that has a newer epoch. */
     private void discover() {
         discovering = true;
         Call<ClusterState> call =
                 ReadCall.createForDiscovery(context, Deadline.after(loop.nanoTime(), DISCOVERY_TIMEOUT));
         var _ = call.getFuture()
                 .whenComplete((state, error) -> loop.execute(() -> {
-                    discovering = false;
+                    boolean isNew = error == null && state.getEpoch() > topologyEpoch;
+                    loop.schedule(isNew ? 0 : CoordinatorLink.PING_INTERVAL_NANOS, () -> discovering = false);
                     if (error == null) {
                         applyTopology(state);
                     }
@@ -235,39 +162,37 @@ final class CoordinatorPool implements Coordinators {
 
     /** Seeds are kept as a last resort. A coordinator at a seed's address uses that seed's connection. */
     private void updateLinks(ClusterState state) {
-        Map<String, LinkMonitor> removedMonitors = new LinkedHashMap<>(monitorByPeerId);
+        Map<String, CoordinatorLink> removedLinks = new LinkedHashMap<>(linkByPeerId);
         for (String address : seedAddresses) {
-            removedMonitors.remove(address);
+            removedLinks.remove(address);
             openLink(address, address).setMember(null);
         }
-        int coordinatorCount = 0;
-        for (Member member : state.getMembersList()) {
-            if (member.getRole() == NodeRole.COORDINATOR) {
-                coordinatorCount++;
-                String address = member.getClientAddress();
-                String peerId = seedAddresses.contains(address) ? address : member.getId();
-                removedMonitors.remove(peerId);
-                openLink(peerId, address).setMember(member);
-            }
+        List<CoordinatorLink> memberLinks = new ArrayList<>();
+        for (Member member : CoordinatorRouting.listCoordinators(state)) {
+            String address = member.getClientAddress();
+            String peerId = seedAddresses.contains(address) ? address : member.getId();
+            removedLinks.remove(peerId);
+            memberLinks.add(openLink(peerId, address));
+            memberLinks.getLast().setMember(member);
         }
-        removedMonitors.keySet().forEach(monitorByPeerId::remove);
+        removedLinks.keySet().forEach(linkByPeerId::remove);
         router.update(
-                monitorByPeerId.values().stream().map(LinkMonitor::getLink).toList(), state.getGroupsList());
-        sweepSplitter = new SweepSplitter(state.getGroupsList(), coordinatorCount, partGroupCount);
-        for (LinkMonitor monitor : removedMonitors.values()) {
-            monitor.onDisconnect();
-            monitor.stopProbing();
-        }
+                memberLinks,
+                linkByPeerId.values().stream()
+                        .filter(link -> link.getMember() == null)
+                        .toList(),
+                state.getGroupsList());
+        removedLinks.values().forEach(CoordinatorLink::recordDisconnect);
     }
 
     private CoordinatorLink openLink(String peerId, String address) {
         network.setAddress(peerId, address);
-        LinkMonitor monitor = monitorByPeerId.get(peerId);
-        if (monitor == null) {
-            monitor = new LinkMonitor(new CoordinatorLink(network.getPeer(peerId)), loop, roundTrip, metrics);
-            monitorByPeerId.put(peerId, monitor);
-            monitor.startProbing();
+        CoordinatorLink link = linkByPeerId.get(peerId);
+        if (link == null) {
+            link = new CoordinatorLink(network.getPeer(peerId));
+            linkByPeerId.put(peerId, link);
+            link.sendPing(loop.nanoTime());
         }
-        return monitor.getLink();
+        return link;
     }
 }

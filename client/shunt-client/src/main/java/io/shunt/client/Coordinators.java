@@ -6,13 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The coordinators that calls can be sent to. */
 interface Coordinators extends Component {
-    /** Returns the best link for a call with no running attempt, or null if the call has to wait for a connection. */
+    /** Returns the best connected link on which {@code call} has no running attempt, or null. */
     @Nullable
     CoordinatorLink select(RoutedCall<?> call);
-
-    /** Returns a healthy link on which {@code call} has no running attempt, or null. */
-    @Nullable
-    CoordinatorLink selectAlternative(RoutedCall<?> call);
 
     /** Returns why no coordinator can be reached, or null if one is connected or may be about to. */
     default @Nullable Failure findConnectionFailure() {
@@ -21,13 +17,6 @@ interface Coordinators extends Component {
 
     /** Returns whether a call may be sent more than once. */
     boolean allowsResends();
-
-    /** Any thread may call it. */
-    default SweepSplitter getSweepSplitter() {
-        return SweepSplitter.NONE;
-    }
-
-    default void onAttemptStarted() {}
 
     default void close() {}
 }

@@ -1,7 +1,6 @@
 package io.shunt.client;
 
 import io.shunt.protocol.Peer;
-import org.jspecify.annotations.Nullable;
 
 /** One coordinator in this process, which is neither monitored nor replaced. */
 final class LocalCoordinator implements Coordinators {
@@ -14,11 +13,6 @@ final class LocalCoordinator implements Coordinators {
     @Override
     public CoordinatorLink select(RoutedCall<?> call) {
         return link;
-    }
-
-    @Override
-    public @Nullable CoordinatorLink selectAlternative(RoutedCall<?> call) {
-        return null;
     }
 
     @Override

@@ -4,48 +4,35 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.QueryResult;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.FailedRows;
+import io.shunt.protocol.ResultPages;
 import io.shunt.protocol.TraceCodec;
 import io.shunt.protocol.wire.ClientMessage;
-import io.shunt.protocol.wire.ResultPage;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.StoreOutcome;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the messages of one query attempt, which can arrive in any order and more than once. */
 final class ResultAssembler {
-    private @Nullable ResultSummary summary;
+    private final ResultPages pages = new ResultPages();
     private @Nullable StoreOutcome storeOutcome;
 
-    /** A duplicated request can run twice under one request id, so pages are kept by query id. */
-    private final Map<Long, SortedMap<Integer, List<ByteString>>> pagesByQueryId = new HashMap<>();
-
     void add(ClientMessage message) {
-        if (message.hasResultPage()) {
-            ResultPage page = message.getResultPage();
-            pagesByQueryId
-                    .computeIfAbsent(page.getQueryId(), _ -> new TreeMap<>())
-                    .put(page.getPageIndex(), page.getRowsList());
-        } else if (message.hasStoreOutcome()) {
+        pages.add(message);
+        if (message.hasStoreOutcome()) {
             storeOutcome = message.getStoreOutcome();
-        } else if (summary == null) {
-            summary = message.getResponse().getResult();
         }
     }
 
     /** Returns null until the summary and all of its pages have arrived. */
     @Nullable
     ResultSummary findCompleteSummary() {
-        return summary != null && getPages(summary).size() == summary.getPageCount() ? summary : null;
+        return pages.findCompleteSummary();
     }
 
     @Nullable
@@ -58,8 +45,7 @@ final class ResultAssembler {
         List<ByteString> rows = complete.getRowsList();
         if (complete.getPageCount() > 0) {
             rows = new ArrayList<>();
-            getPages(complete).forEach(rows::addAll);
-            rows.addAll(complete.getRowsList());
+            pages.listPages().forEach(rows::addAll);
         }
         Map<Verdict, Long> verdictCounts = new EnumMap<>(Verdict.class);
         verdictCounts.put(
@@ -85,11 +71,5 @@ final class ResultAssembler {
                         : complete.getFailedRowsList().stream()
                                 .map(FailedRows::decode)
                                 .toList());
-    }
-
-    private Collection<List<ByteString>> getPages(ResultSummary summary) {
-        return pagesByQueryId
-                .getOrDefault(summary.getQueryId(), Collections.emptySortedMap())
-                .values();
     }
 }

@@ -1,30 +1,25 @@
 package io.shunt.client;
 
-/** A token bucket that each new call adds a fraction of a retry to, which bounds retries as a share of the load. */
+/**
+ * Bounds the retries that gain nothing. One that answers its call is refunded, so a failover is never limited. The
+ * reserve follows the client's own concurrency, so the bound holds for the sum of any number of clients.
+ */
 final class RetryBudget {
-    private final double retriesPerCall;
-    private final double maxBalance;
-    private double balance;
+    private static final double WASTED_RETRIES_PER_SUCCESS = 0.1;
+    /** Lets a lone call fail over several times in turn. */
+    private static final int MIN_RESERVE = 3;
 
-    RetryBudget(double retriesPerCall, double maxBalance) {
-        this.retriesPerCall = retriesPerCall;
-        this.maxBalance = maxBalance;
-        balance = maxBalance;
+    private double debt;
+
+    /** {@code usefulRetryCount} retries led to the answer. */
+    void recordSuccess(int usefulRetryCount) {
+        debt = Math.max(0, debt - usefulRetryCount - WASTED_RETRIES_PER_SUCCESS);
     }
 
-    void deposit() {
-        balance = Math.min(maxBalance, balance + retriesPerCall);
-    }
-
-    boolean isEmpty() {
-        return balance < 1;
-    }
-
-    boolean tryWithdraw() {
-        if (isEmpty()) {
-            return false;
-        }
-        balance--;
-        return true;
+    boolean tryWithdraw(int activeCallCount) {
+        int reserve = MIN_RESERVE + activeCallCount;
+        boolean isAllowed = debt + 1 <= reserve;
+        debt = Math.min(reserve, isAllowed ? debt + 1 : debt);
+        return isAllowed;
     }
 }

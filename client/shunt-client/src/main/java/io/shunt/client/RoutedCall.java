@@ -9,6 +9,7 @@ import io.shunt.api.Limits;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.Progress;
 import io.shunt.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,12 +19,12 @@ import org.jspecify.annotations.Nullable;
 abstract class RoutedCall<T> extends Call<T> {
     private static final int MAX_ATTEMPT_COUNT = 8;
     private static final int MAX_REFUSAL_RETRY_COUNT = 2;
+    /** Further copies of a request would only add to the load that makes it late. */
+    private static final int MAX_RUNNING_ATTEMPT_COUNT = 4;
 
     /** A retry with less time left than this would only add load. */
-    private static final long MIN_RETRY_TIME_NANOS = MILLISECONDS.toNanos(10);
+    static final long MIN_RETRY_TIME_NANOS = MILLISECONDS.toNanos(10);
 
-    private static final long MIN_SILENCE_NANOS = MILLISECONDS.toNanos(5);
-    private static final long MAX_SILENCE_NANOS = SECONDS.toNanos(1);
     private static final long CONNECTION_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
     /** A call fails before its deadline if every coordinator has refused connections for this long. */
@@ -34,6 +35,8 @@ abstract class RoutedCall<T> extends Call<T> {
     private final List<Attempt> attempts = new ArrayList<>(2);
     private int attemptCount;
     private int refusalCount;
+    private @Nullable Failure lastRefusal;
+    private long quietSinceNanos;
 
     RoutedCall(CallContext context, Request request, Deadline deadline, @Nullable String station) {
         super(context, deadline);
@@ -54,27 +57,28 @@ abstract class RoutedCall<T> extends Call<T> {
         return true;
     }
 
-    AttemptReason getFailoverReason() {
-        return AttemptReason.FAILOVER;
-    }
-
     boolean retriesWhenOverloaded() {
         return true;
     }
 
-    /** Returns the least remaining time with which a hedge, failover or retry is sent. */
-    long getMinRetryTimeNanos() {
-        return MIN_RETRY_TIME_NANOS;
+    /** Returns how long the call waits for a response or a progress report before it sends a further attempt. */
+    long getHedgeDelayNanos() {
+        return (deadline.endNanos() - nanoTime()) / 3;
     }
 
-    /** Returns how long a coordinator may be silent before it is pinged: 10 ms for a deadline of 150 ms. */
-    long getSilenceToleranceNanos() {
-        return Math.clamp(deadline.getTimeoutNanos() / 15, MIN_SILENCE_NANOS, MAX_SILENCE_NANOS);
+    /** Returns how often a call with a longer hedge delay pings its coordinator. It hedges early if that stays silent. */
+    long getPingIntervalNanos() {
+        return SECONDS.toNanos(1);
     }
 
-    /** Returns the longest time until a hedge, which is otherwise half of the remaining time. */
-    long getMaxHedgeDelayNanos() {
-        return Long.MAX_VALUE;
+    /** Returns whether a further attempt repeats all the work, so that an overload could multiply it. */
+    boolean needsRetryBudget() {
+        return false;
+    }
+
+    /** Returns whether the coordinator has to report progress, because the request is too costly to repeat on suspicion. */
+    boolean needsProgress() {
+        return false;
     }
 
     /** Returns the request for the next attempt, without its id and timeout. */
@@ -83,13 +87,7 @@ abstract class RoutedCall<T> extends Call<T> {
     }
 
     /** Returns the station of the scans that the request carries, or null if it has none. */
-    final @Nullable String getScanStation() {
-        return station;
-    }
-
-    /** Returns the station whose replica group decides the order of the coordinators, or null for a random group. */
-    @Nullable
-    String getRoutingStation() {
+    final @Nullable String getStation() {
         return station;
     }
 
@@ -115,21 +113,12 @@ abstract class RoutedCall<T> extends Call<T> {
             onFailure(attempt, message.getResponse().getFailure());
         } else if (message.hasProgress()) {
             if (attempt.isRunning()) {
-                attempt.setPinnedVersion(message.getProgress().getRuleVersion());
+
                 scheduleHedge();
-                onProgress(attempt);
+                onProgress(attempt, message.getProgress());
             }
         } else {
             onReply(attempt, message);
-        }
-    }
-
-    /** Called on each health check while the coordinator of a running attempt is overdue with a pong, or refuses queries. */
-    final void onUnresponsive(Attempt attempt) {
-        boolean hasHealthyAttempt = attempts.stream()
-                .anyMatch(other -> other.isRunning() && other.getLink().isHealthy());
-        if (isIdempotent() && (hasHealthyAttempt || retry(getFailoverReason()))) {
-            attempt.cancel();
         }
     }
 
@@ -162,13 +151,13 @@ abstract class RoutedCall<T> extends Call<T> {
             }
             return;
         }
-        if (reason == AttemptReason.UNAVAILABLE) {
-            attempt.getLink().restartSlowStart(nanoTime());
-        }
-        attempt.getLink().requestPing();
+
         boolean allowed = reason == AttemptReason.UNAVAILABLE || retriesWhenOverloaded();
-        if (hasRunningAttempt()
-                || (allowed && isIdempotent() && ++refusalCount <= MAX_REFUSAL_RETRY_COUNT && retry(reason))) {
+        lastRefusal = failure;
+        if (hasRunningAttempt()) {
+            return;
+        }
+        if (allowed && isIdempotent() && ++refusalCount <= MAX_REFUSAL_RETRY_COUNT && retry(reason)) {
             return;
         }
         if (attemptCount > 1) {
@@ -197,7 +186,7 @@ abstract class RoutedCall<T> extends Call<T> {
         scheduleHedge();
     }
 
-    void onProgress(Attempt attempt) {}
+    void onProgress(Attempt attempt, Progress progress) {}
 
     @Override
     void onFinished() {
@@ -209,15 +198,25 @@ abstract class RoutedCall<T> extends Call<T> {
         return isWrite() && attemptCount > 0;
     }
 
+    /** A hedge that outlives the refusal of an earlier attempt must not hide that the catalog or the input is unavailable. */
+    @Override
+    final @Nullable Failure findTimeoutCause() {
+        return lastRefusal != null && findRetryReason(lastRefusal) == AttemptReason.UNAVAILABLE
+                ? lastRefusal
+                : super.findTimeoutCause();
+    }
+
     @Override
     final String describeTimeout() {
         return super.describeTimeout() + ", after attempt_count=" + attemptCount;
     }
 
-    /** Called when the hedge delay has passed since the newest attempt or progress report. */
-    void hedge() {
-        if (!isIdempotent() || !retry(AttemptReason.HEDGE)) {
-            scheduleHedge();
+    /** Makes later calls avoid the coordinators that have sent nothing in the later half of this call's wait. */
+    final void markSilentLinks() {
+        for (Attempt attempt : attempts) {
+            if (attempt.isRunning()) {
+                attempt.getLink().markSilentIfUnheardSince((quietSinceNanos + nanoTime()) / 2);
+            }
         }
     }
 
@@ -257,25 +256,28 @@ abstract class RoutedCall<T> extends Call<T> {
         }
     }
 
-    /** Sends to another healthy coordinator, if there is one and the deadline and the budget allow it. */
-    final boolean retry(AttemptReason reason) {
-        if (!hasTimeForRetry() || context.lacksRetryBudget(reason)) {
-            return false;
-        }
-        CoordinatorLink link = context.getCoordinators().selectAlternative(this);
-        return link != null && retry(reason, link);
-    }
-
-    private boolean hasTimeForRetry() {
-        return canAttempt() && deadline.endNanos() - nanoTime() >= getMinRetryTimeNanos();
-    }
-
-    final boolean retry(AttemptReason reason, CoordinatorLink link) {
-        if (!hasTimeForRetry() || !context.tryAcquireRetry(reason)) {
+    /** Sends to another coordinator, if there is one and the deadline allows it. */
+    private boolean retry(AttemptReason reason) {
+        boolean isAllowed = canAttempt()
+                && countRunningAttempts() < MAX_RUNNING_ATTEMPT_COUNT
+                && deadline.endNanos() - nanoTime() >= MIN_RETRY_TIME_NANOS;
+        CoordinatorLink link = isAllowed ? context.getCoordinators().select(this) : null;
+        if (link == null || (needsRetryBudget() && !context.tryAcquireRetry())) {
             return false;
         }
         send(link, reason);
         return true;
+    }
+
+    /** Sends the request to the coordinator of its last attempt again. That is no failure, so it has no limit. */
+    final void repeatAttempt(AttemptReason reason) {
+        CoordinatorLink link = attempts.isEmpty() ? null : attempts.getLast().getLink();
+        if (link != null && link.getConnection() == CoordinatorLink.Connection.CONNECTED) {
+            attemptCount--;
+            send(link, reason);
+        } else if (!hasRunningAttempt()) {
+            dispatch(reason);
+        }
     }
 
     /** Moves a running attempt of {@code previousCall} to this call. */
@@ -306,17 +308,36 @@ abstract class RoutedCall<T> extends Call<T> {
         link.send(ClientMessage.newBuilder()
                 .setRequest(getRequest().toBuilder()
                         .setId(attempt.getId())
-                        .setTimeoutMicros(NANOSECONDS.toMicros(timeoutNanos))));
+                        .setTimeoutMicros(NANOSECONDS.toMicros(timeoutNanos))
+                        .setProgressIntervalMicros(
+                                needsProgress() ? Math.max(1, NANOSECONDS.toMicros(getHedgeDelayNanos()) / 2) : 0)));
     }
 
     private void scheduleHedge() {
-        long nowNanos = nanoTime();
-        long halfRemainingNanos = (deadline.endNanos() - nowNanos) / 2;
-        setTimer(
-                halfRemainingNanos > 2 * MIN_RETRY_TIME_NANOS
-                        ? nowNanos + Math.min(halfRemainingNanos, getMaxHedgeDelayNanos())
-                        : deadline.endNanos(),
-                this::hedge);
+        quietSinceNanos = nanoTime();
+        awaitHedge(quietSinceNanos + Math.max(MIN_RETRY_TIME_NANOS, getHedgeDelayNanos()));
+    }
+
+    private void awaitHedge(long hedgeNanos) {
+        long checkNanos = nanoTime() + getPingIntervalNanos();
+        setTimer(Math.min(hedgeNanos, checkNanos), () -> {
+            CoordinatorLink link = attempts.getLast().getLink();
+            long silentNanos = nanoTime() - Math.max(quietSinceNanos, link.getHeardAtNanos());
+            if (hedgeNanos > checkNanos && silentNanos < 2 * getPingIntervalNanos()) {
+                link.sendPing(nanoTime());
+                awaitHedge(hedgeNanos);
+                return;
+            }
+            if (nanoTime() > hedgeNanos + MIN_RETRY_TIME_NANOS) {
+                // This client has paused, perhaps before it sent the request.
+                awaitHedge(nanoTime() + MIN_RETRY_TIME_NANOS);
+                return;
+            }
+            markSilentLinks();
+            if (!isIdempotent() || !retry(AttemptReason.HEDGE)) {
+                scheduleHedge();
+            }
+        });
     }
 
     private void scheduleConnectionCheck(long waitStartNanos) {

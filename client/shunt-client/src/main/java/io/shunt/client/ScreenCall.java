@@ -3,6 +3,7 @@ package io.shunt.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.QueryResult;
+import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ResultSummary;
@@ -15,6 +16,13 @@ import org.jspecify.annotations.Nullable;
 final class ScreenCall extends QueryCall<ScreenResult> {
     private static final long STORE_WAIT_MARGIN_NANOS = MILLISECONDS.toNanos(25);
 
+    // A small screen is hedged after a third of its remaining time, within these multiples of the usual latency. With
+    // less, a busy cluster that makes every screen late would get twice the load, and stay that way.
+    private static final double MIN_HEDGE_LATENCY_RATIO = 1.8;
+    private static final double MAX_HEDGE_LATENCY_RATIO = 3;
+    /** Covers a young collection, or a coordinator's own replan. */
+    private static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(30);
+
     private @Nullable StoreCall store;
 
     ScreenCall(CallContext context, Request request, Deadline deadline, @Nullable String station) {
@@ -23,6 +31,17 @@ final class ScreenCall extends QueryCall<ScreenResult> {
 
     @Override
     void onResult(Attempt attempt, ResultSummary summary) {
+        if (!needsProgress()) {
+            context.recordScreenLatency(nanoTime() - attempt.getStartNanos());
+        }
+        for (Attempt earlier :
+                getAttempts().subList(0, Math.max(0, getAttempts().indexOf(attempt)))) {
+            if (earlier.isRunning()) {
+                earlier.getLink().recordLostRace(nanoTime());
+            }
+        }
+        attempt.getLink().recordAnswer();
+        context.getRetryBudget().recordSuccess(Math.max(0, getAttempts().indexOf(attempt)));
         StoreOutcome earlyOutcome = attempt.getAssembler().findStoreOutcome();
         if (summary.getStored() || (earlyOutcome != null && !earlyOutcome.hasFailure())) {
             attempt.stop();
@@ -38,19 +57,32 @@ final class ScreenCall extends QueryCall<ScreenResult> {
         var _ = store.getFuture().whenComplete((_, _) -> context.getLoop().execute(this::releaseIfPending));
     }
 
-    /** A screen is cheap, so lateness points at its coordinator. A late sweep may just be large. */
+    /** A small screen is cheap to repeat, and its lateness alone points at its coordinator. */
     @Override
-    void hedge() {
-        getAttempts().stream()
-                .filter(Attempt::isRunning)
-                .forEach(attempt -> attempt.getLink().restartSlowStart(nanoTime()));
-        CoordinatorLink alternative = context.getCoordinators().selectAlternative(this);
-        // An overload makes every coordinator late, which leaves only the hedge budget.
-        if (alternative == null
-                || alternative.getWeight(nanoTime()) < 1
-                || !retry(AttemptReason.STRAGGLER, alternative)) {
-            super.hedge();
+    boolean needsProgress() {
+        return getRequest().getScreen().getScansCount() > CoordinatorRouting.MAX_SMALL_SCREEN_SCAN_COUNT;
+    }
+
+    @Override
+    long getHedgeDelayNanos() {
+        if (needsProgress()) {
+            return Math.min(deadline.getTimeoutNanos() / 3, MAX_QUERY_HEDGE_DELAY_NANOS);
         }
+        double latencyNanos = Math.max(
+                context.getScreenLatencyNanos(),
+                getAttempts().getLast().getLink().getScreenLatencyNanos());
+        double maxDelayNanos = Math.max(MAX_HEDGE_LATENCY_RATIO * latencyNanos, (double)
+                Math.clamp(deadline.getTimeoutNanos() / 10, MIN_HEDGE_DELAY_NANOS, MAX_QUERY_HEDGE_DELAY_NANOS));
+        // A first hedge has shown that this screen is unusually late.
+        return (long) Math.clamp(
+                (double) super.getHedgeDelayNanos(),
+                (getAttempts().size() == 1 ? MIN_HEDGE_LATENCY_RATIO : 1) * latencyNanos,
+                maxDelayNanos);
+    }
+
+    @Override
+    boolean needsRetryBudget() {
+        return true;
     }
 
     @Override

@@ -237,7 +237,7 @@ public final class ShuntClient implements AutoCloseable {
     }
 
     private CompletableFuture<QueryResult> submitSweep(SweepRequest request, long startNanos, long queryId) {
-        return engine.submit(context -> SweepCall.create(
+        return engine.submit(context -> new SweepCall(
                 context, Requests.encodeSweep(request, queryId), Deadline.after(startNanos, request.deadline())));
     }
 

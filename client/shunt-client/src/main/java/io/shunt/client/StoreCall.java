@@ -24,7 +24,6 @@ final class StoreCall extends RoutedCall<Void> {
     /** The screen whose write this call continues. */
     private @Nullable ScreenCall screen;
 
-    private long silenceToleranceNanos = super.getSilenceToleranceNanos();
     private long backoffNanos;
     private boolean holdsReservation;
 
@@ -42,12 +41,9 @@ final class StoreCall extends RoutedCall<Void> {
         Request request =
                 Requests.encodeStorePayloads(screen.getRequest().getScreen().getScansList());
         StoreCall call = new StoreCall(
-                context,
-                request,
-                Deadline.after(context.getLoop().nanoTime(), RESEND_TIMEOUT),
-                screen.getScanStation());
+                context, request, Deadline.after(context.getLoop().nanoTime(), RESEND_TIMEOUT), screen.getStation());
         call.screen = screen;
-        call.silenceToleranceNanos = screen.getSilenceToleranceNanos();
+
         return call;
     }
 
@@ -63,7 +59,7 @@ final class StoreCall extends RoutedCall<Void> {
             scheduleResend();
             onFailure(attempt, failure);
         } else if (attempt.isRunning()) {
-            scheduleResend();
+            awaitOutcome(attempt.getLink());
         } else {
             dispatch(AttemptReason.RESEND);
         }
@@ -79,20 +75,9 @@ final class StoreCall extends RoutedCall<Void> {
         return screen == null;
     }
 
-    /** A backlog of unconfirmed writes must not spend the budget that queries fail over with. */
-    @Override
-    AttemptReason getFailoverReason() {
-        return AttemptReason.RESEND;
-    }
-
     @Override
     boolean canAttempt() {
         return context.getCoordinators().allowsResends();
-    }
-
-    @Override
-    long getSilenceToleranceNanos() {
-        return silenceToleranceNanos;
     }
 
     @Override
@@ -127,16 +112,32 @@ final class StoreCall extends RoutedCall<Void> {
         }
     }
 
+    /** The screen's caller still waits, so a coordinator that has paused since its verdicts is left at once. */
+    private void awaitOutcome(CoordinatorLink link) {
+        long startNanos = nanoTime();
+        setTimer(canAttempt() ? startNanos + MIN_RETRY_TIME_NANOS : deadline.endNanos(), () -> {
+            link.sendPing(nanoTime());
+            setTimer(nanoTime() + 2 * MIN_RETRY_TIME_NANOS, () -> {
+                if (link.getHeardAtNanos() > startNanos) {
+                    scheduleResend();
+                } else {
+                    resend();
+                }
+            });
+        });
+    }
+
     private void scheduleResend() {
         long nowNanos = nanoTime();
-        long delayNanos = Math.min(backoffNanos, Math.max(deadline.getTimeoutNanos() / 4, silenceToleranceNanos));
+        long delayNanos = Math.min(backoffNanos, Math.max(deadline.getTimeoutNanos() / 4, MIN_RETRY_TIME_NANOS));
         long jitteredNanos = context.getLoop().random().nextLong(delayNanos / 2, delayNanos);
         setTimer(canAttempt() ? nowNanos + jitteredNanos : deadline.endNanos(), this::resend);
     }
 
     private void resend() {
         backoffNanos = Math.max(backoffNanos, Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos));
-        if (context.tryAcquireRetry(AttemptReason.RESEND)) {
+        if (context.tryAcquireResend()) {
+            markSilentLinks();
             getAttempts().forEach(Attempt::stop);
             dispatch(AttemptReason.RESEND);
         } else {

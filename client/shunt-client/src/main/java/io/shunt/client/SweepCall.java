@@ -1,71 +1,61 @@
 package io.shunt.client;
 
 import io.shunt.api.QueryResult;
+import io.shunt.protocol.wire.Progress;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ResultSummary;
 import java.util.List;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
-/** A sweep. The cluster sheds sweeps first, so one that is refused for overload is not retried. */
+/**
+ * A sweep. All its attempts have the same query id, so a further one attaches to the parts that are running instead of
+ * repeating them, and rebases them if it has a newer rule version.
+ */
 final class SweepCall extends QueryCall<QueryResult> {
-    private final @Nullable String routingStation;
-    private final LongConsumer onPinned;
+    /** A sweep may wait in a queue for most of its time, so only its progress reports tell that its coordinator lives. */
+    private static final int HEDGE_DELAYS_PER_TIMEOUT = 8;
 
-    /** {@code onPinned} gets the version of each progress report. */
-    SweepCall(
-            CallContext context,
-            Request request,
-            Deadline deadline,
-            @Nullable String routingStation,
-            LongConsumer onPinned) {
+    private long queryId;
+    private List<String> partCoordinators = List.of();
+
+    SweepCall(CallContext context, Request request, Deadline deadline) {
         super(context, request, deadline, null);
-        this.routingStation = routingStation;
-        this.onPinned = onPinned;
-    }
-
-    /** Creates the call for a whole sweep, which is split if it is wide. */
-    static Call<QueryResult> create(CallContext context, Request request, Deadline deadline) {
-        List<SweepSplitter.Part> parts =
-                context.getCoordinators().getSweepSplitter().split(request.getSweep());
-        return parts.isEmpty()
-                ? new SweepCall(context, request, deadline, null, _ -> {})
-                : new SplitSweepCall(context, parts, deadline);
+        queryId = request.getSweep().getQueryId();
     }
 
     @Override
-    @Nullable
-    String getRoutingStation() {
-        return routingStation;
-    }
-
-    @Override
-    void onProgress(Attempt attempt) {
-        super.onProgress(attempt);
-        if (!getFuture().isDone()) {
-            onPinned.accept(attempt.getPinnedVersion());
+    Request getRequest() {
+        if (queryId == 0) {
+            queryId = context.getLoop().random().nextLong(1, Long.MAX_VALUE);
         }
+        Request.Builder request = super.getRequest().toBuilder();
+        request.getSweepBuilder().setQueryId(queryId).addAllPartCoordinators(partCoordinators);
+        return request.build();
     }
 
+    @Override
+    void onProgress(Attempt attempt, Progress progress) {
+        partCoordinators = progress.getPartCoordinatorsList();
+        super.onProgress(attempt, progress);
+    }
+
+    @Override
+    boolean needsProgress() {
+        return true;
+    }
+
+    @Override
+    long getHedgeDelayNanos() {
+        return Math.min(deadline.getTimeoutNanos() / HEDGE_DELAYS_PER_TIMEOUT, MAX_QUERY_HEDGE_DELAY_NANOS);
+    }
+
+    /** The cluster sheds sweeps first. */
     @Override
     boolean retriesWhenOverloaded() {
         return false;
     }
 
-    /** A later attempt seldom finishes, but its reads load another coordinator as much as those of the first. */
-    @Override
-    long getMinRetryTimeNanos() {
-        return deadline.getTimeoutNanos() / 4;
-    }
-
-    @Override
-    long getUsualLatencyNanos() {
-        return context.getSweepLatency().getMeanNanos();
-    }
-
     @Override
     void onResult(Attempt attempt, ResultSummary summary) {
-        context.getSweepLatency().addSample(nanoTime() - deadline.startNanos());
         attempt.stop();
         cancelAttempts();
         release();

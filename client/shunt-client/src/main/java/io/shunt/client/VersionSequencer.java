@@ -47,14 +47,10 @@ final class VersionSequencer {
         return deliveredVersion;
     }
 
-    /** Records that {@code call} will not deliver less than {@code version}, which some result has reported. */
+    /** Records that {@code call} will not deliver less than {@code version}, which some pin has returned. */
     void setLowestVersion(QueryCall<?> call, long version) {
         newestVersion = Math.max(newestVersion, version);
-        setPinnedVersion(call, version);
-    }
 
-    /** Records that the only attempt of {@code call} uses {@code version}, which later queries may not have yet. */
-    void setPinnedVersion(QueryCall<?> call, long version) {
         unreadyCalls.put(call, version);
         deliverReadyCalls();
     }

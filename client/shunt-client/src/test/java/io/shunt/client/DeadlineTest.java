@@ -6,18 +6,20 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ScreenRequest;
+import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Response;
-import io.shunt.protocol.wire.ResultSummary;
+import io.shunt.protocol.wire.ResultPage;
 import io.shunt.testkit.SimulatedEventLoop;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +27,7 @@ class DeadlineTest {
     private static final Duration TIMEOUT = Duration.ofMillis(150);
     private static final long ITERATION_MILLIS = 40;
 
-    private final TestCluster cluster = new TestCluster(3, /* partGroupCount= */ 8);
+    private final TestCluster cluster = new TestCluster(3);
     private final SimulatedEventLoop loop = cluster.clientNode.getLoop();
 
     @Test
@@ -58,16 +60,20 @@ class DeadlineTest {
     }
 
     @Test
-    void withholdsSplitSweepWhoseMergeOutlastsTheDeadline() {
+    void withholdsSweepWhoseAssemblyOutlastsTheDeadline() {
         cluster.waitFor(cluster.sweep());
         cluster.exchanges.clear();
         cluster.setHandler(_ -> {});
         var future = cluster.sweep();
         cluster.runFor(5);
-        ResultSummary.Builder summary = cluster.exchanges.getFirst().createSummary();
-        IntStream.range(0, 100_000).forEach(index -> summary.putRuleCounts("rule-" + index, 1));
-        cluster.exchanges.forEach(
-                exchange -> exchange.respond(Response.newBuilder().setResult(summary)));
+        var exchange = cluster.exchanges.getFirst();
+        exchange.send(ClientMessage.newBuilder()
+                .setResultPage(ResultPage.newBuilder()
+                        .setRequestId(exchange.request.getId())
+                        .addAllRows(Collections.nCopies(1_000_000, ByteString.EMPTY))));
+        cluster.runFor(5);
+        exchange.respond(
+                Response.newBuilder().setResult(exchange.createSummary().setPageCount(1)));
         chargeTimeForAllocations(/* nanosPerByte= */ 200);
 
         cluster.waitFor(future);

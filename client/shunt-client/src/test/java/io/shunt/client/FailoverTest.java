@@ -55,11 +55,11 @@ class FailoverTest {
 
         cluster.waitFor(future);
         assertThat(future).isCompleted();
-        assertThat(cluster.countAttempts("failover")).isEqualTo(3);
+        assertThat(cluster.countAttempts("hedge")).isEqualTo(3);
     }
 
     @Test
-    void keepsLongQueryOnCoordinatorThatAnswersPings() {
+    void keepsLongQueryOnCoordinatorThatReportsProgress() {
         cluster.setHandler(exchange -> exchange.answerAfter(120));
 
         assertThat(cluster.waitFor(cluster.sweep())).isEqualTo(120);
@@ -80,19 +80,18 @@ class FailoverTest {
 
         cluster.waitFor(future);
         assertThat(future).isCompleted();
-        assertThat(cluster.countAttempts("failover")).isZero();
+        assertThat(cluster.countAttempts("hedge")).isZero();
     }
 
     @Test
-    void avoidsExcludedCoordinatorAndReturnsItBySlowStart() {
+    void avoidsSilentCoordinatorUntilItAnswers() {
         cluster.get(0).node.getLoop().pause();
         cluster.waitFor(cluster.screen(0));
         cluster.runScreens(300, index -> index % 6);
-        assertThat(cluster.countAttempts("failover")).isEqualTo(1);
+        assertThat(cluster.countAttempts("hedge")).isEqualTo(1);
 
         cluster.get(0).node.getLoop().resume();
-        cluster.runScreens(90, index -> index % 6);
-        assertThat(cluster.get(0).exchanges.size()).isLessThan(6);
+
         cluster.runFor(500);
         cluster.get(0).exchanges.clear();
         cluster.runScreens(90, index -> index % 6);
@@ -103,11 +102,11 @@ class FailoverTest {
     void adaptsToLongRoundTrip() {
         cluster.network.setDelay(Duration.ofMillis(20), Duration.ofMillis(22));
         cluster.runScreens(1_000, index -> index % 24);
-        long failoverCount = cluster.countAttempts("failover");
+        long failoverCount = cluster.countAttempts("hedge");
 
         assertThat(cluster.runScreens(2_000, index -> index % 24))
                 .allMatch(future -> !future.isCompletedExceptionally());
-        assertThat(cluster.countAttempts("failover")).isEqualTo(failoverCount);
+        assertThat(cluster.countAttempts("hedge")).isEqualTo(failoverCount);
     }
 
     @Test
@@ -216,11 +215,11 @@ class FailoverTest {
     }
 
     @Test
-    void hedgesLostRequestAtHalfOfItsDeadline() {
+    void hedgesLostRequest() {
         cluster.get(0).handler = _ -> {};
         var future = cluster.screen(0);
 
-        assertThat(cluster.waitFor(future)).isEqualTo(75 + 8);
+        assertThat(cluster.waitFor(future)).isEqualTo(30 + 8);
         assertThat(future).isCompleted();
     }
 

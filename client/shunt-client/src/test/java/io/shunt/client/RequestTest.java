@@ -49,6 +49,7 @@ class RequestTest {
             exchange.respond(Response.newBuilder()
                     .setResult(exchange.createSummary()
                             .setPageCount(2)
+                            .setResultId(queryId)
                             .setRowCount(3)
                             .setInspectCount(1)
                             .setBlockCount(1)
@@ -321,7 +322,7 @@ class RequestTest {
         exchange.send(ClientMessage.newBuilder()
                 .setResultPage(ResultPage.newBuilder()
                         .setRequestId(exchange.request.getId())
-                        .setQueryId(queryId)
+                        .setResultId(queryId)
                         .setPageIndex(pageIndex)
                         .addRows(row.build().toByteString())));
     }

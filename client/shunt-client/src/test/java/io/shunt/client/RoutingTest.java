@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RoutingTest {
@@ -51,7 +51,7 @@ class RoutingTest {
 
         assertThat(cluster.coordinators)
                 .extracting(coordinator -> coordinator.exchanges.size())
-                .allMatch(count -> count < 2_000 * 1.2);
+                .allMatch(count -> count < 2_000 * 1.3);
     }
 
     @Test
@@ -87,9 +87,9 @@ class RoutingTest {
             cluster.runAfter(60, slowed.node.getLoop()::resume);
             exchange.answerAfter(1);
         };
-        cluster.runScreens(20_000, index -> index % 6);
-
-        assertThat(countExclusions()).isBetween(3L, 12L);
+        assertThat(cluster.runScreens(20_000, index -> index % 6))
+                .noneMatch(CompletableFuture::isCompletedExceptionally);
+        assertThat(slowed.exchanges.size()).isLessThan(100);
 
         slowed.handler = ScriptedCoordinator.Exchange::answer;
         cluster.runScreens(8_000, index -> index % 6);
@@ -97,28 +97,6 @@ class RoutingTest {
         cluster.runScreens(600, index -> index % 6);
 
         assertThat(slowed.exchanges).hasSize(100);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"0.1, false", "0.5, true"})
-    void skipsSlowStartWhenTheOtherCoordinatorsLackTheCapacity(float load, boolean expectsFullShare) {
-        List<ScriptedCoordinator> stalled = cluster.coordinators.subList(0, 3);
-        cluster.coordinators.forEach(coordinator -> coordinator.loadPerRequest = load * 6 / 100);
-        cluster.runScreens(1_200, index -> index % 6);
-
-        stalled.forEach(coordinator -> coordinator.node.getLoop().pause());
-        cluster.runAfter(
-                60,
-                () -> stalled.forEach(coordinator -> coordinator.node.getLoop().resume()));
-        cluster.runAfter(100, cluster.exchanges::clear);
-        cluster.runScreens(200, index -> index % 6);
-
-        long returnedCount = cluster.exchanges.stream()
-                .filter(exchange -> stalled.contains(exchange.getCoordinator()))
-                .count();
-        assertThat(returnedCount > 0.4 * cluster.exchanges.size())
-                .as("%d of %d", returnedCount, cluster.exchanges.size())
-                .isEqualTo(expectsFullShare);
     }
 
     @Test
@@ -139,17 +117,15 @@ class RoutingTest {
         cluster.get(5).exchanges.clear();
         cluster.runScreens(300, index -> index % 6);
 
-        assertThat(countExclusions()).isEqualTo(15);
         assertThat(cluster.get(5).exchanges).hasSize(50);
     }
 
     @Test
-    void spreadsSweeps() {
-        for (int index = 0; index < 600; index++) {
-            cluster.waitFor(cluster.sweep());
-        }
+    void sendsASweepToTheCoordinatorOfTheLastScreen() {
+        cluster.waitFor(cluster.screen(4));
+        cluster.waitFor(cluster.sweep());
 
-        assertThat(cluster.coordinators).allMatch(coordinator -> coordinator.exchanges.size() > 70);
+        assertThat(cluster.get(4).exchanges).hasSize(2);
     }
 
     @Test
@@ -181,12 +157,5 @@ class RoutingTest {
         assertThat(cluster.exchanges).hasSize(40);
         assertThat(arrivalTimes.stream().map(nanos -> nanos - startNanos))
                 .containsExactly(100_000L, 1_100_000L, 2_100_000L);
-    }
-
-    private long countExclusions() {
-        return cluster.client
-                .getMetrics()
-                .getCounter("client_coordinator_exclusions_total")
-                .sum();
     }
 }

@@ -8,8 +8,9 @@ import io.shunt.protocol.Failures;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.CoordinatorStatus;
 import io.shunt.protocol.wire.Envelope;
-import io.shunt.protocol.wire.Pong;
+import io.shunt.protocol.wire.Progress;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultSummary;
@@ -32,7 +33,7 @@ final class ScriptedCoordinator implements Component {
     boolean acceptingQueries = true;
     long messageCpuNanos;
 
-    /** The load that each request of the last 100 ms adds to the pongs. */
+    /** The load that each request of the last 100 ms adds to the status. */
     float loadPerRequest;
 
     int pingCount;
@@ -60,12 +61,7 @@ final class ScriptedCoordinator implements Component {
         Exchange exchange = new Exchange(sender, message.getRequest());
         if (message.hasPing()) {
             pingCount++;
-            exchange.send(ClientMessage.newBuilder()
-                    .setPong(Pong.newBuilder()
-                            .setPing(message.getPing())
-                            .setAcceptingQueries(acceptingQueries)
-                            .setLoad(computeLoad())
-                            .setTopologyEpoch(cluster.topology.getEpoch())));
+            exchange.send(ClientMessage.newBuilder());
         } else if (message.hasCancelRequestId()) {
             cancelledIds.add(message.getCancelRequestId());
         } else if (message.getRequest().hasDiscovery()) {
@@ -100,7 +96,19 @@ final class ScriptedCoordinator implements Component {
             answerAfter(8);
         }
 
+        void reportProgress() {
+            send(ClientMessage.newBuilder()
+                    .setProgress(Progress.newBuilder()
+                            .setRequestId(request.getId())
+                            .setRuleVersion(ruleVersion)
+                            .addPartCoordinators(node.getId())));
+        }
+
         void answerAfter(long delayMillis) {
+            long intervalMillis = request.getProgressIntervalMicros() / 1_000;
+            for (long millis = 0; intervalMillis > 0 && millis < delayMillis; millis += intervalMillis) {
+                runAfter(millis, this::reportProgress);
+            }
             runAfter(delayMillis, () -> {
                 if (request.hasStore()) {
                     respond(Response.newBuilder().setStored(true));
@@ -139,6 +147,10 @@ final class ScriptedCoordinator implements Component {
         }
 
         void send(ClientMessage.Builder message) {
+            message.setStatus(CoordinatorStatus.newBuilder()
+                    .setDraining(!acceptingQueries)
+                    .setLoad(computeLoad())
+                    .setTopologyEpoch(cluster.topology.getEpoch()));
             client.send(Envelope.newBuilder().setClient(message).build());
         }
     }

@@ -11,8 +11,8 @@ import io.shunt.protocol.Peer;
 import io.shunt.protocol.Sha256;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.CoordinatorStatus;
 import io.shunt.protocol.wire.Envelope;
-import io.shunt.protocol.wire.Pong;
 import io.shunt.protocol.wire.Response;
 import io.shunt.transport.NettyEventLoop;
 import io.shunt.transport.NettyNetwork;
@@ -49,7 +49,7 @@ class ShuntClientTest {
             public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
                 ClientMessage message = envelope.getClient();
                 ClientMessage.Builder reply = message.hasPing()
-                        ? ClientMessage.newBuilder().setPong(Pong.newBuilder().setPing(message.getPing()))
+                        ? ClientMessage.newBuilder().setStatus(CoordinatorStatus.getDefaultInstance())
                         : ClientMessage.newBuilder()
                                 .setResponse(Response.newBuilder()
                                         .setRequestId(message.getRequest().getId())

@@ -42,12 +42,7 @@ final class TestCluster {
     long ruleVersion = 1;
     LongSupplier clockOffsetNanos = () -> 0;
 
-    /** Creates a client that splits no sweep. */
     TestCluster(int coordinatorCount) {
-        this(coordinatorCount, STATION_COUNT);
-    }
-
-    TestCluster(int coordinatorCount, int partGroupCount) {
         for (int index = 0; index < STATION_COUNT; index++) {
             topology = topology.toBuilder()
                     .addGroups(ReplicaGroup.newBuilder().setId(index).addStations("s" + index))
@@ -58,8 +53,7 @@ final class TestCluster {
                 new OffsetEventLoop(clientNode.getLoop(), () -> clockOffsetNanos.getAsLong()),
                 clientNode,
                 clientNode.getContext().metrics(),
-                List.of("host-0:1"),
-                partGroupCount);
+                List.of("host-0:1"));
         clientNode.start(engine);
         client = new ShuntClient(engine);
         runFor(10);

@@ -2,14 +2,10 @@ package io.shunt.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ScreenRequest;
-import io.shunt.api.SweepRequest;
-import io.shunt.protocol.wire.ClientMessage;
-import io.shunt.protocol.wire.Progress;
+import io.shunt.protocol.wire.SweepQuery;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -52,27 +48,19 @@ class VersionOrderTest {
         cluster.waitFor(sweep);
         assertThat(deliveredVersions).containsExactly(2L, 2L);
         assertThat(cluster.countAttempts("version")).isEqualTo(1);
-    }
-
-    @Test
-    void rerunsOlderSweepAtOnceIfSweepsOutlastTheHold() {
-        cluster.setHandler(exchange -> exchange.answerAfter(exchange.request.hasSweep() ? 140 : 8));
-        for (int index = 0; index < 60; index++) {
-            cluster.waitFor(cluster.sweep());
-        }
-        var sweep = recordDelivery(cluster.sweep());
-        cluster.runFor(2);
-        cluster.ruleVersion = 2;
-        var _ = recordDelivery(screen());
-
-        assertThat(cluster.waitFor(sweep)).isLessThan(170);
-        assertThat(deliveredVersions).containsExactly(2L, 2L);
+        List<SweepQuery> attempts = cluster.exchanges.stream()
+                .filter(exchange -> exchange.request.hasSweep())
+                .map(exchange -> exchange.request.getSweep())
+                .toList();
+        assertThat(attempts.getLast().getQueryId())
+                .isNotZero()
+                .isEqualTo(attempts.getFirst().getQueryId());
+        assertThat(attempts.getLast().getPartCoordinatorsList()).containsExactly("coordinator-0");
     }
 
     @Test
     void cancelsSweepThatPinnedAVersionOlderThanTheDeliveredOne() {
         cluster.setHandler(exchange -> {
-            reportVersion(exchange);
             exchange.answerAfter(exchange.request.hasSweep() ? 140 : 8);
         });
         var sweep = recordDelivery(cluster.sweep());
@@ -86,96 +74,6 @@ class VersionOrderTest {
                 .hasSize(1);
         cluster.waitFor(sweep);
         assertThat(deliveredVersions).containsExactly(2L, 2L);
-    }
-
-    @Test
-    void repeatsRefusedRerunAfterCancellingTheAttemptThatItReplaces() {
-        cluster.setHandler(exchange -> {
-            boolean isRerun = exchange.request.hasSweep() && exchange.ruleVersion == 2;
-            if (isRerun && cluster.exchanges.stream().noneMatch(ScriptedCoordinator.Exchange::isCancelled)) {
-                exchange.fail(ErrorCode.OVERLOADED);
-            } else {
-                reportVersion(exchange);
-                exchange.answerAfter(exchange.ruleVersion == 2 ? 8 : 295);
-            }
-        });
-        var sweep = recordDelivery(cluster.sweep());
-        cluster.runFor(100);
-        cluster.ruleVersion = 2;
-        cluster.waitFor(recordDelivery(screen()));
-
-        cluster.waitFor(sweep);
-        assertThat(deliveredVersions).containsExactly(2L, 2L);
-    }
-
-    @Test
-    void failsSweepWhoseRerunHasTakenLongerThanTheRemainingTime() {
-        cluster.setHandler(exchange -> {
-            reportVersion(exchange);
-            if (exchange.request.hasScreen()) {
-                exchange.answerAfter(8);
-            }
-        });
-        var sweep = cluster.client.sweep(
-                new SweepRequest(Instant.EPOCH, Instant.EPOCH, null, null, true, Duration.ofSeconds(2), false));
-        cluster.runFor(2);
-        cluster.ruleVersion = 2;
-        cluster.waitFor(screen());
-        cluster.runFor(1_500);
-        cluster.ruleVersion = 3;
-
-        cluster.waitFor(screen());
-
-        assertThat(sweep.exceptionNow()).hasMessageContaining("run the query again with rule_version=3");
-        assertThat(cluster.countAttempts("version")).isEqualTo(1);
-    }
-
-    @Test
-    void neitherHoldsScreensNorRerunsSweepThatReportedTheSuccessor() {
-        var sweep = startSweepOnSuccessor();
-
-        assertThat(cluster.waitFor(recordDelivery(screen()))).isEqualTo(8);
-        cluster.ruleVersion = 2;
-        assertThat(cluster.waitFor(recordDelivery(screen()))).isEqualTo(8);
-
-        cluster.waitFor(sweep);
-        assertThat(deliveredVersions).containsExactly(1L, 2L, 2L);
-        assertThat(cluster.countAttempts("version")).isZero();
-    }
-
-    @Test
-    void reportedSuccessorIsNoLowerBoundForLaterQueries() {
-        var _ = startSweepOnSuccessor();
-        cluster.setHandler(exchange -> exchange.answerAfter(exchange.request.hasSweep() ? 60 : 8));
-        var olderSweep = recordDelivery(cluster.sweep());
-        cluster.runFor(2);
-        cluster.ruleVersion = 2;
-
-        cluster.waitFor(recordDelivery(screen()));
-
-        assertThat(olderSweep).isDone();
-        assertThat(deliveredVersions).containsExactly(1L, 2L);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void keepsOrderWhenSweepOnSuccessorFailsOverToThePreviousVersion(boolean closesConnection) {
-        var sweep = startSweepOnSuccessor();
-        int exchangeCount = cluster.exchanges.size();
-        cluster.setHandler(exchange -> exchange.answerAfter(exchange.request.hasSweep() ? 60 : 8));
-        var node = cluster.exchanges.getLast().getCoordinator().node;
-        if (closesConnection) {
-            node.crash();
-        } else {
-            node.powerOff();
-        }
-        cluster.scheduler.runUntil(() -> cluster.exchanges.size() > exchangeCount, Duration.ofSeconds(1));
-        cluster.ruleVersion = 2;
-
-        cluster.waitFor(recordDelivery(screen()));
-        cluster.waitFor(sweep);
-
-        assertThat(deliveredVersions).hasSize(2).isSorted();
     }
 
     @Test
@@ -247,26 +145,6 @@ class VersionOrderTest {
                 .hasSize(20_000 - missCount)
                 .hasSizeGreaterThan(19_000)
                 .isSorted();
-    }
-
-    /** Starts a sweep of 140 ms that reports version 2, while later queries still get version 1. */
-    private CompletableFuture<QueryResult> startSweepOnSuccessor() {
-        cluster.setHandler(exchange -> {
-            reportVersion(exchange);
-            exchange.answerAfter(exchange.request.hasSweep() ? 140 : 8);
-        });
-        cluster.ruleVersion = 2;
-        var sweep = recordDelivery(cluster.sweep());
-        cluster.runFor(2);
-        cluster.ruleVersion = 1;
-        return sweep;
-    }
-
-    private static void reportVersion(ScriptedCoordinator.Exchange exchange) {
-        exchange.send(ClientMessage.newBuilder()
-                .setProgress(Progress.newBuilder()
-                        .setRequestId(exchange.request.getId())
-                        .setRuleVersion(exchange.ruleVersion)));
     }
 
     private CompletableFuture<QueryResult> screen() {

@@ -3,11 +3,8 @@ package io.shunt.coordinator;
 import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.protocol.Topology;
-import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Failure;
-import io.shunt.protocol.wire.Member;
-import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.Task;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +14,6 @@ import org.junit.jupiter.api.Test;
 
 /** Each sweep has 250 rows, whose join takes the four workers 25 ms. */
 class AdmissionTest {
-    private static final String PACING_MESSAGE = "admit a sweep after";
 
     private final TestCluster cluster = TestCluster.createWarm("adaptive", Map.of());
 
@@ -29,14 +25,19 @@ class AdmissionTest {
 
     @Test
     void refusesTheExcessOfABurstBeforeReadingIt() {
+        List<Task> reads = new ArrayList<>();
+        cluster.network.observe((_, _, envelope) -> {
+            if (envelope.getExecution().getTask().hasRange()) {
+                reads.add(envelope.getExecution().getTask());
+            }
+        });
         List<Long> requestIds = runSweeps(30, 0);
 
         assertThat(requestIds).filteredOn(id -> cluster.await(id).hasResult()).hasSizeGreaterThanOrEqualTo(8);
         assertThat(requestIds.subList(15, 30)).allSatisfy(id -> {
             assertThat(getFailure(id).getCode()).isEqualTo("OVERLOADED");
-            // A sweep reports its version when its reads start.
-            assertThat(cluster.getReportedVersions(id)).isEmpty();
         });
+        assertThat(reads).hasSizeLessThanOrEqualTo(2 * 15);
     }
 
     @Test
@@ -49,31 +50,18 @@ class AdmissionTest {
     }
 
     @Test
-    void pacesSweepsOnlyWhileOverloadLasts() {
-        addCompetingCoordinators(3);
+    void answersItsCapacityInOverloadAndRefusesNothingAfterIt() {
         runSweeps(100, 5);
         List<Failure> failures =
                 runSweeps(400, 5).stream().map(this::getFailure).toList();
 
         assertThat(failures).extracting(Failure::getCode).containsOnly("", "OVERLOADED");
-        assertThat(failures)
-                .filteredOn(failure -> failure.getMessage().contains(PACING_MESSAGE))
-                .hasSizeGreaterThan(20);
-        // The capacity is 80 sweeps in these 2 s, of which this coordinator's share is a quarter.
-        assertThat(failures).filteredOn(failure -> failure.getCode().isEmpty()).hasSizeGreaterThan(20);
+
+        // The capacity is 80 sweeps in these 2 s.
+        assertThat(failures).filteredOn(failure -> failure.getCode().isEmpty()).hasSizeGreaterThan(65);
 
         runSweeps(10, 100);
         assertThat(runSweeps(5, 0)).allMatch(id -> cluster.await(id).hasResult());
-    }
-
-    /** Adds coordinators, each with a group that prefers it. */
-    private void addCompetingCoordinators(int count) {
-        ClusterState.Builder state = cluster.topology.getState().toBuilder().setEpoch(1);
-        for (int index = 1; index <= count; index++) {
-            state.addMembers(Member.newBuilder().setId("coordinator-" + index).setRole(NodeRole.COORDINATOR));
-            state.addGroups(state.getGroups(0).toBuilder().setId(index).clearStations());
-        }
-        cluster.topology = new Topology(state.build());
     }
 
     private List<Long> runSweeps(int count, long intervalMillis) {

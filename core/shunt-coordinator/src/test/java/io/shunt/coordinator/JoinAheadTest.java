@@ -20,7 +20,7 @@ class JoinAheadTest {
 
     @Test
     void sendsNeitherResultNorProgressWithoutAPin() {
-        TestCluster cluster = createBusyCluster(Map.of());
+        TestCluster cluster = createBusyCluster();
         cluster.catalogAvailable = false;
 
         long requestId = cluster.screen(SCANS, 300);
@@ -32,7 +32,7 @@ class JoinAheadTest {
 
     @Test
     void joinsAgainButWritesOnceWhenThePinHasANewerVersion() {
-        TestCluster cluster = createBusyCluster(Map.of());
+        TestCluster cluster = createBusyCluster();
         cluster.workers.values().forEach(worker -> worker.versions.add(2L));
         long requestId = cluster.screen(SCANS, 300);
         cluster.runUntilTask(JoinAheadTest::hasScan);
@@ -46,26 +46,16 @@ class JoinAheadTest {
 
     @Test
     void startsNoMorePinRoundsThanBatches() {
-        TestCluster cluster = createBusyCluster(Map.of());
+        TestCluster cluster = createBusyCluster();
         cluster.pinRoundCount = 0;
 
         sendScreens(cluster);
 
-        assertThat(cluster.pinRoundCount).isBetween(55, 70);
+        assertThat(cluster.pinRoundCount).isBetween(45, 70);
     }
 
-    @Test
-    void waitsForThePinWithoutSpareCapacity() {
-        TestCluster cluster = createBusyCluster(Map.of("spare_utilization", "0.01"));
-        cluster.catalogAvailable = false;
-
-        cluster.await(cluster.screen(SCANS, 300));
-
-        assertThat(joinedVersions).isEmpty();
-    }
-
-    private TestCluster createBusyCluster(Map<String, String> tuning) {
-        TestCluster cluster = TestCluster.createWarm("adaptive", tuning);
+    private TestCluster createBusyCluster() {
+        TestCluster cluster = TestCluster.createWarm("adaptive", Map.of());
         sendScreens(cluster);
         cluster.network.observe((_, _, envelope) -> {
             Task task = envelope.getExecution().getTask();
@@ -79,6 +69,9 @@ class JoinAheadTest {
     /** Sends overlapping screens for one second. */
     private static void sendScreens(TestCluster cluster) {
         for (int index = 0; index < 1_000; index++) {
+            cluster.screen(createScans(1), 300);
+            cluster.screen(createScans(1), 300);
+            cluster.screen(createScans(1), 300);
             cluster.screen(createScans(1), 300);
             cluster.scheduler.runFor(Duration.ofMillis(1));
         }

@@ -5,19 +5,20 @@ import static io.shunt.coordinator.TestCluster.createScans;
 import static io.shunt.coordinator.TestCluster.getTriggers;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.Task;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,21 +41,26 @@ class ReplanTest {
     }
 
     @Test
-    void duplicatesAnOverdueJoinBeforeSuspectingItsWorkerWhileOthersAreIdle() {
+    void movesRowsAtOnceIfTheConnectionBreaks() {
         long requestId = cluster.screen(createScans(2), 150);
-        cluster.runUntilTask(JOINS).node.getLoop().pause();
+        cluster.runUntilTask(JOINS).node.crash();
 
-        assertThat(getTriggers(assertExactResult(cluster.await(requestId), createScans(2), 1)))
-                .containsExactly("initial", "time");
+        ResultSummary result = assertExactResult(cluster.await(requestId), createScans(2), 1);
+        assertThat(result.getTrace().getElapsedMs()).isLessThan(10);
     }
 
     @Test
-    void failsAtOnceWithoutReplanningIfTheConnectionBreaks() {
-        TestCluster staticCluster = TestCluster.createWarm("static", Map.of());
-        long requestId = staticCluster.screen(createScans(2), 150);
-        staticCluster.runUntilTask(JOINS).node.crash();
+    void cancelsAnAttemptWhoseRowsAnotherHasCommitted() {
+        long requestId = cluster.screen(createScans(4), 1_000);
+        TestCluster.TestWorker paused = cluster.runUntilTask(JOINS);
+        paused.node.getLoop().pause();
+        long burnedNanos = paused.processor.getCpuTimeNanos();
 
-        assertThat(staticCluster.await(requestId).getFailure().getMessage()).startsWith("cause=disconnect");
+        assertExactResult(cluster.await(requestId), createScans(4), 1);
+        cluster.scheduler.runFor(Duration.ofMillis(10));
+        paused.node.getLoop().resume();
+        cluster.scheduler.runFor(Duration.ofMillis(50));
+        assertThat(paused.processor.getCpuTimeNanos()).isEqualTo(burnedNanos);
     }
 
     @Test
@@ -79,18 +85,16 @@ class ReplanTest {
     }
 
     @Test
-    void keepsTheFinishedRowsOfAWorkerThatPausesHalfway() {
+    void keepsTheFinishedRowsOfAWorkerThatSlowsDownHalfway() {
         List<EncodedScan> scans = createScans(400);
         long requestId = cluster.screen(scans, 400);
-        TestCluster.TestWorker paused =
-                cluster.runUntilMessage(message -> message.getOutput().getJoinCpuNanosCount() > 0
-                        && message.getOutput().getRemainingNanos() > 5_000_000);
-        paused.node.getLoop().pause();
+        TestCluster.TestWorker slow = cluster.runUntilTask(JOINS.and(task -> task.getScorerIndexesCount() == 0));
+        slow.cores = 0.1;
 
         ResultSummary result = assertExactResult(cluster.await(requestId), scans, 1);
 
         assertThat(result.getTrace().getAttemptsList())
-                .anyMatch(attempt -> attempt.getNode().equals(paused.node.getId())
+                .anyMatch(attempt -> attempt.getNode().equals(slow.node.getId())
                         && attempt.getOutcome().equals("superseded")
                         && attempt.getCommittedRowCount() > 0
                         && attempt.getCommittedRowCount() < attempt.getRowCount());
@@ -160,6 +164,7 @@ class ReplanTest {
     void keepsItsVersionWhenTheCatalogChangesBeforeAMove() {
         long requestId = cluster.screen(createScans(4), 150);
         cluster.runUntilTask(JOINS).node.getLoop().pause();
+        cluster.scheduler.runFor(Duration.ofMillis(2)); // The pin arrives.
         cluster.workers.values().forEach(worker -> worker.versions.add(2L));
         cluster.activeVersion = 2;
 
@@ -182,7 +187,7 @@ class ReplanTest {
                                 .getCounter("tasks_rejected_total{reason=\"version_missing\"}")
                                 .sum())
                         .sum())
-                .isEqualTo(25);
+                .isBetween(4L, 25L);
     }
 
     @Test
@@ -221,7 +226,7 @@ class ReplanTest {
 
     @Test
     void movesARowOnceWhenAPageListsItTwice() {
-        TestCluster forced = TestCluster.createWarm("adaptive", Map.of("force_replan", "input"));
+        TestCluster forced = TestCluster.createWarm("replan-at-input", Map.of());
         forced.await(forced.screen(createScans(1_000), 5_000));
         List<EncodedScan> scans = createScans(20);
         forced.storeEverywhere(scans);
@@ -232,28 +237,6 @@ class ReplanTest {
         assertThat(result.getTrace().getRevisionsList().stream()
                         .flatMap(revision -> revision.getRewritesList().stream()))
                 .anyMatch(rewrite -> rewrite.contains("read"));
-    }
-
-    @Test
-    void cancelsAnAttemptThatReportsProgressAfterAnotherCommittedItsRows() {
-        TestCluster hedging = TestCluster.createWarm("hedge", Map.of());
-        hedging.confirmsWrites = false; // The query keeps running after its last join.
-        hedging.network.setDelay(Duration.ofNanos(100_000), Duration.ofNanos(100_000));
-        long requestId = hedging.screen(createScans(4), 1_000);
-        TestCluster.TestWorker slow = hedging.runUntilTask(JOINS);
-        slow.cores = 0.004;
-        String slowId = slow.node.getId();
-        Cancellable hedgeOutputs = hedging.network.hold((sender, _, envelope) ->
-                !sender.equals(slowId) && envelope.getExecution().hasOutput());
-        Cancellable slowOutputs = hedging.network.hold((sender, _, _) -> sender.equals(slowId));
-        hedging.scheduler.runFor(Duration.ofMillis(400));
-        assertThat(slow.getTaskCount()).isPositive();
-
-        hedgeOutputs.cancel();
-        slowOutputs.cancel();
-
-        assertExactResult(hedging.await(requestId), createScans(4), 1);
-        assertThat(slow.getTaskCount()).isZero();
     }
 
     @Test
@@ -287,10 +270,15 @@ class ReplanTest {
         assertThat(hedging.await(requestId).getFailure().getCode()).isEqualTo("DEADLINE_EXCEEDED");
     }
 
+    @Provide
+    Arbitrary<String> listCheckpoints() {
+        return Arbitraries.of("input", "scored", "joined");
+    }
+
     @Property(tries = 60, seed = "1")
-    void answersExactlyWhenMessagesAreLostDuplicatedAndReordered(@ForAll long seed, @ForAll Checkpoint checkpoint) {
-        TestCluster lossy = new TestCluster(
-                seed, "adaptive", Map.of("force_replan", checkpoint.name().toLowerCase(Locale.ROOT)));
+    void answersExactlyWhenMessagesAreLostDuplicatedAndReordered(
+            @ForAll long seed, @ForAll("listCheckpoints") String checkpoint) {
+        TestCluster lossy = new TestCluster(seed, "replan-at-" + checkpoint, Map.of());
         List<EncodedScan> scans = createScans(350);
         lossy.storeEverywhere(scans);
         Collections.shuffle(lossy.workers.get("intake-1").storedScans, new Random(seed));

@@ -146,8 +146,11 @@ class ScorerFailureTest {
 
     @Test
     void avoidsABrokenWorker() {
-        Processor brokenWorker = cluster.workers.get("rule-0").processor;
-        cluster.beforeScoring = (_, processor) -> throwIf(processor.equals(brokenWorker));
+        List<Processor> scoringWorkers = new ArrayList<>();
+        cluster.beforeScoring = (_, processor) -> {
+            scoringWorkers.add(processor);
+            throwIf(processor.equals(scoringWorkers.getFirst()));
+        };
         int replannedCount = 0;
         for (int count = 0; count < 60; count++) {
             replannedCount += Math.min(

@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shunt.api.Limits;
 import io.shunt.api.Scan;
+import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Failure;
-import io.shunt.protocol.wire.Pong;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultSummary;
@@ -108,9 +108,8 @@ class ScreenTest {
         cluster.send(ClientMessage.newBuilder().setPing(7));
         cluster.scheduler.runFor(Duration.ofMillis(1));
 
-        assertThat(cluster.clientMessages.getLast().getPong())
-                .isEqualTo(
-                        Pong.newBuilder().setPing(7).setAcceptingQueries(false).build());
+        assertThat(cluster.clientMessages.getLast().getStatus().getLoad())
+                .isGreaterThan((float) CoordinatorRouting.STALLING_LOAD);
     }
 
     @Test

@@ -74,23 +74,10 @@ class SweepTest {
     }
 
     @Test
-    void readsNoExcludedStation() {
-        addGroups(2);
-        Set<Integer> readGroupIds = observeReadGroupIds();
-        SweepQuery.Builder sweep = TestCluster.createSweep().addAllExcludedStations(TestCluster.INTAKE_IDS);
-
-        assertExactResult(cluster.await(cluster.submit(Request.newBuilder().setSweep(sweep), 300)), List.of(), 1);
-        assertThat(readGroupIds).containsExactlyInAnyOrder(1, 2);
-    }
-
-    @Test
-    void readsManyGroupsInStepsAndAllBeforeItResponds() {
+    void readsEveryGroupBeforeItResponds() {
         addGroups(99);
         Set<Integer> readGroupIds = observeReadGroupIds();
         long requestId = cluster.sweep(300);
-
-        cluster.runUntilMessage(message -> message.getOutput().hasPage());
-        assertThat(readGroupIds).hasSize(16);
 
         assertExactResult(cluster.await(requestId), List.of(), 1);
         assertThat(readGroupIds).hasSize(100);

@@ -44,6 +44,7 @@ import io.shunt.protocol.wire.SweepQuery;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
+import io.shunt.query.SchedulingPolicy;
 import io.shunt.rules.RuleIndex;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
@@ -68,7 +69,6 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -89,10 +89,9 @@ final class TestCluster {
     final List<Consumer<Failure>> unconfirmedWrites = new ArrayList<>();
     final SimulatedNode coordinatorNode;
     long activeVersion = 1;
-    Pin.Successor successor;
-    long requestedHandoverNanos;
+
     int pinRoundCount;
-    LongPredicate hasSweepBefore;
+
     boolean catalogAvailable = true;
     boolean confirmsWrites = true;
     BiConsumer<Scan, Processor> beforeScoring = (_, _) -> {};
@@ -192,26 +191,21 @@ final class TestCluster {
             public Cancellable requestPin(long handoverNanos, Consumer<Pin> onPinned) {
                 return loop.schedule(1_000_000, () -> {
                     pinRoundCount++;
-                    requestedHandoverNanos = handoverNanos;
+
                     if (catalogAvailable) {
                         if (!topology.equals(pinnedTopology)) {
                             pinnedTopology = topology;
                             coordinator.onTopology(topology);
                         }
-                        onPinned.accept(new Pin(
-                                activeVersion, ByteString.copyFromUtf8("hash-" + activeVersion), topology, successor));
+                        onPinned.accept(
+                                new Pin(activeVersion, ByteString.copyFromUtf8("hash-" + activeVersion), topology));
                     }
                 });
-            }
-
-            @Override
-            public void setSweepMonitor(LongPredicate monitor) {
-                hasSweepBefore = monitor;
             }
         };
         coordinator = new Coordinator(
                 coordinatorNode.getContext(),
-                new CoordinatorSettings(policy, tuning),
+                SchedulingPolicy.create(policy, tuning),
                 Runtime.getRuntime().maxMemory(),
                 pinner,
                 null,

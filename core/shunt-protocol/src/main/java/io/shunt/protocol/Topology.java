@@ -1,6 +1,7 @@
 package io.shunt.protocol;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
@@ -58,6 +59,15 @@ public final class Topology {
 
     public @Nullable ReplicaGroup findGroup(String station) {
         return groupByStation.get(station);
+    }
+
+    /** Throws {@code INVALID_ARGUMENT} for an unknown station. */
+    public ReplicaGroup requireGroup(String station) {
+        ReplicaGroup group = findGroup(station);
+        if (group == null) {
+            throw ShuntException.invalidArgument("station=\"" + station + "\" is not an intake node of this cluster");
+        }
+        return group;
     }
 
     public @Nullable TokenGrant findGrant(ByteString tokenHash) {

@@ -49,7 +49,9 @@ public final class FilteredScanSource {
                 && where.getSerializedSize() <= MAX_INLINE_WHERE_BYTES) {
             source.read(
                     request.getRange(),
-                    page -> onPage.accept(inlineFilter.filterPage(page, request), page.getSerializedSize()));
+                    page -> onPage.accept(
+                            inlineFilter.filterPage(page, request.hasWhere() ? where : null),
+                            page.getSerializedSize()));
         } else {
             waitingReads.add(new Read(request, isCancelled, onPage));
             startBackgroundReads();
@@ -67,7 +69,7 @@ public final class FilteredScanSource {
 
     private void filterInBackground(Read read, ScanPage page) {
         executor.submit(
-                () -> backgroundFilter.filterPage(page, read.request()),
+                () -> backgroundFilter.filterPage(page, read.request().getWhere()),
                 filteredPage -> finishRead(read, filteredPage, page.getSerializedSize()),
                 failure -> {
                     LOG.error(

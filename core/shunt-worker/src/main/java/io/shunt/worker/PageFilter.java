@@ -7,11 +7,11 @@ import io.shunt.protocol.ScanFields;
 import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.ScanPage;
-import io.shunt.protocol.wire.Task;
 import io.shunt.rules.ScanFilter;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a sweep's {@code where} to pages, and caches the compiled predicates. Not thread-safe. */
 public final class PageFilter {
@@ -24,12 +24,12 @@ public final class PageFilter {
 
     private int encodedBytes;
 
-    /** Returns {@code page} with only the rows that pass the {@code where} of {@code request}. */
-    public ScanPage filterPage(ScanPage page, Task request) {
-        if (!request.hasWhere()) {
+    /** Returns {@code page} with only the rows that pass {@code where}. */
+    public ScanPage filterPage(ScanPage page, @Nullable ConditionsRecord where) {
+        if (where == null) {
             return page;
         }
-        Predicate<ScanFields> predicate = getPredicate(request.getWhere());
+        Predicate<ScanFields> predicate = getPredicate(where);
         var parser = new ScanParser();
         return page.toBuilder()
                 .clearRows()

@@ -3,98 +3,135 @@ package io.shunt.worker;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.ScoreStage;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.Task;
+import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.worker.scoring.ScoreListener;
 import io.shunt.worker.scoring.ScorerExecutor;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The scores of a task's rows: those that were shipped with it, and those that a {@link ScorerExecutor} has computed. */
-final class TaskScores {
-    /** What is known about a row that this worker had to score. */
-    @SuppressWarnings("ArrayRecordComponent") // The matcher takes an array, and nothing changes it.
-    record Outcome(int[] scores, long cpuNanos, @Nullable ScoreFailure failure) {}
-
+/** Collects the scores of a task's rows, which a {@link ScorerExecutor} computes in any order. */
+final class TaskScores implements ScoreListener {
     private final ActiveTask task;
-    private final int shippedRowCount;
-    private @Nullable Outcome[] outcomes = {};
-    private @Nullable Cancellable job;
+    private final EventLoop loop;
+    private final LoadEstimator estimator;
+    private final Runnable onEnded;
+    private final @Nullable Outcome[] outcomes;
+    private Cancellable job = () -> {};
+    private Cancellable timer = () -> {};
+    /** The leading rows that have an outcome. */
+    private int settledCount;
 
-    TaskScores(ActiveTask task, Task request) {
+    private long spentCpuNanos;
+    private boolean isPastTimeLimit;
+    private boolean ended;
+
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record Outcome(
+            int[] scores, long cpuNanos, @Nullable ScoreFailure failure) {}
+
+    /** {@code onEnded} runs when the task's output has the scores of all rows, or of the leading ones at its time limit. */
+    TaskScores(ActiveTask task, EventLoop loop, LoadEstimator estimator, Runnable onEnded) {
         this.task = task;
-        shippedRowCount = request.getScoresCount() / Math.max(1, request.getScorerCount());
+        this.loop = loop;
+        this.estimator = estimator;
+        this.onEnded = onEnded;
+        this.outcomes = new Outcome[task.payloads.size()];
     }
 
-    boolean isShipped(int rowIndex) {
-        return rowIndex < shippedRowCount;
+    void start(ScorerExecutor executor) {
+        Task request = task.request;
+        var stage =
+                new ScoreStage(request.getScorerDigest(), request.getScorerIndexes(0), request.getScorerIndexesCount());
+        estimator.addScoringTasks(1, loop.nanoTime());
+        job = executor.submit(stage, task.payloads, task.dueNanos, task.deadlineNanos, this);
+        scheduleCheck();
     }
 
-    boolean isKnown(int rowIndex) {
-        return isShipped(rowIndex) || (rowIndex < outcomes.length && outcomes[rowIndex] != null);
+    private void scheduleCheck() {
+        timer = loop.schedule(
+                Math.min(task.request.getTimeLimitNanos(), task.deadlineNanos - loop.nanoTime()), this::checkTimeLimit);
     }
 
-    Outcome getOutcome(int rowIndex) {
-        if (!isShipped(rowIndex)) {
-            return requireNonNull(outcomes[rowIndex]);
-        }
-        int[] scores = new int[task.request.getScorerCount()];
-        for (int scorerIndex = 0; scorerIndex < scores.length; scorerIndex++) {
-            scores[scorerIndex] = task.request.getScores(rowIndex * scores.length + scorerIndex);
-        }
-        return new Outcome(scores, 0, null);
-    }
-
-    /** Submits the rows from the first without an outcome, unless they are submitted already. */
-    void startScoring(ScorerExecutor executor, Runnable onRowScored, Runnable onProgress, Runnable onExpired) {
-        if (job != null) {
+    /** A page must not wait. Shipped rows that only wait in the queue stay, since they would wait elsewhere too. */
+    private void checkTimeLimit() {
+        if (loop.nanoTime() >= task.deadlineNanos) {
+            end();
             return;
         }
-        int firstRowIndex = findFirstUnknownRow();
-        int scorerCount = task.request.getScorerCount();
-        outcomes = Arrays.copyOf(outcomes, task.payloads.size());
-        job = executor.submit(
-                new ScoreStage(task.request.getScorerDigest(), 0, scorerCount),
-                task.payloads.subList(firstRowIndex, task.payloads.size()),
-                task.dueNanos,
-                task.getDeadlineNanos(),
-                new ScoreListener() {
-                    @Override
-                    public void onScores(int rowIndex, int[] scores, long cpuNanos) {
-                        outcomes[firstRowIndex + rowIndex] = new Outcome(scores, cpuNanos, null);
-                        onRowScored.run();
-                    }
-
-                    @Override
-                    public void onFailure(int rowIndex, ScoreFailure failure) {
-                        outcomes[firstRowIndex + rowIndex] = new Outcome(new int[scorerCount], 0, failure);
-                    }
-
-                    @Override
-                    public void onExpired() {
-                        onExpired.run();
-                    }
-
-                    @Override
-                    public void flush() {
-                        onProgress.run();
-                    }
-                });
+        double rowWorkNanos = Math.max(
+                (double) task.request.getRowScoreWorkNanos(), (double) spentCpuNanos / Math.max(1, settledCount));
+        isPastTimeLimit = task.request.hasRange()
+                || rowWorkNanos * (outcomes.length - settledCount) / estimator.getScoreSpeed(loop.nanoTime())
+                        > task.request.getTimeLimitNanos();
+        scheduleCheck();
+        flush();
     }
 
-    private int findFirstUnknownRow() {
-        int rowIndex = task.nextRowIndex;
-        while (isKnown(rowIndex)) {
-            rowIndex++;
+    @Override
+    public void onScores(int rowIndex, int[] scores, long cpuNanos) {
+        spentCpuNanos += cpuNanos;
+        estimator.recordScoredRow(task.request.getRowScoreWorkNanos());
+        setOutcome(rowIndex, new Outcome(scores, cpuNanos, null));
+    }
+
+    @Override
+    public void onFailure(int rowIndex, ScoreFailure failure) {
+        setOutcome(rowIndex, new Outcome(new int[task.request.getScorerIndexesCount()], 0, failure));
+    }
+
+    private void setOutcome(int rowIndex, Outcome outcome) {
+        if (!ended) {
+            outcomes[rowIndex] = outcome;
         }
-        return rowIndex;
     }
 
-    void stopScoring() {
-        if (job != null) {
+    @Override
+    public void flush() {
+        while (!ended && settledCount < outcomes.length && outcomes[settledCount] != null) {
+            settledCount++;
+        }
+        // Shipped rows that came back with no progress could move forever. A page is progress by itself.
+        if (!ended
+                && (settledCount == outcomes.length
+                        || (isPastTimeLimit && (settledCount > 0 || task.request.hasRange())))) {
+            end();
+        }
+    }
+
+    private void end() {
+        cancel();
+        TaskOutput.Builder output = task.output.setScoredRowCount(settledCount);
+        for (int rowIndex = 0; rowIndex < settledCount; rowIndex++) {
+            Outcome outcome = requireNonNull(outcomes[rowIndex]);
+            for (int score : outcome.scores()) {
+                output.addScores(score);
+            }
+            output.addScoreCpuNanos(outcome.cpuNanos());
+            if (outcome.failure() != null) {
+                output.addScoreFailures(
+                        TaskOutput.RowFailure.newBuilder().setRowIndex(rowIndex).setFailure(outcome.failure()));
+            }
+        }
+        task.payloads = task.payloads.subList(0, settledCount);
+        onEnded.run();
+    }
+
+    void cancel() {
+        if (!ended) {
+            ended = true;
             job.cancel();
-            job = null;
+            timer.cancel();
+            estimator.addScoringTasks(-1, loop.nanoTime());
         }
+    }
+
+    /** Copies a row's scores to {@code target} from {@code offset}, and returns whether it has any. */
+    boolean copyScores(int rowIndex, int[] target, int offset) {
+        Outcome outcome = requireNonNull(outcomes[rowIndex]);
+        System.arraycopy(outcome.scores(), 0, target, offset, outcome.scores().length);
+        return outcome.failure() == null;
     }
 }

@@ -31,8 +31,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkerTest {
     private static final long ROW_CPU_NANOS = 1_000_000;
@@ -72,11 +70,7 @@ class WorkerTest {
             @Override
             public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
                 TaskOutput output = envelope.getExecution().getOutput();
-                if (output.getSuspended()) {
-                    sender.send(Envelope.newBuilder()
-                            .setExecution(ExecutionMessage.newBuilder().setProbe(1))
-                            .build());
-                }
+
                 if (envelope.getExecution().hasOutput()) {
                     outputs.add(output);
                 }
@@ -95,32 +89,10 @@ class WorkerTest {
     }
 
     @Test
-    void runsScreensBeforeSweepsAndEarlierDeadlinesFirst() {
-        run(100, createTask(1, 3, 110).setSweep(true), createTask(2, 3, 300), createTask(3, 3, 200));
+    void runsTheEarliestDueTaskFirst() {
+        run(100, createTask(1, 3, 110).setDueNanos(110_000_000), createTask(2, 3, 300), createTask(3, 3, 200));
 
-        assertThat(outputs.stream().filter(output -> output.getRemainingNanos() == 0))
-                .extracting(TaskOutput::getTaskId)
-                .containsExactly(3L, 2L, 1L);
-    }
-
-    @Test
-    void runsASweepFirstWhoseDeadlineIsWithinAThirdOfAScreensTimeout() {
-        run(100, createTask(1, 3, 300), createTask(2, 3, 90).setSweep(true), createTask(3, 3, 200));
-
-        assertThat(outputs.stream().filter(output -> output.getRemainingNanos() == 0))
-                .extracting(TaskOutput::getTaskId)
-                .containsExactly(3L, 2L, 1L);
-    }
-
-    @Test
-    void rejectsATaskThatWouldFinishOutsideItsValidityRange() {
-        run(100, createTask(1, 30, 100), createTask(2, 1, 200).setFinishWithinNanos(20_000_000));
-
-        assertThat(outputs)
-                .filteredOn(output -> output.getTaskId() == 2)
-                .extracting(TaskOutput::getRejection)
-                .containsExactly(TaskOutput.Rejection.BUSY);
-        assertThat(core.getCpuTimeNanos()).isEqualTo(30 * ROW_CPU_NANOS);
+        assertThat(outputs).extracting(TaskOutput::getTaskId).containsExactly(3L, 2L, 1L);
     }
 
     @Test
@@ -129,25 +101,10 @@ class WorkerTest {
                 .costFactor(100.0)
                 .build());
         run(40, createTask(1, 0, 1_000).addPayloads(payload));
-        run(20, createTask(2, 1, 200).setFinishWithinNanos(20_000_000));
+        run(20, createTask(2, 1, 200));
 
         assertThat(listFailures(1)).extracting(ScoreFailure::getCause).containsExactly(ScoreFailure.Cause.OVERDUE);
         assertScoredOneRow(2);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"20, 1", "3, 0"})
-    void reportsOnlyACostlyRowWhoseTaskWasCancelledWhileItRan(int costFactor, int expectedRowCount) {
-        ByteString payload = ScanCodec.encode(Scan.builder("intake-0", "1", Instant.EPOCH, "parcel")
-                .costFactor((double) costFactor)
-                .build());
-        run(1, createTask(1, 0, 1_000).addPayloads(payload).addPayloads(payload));
-
-        coordinator.getLoop().execute(() -> send(ExecutionMessage.newBuilder().setCancelTaskId(1)));
-        scheduler.runFor(Duration.ofMillis(100));
-
-        assertThat(outputs.stream().mapToInt(TaskOutput::getScoresCount).sum()).isEqualTo(expectedRowCount);
-        assertThat(core.getCpuTimeNanos()).isEqualTo(costFactor * ROW_CPU_NANOS);
     }
 
     @Test
@@ -184,23 +141,21 @@ class WorkerTest {
     }
 
     @Test
+    void returnsTheUnfinishedRowsAtTheTimeLimit() {
+        coreLimit = 0.1;
+        run(1_000, createTask(1, 20, 1_000).setTimeLimitNanos(30_000_000));
+
+        assertThat(outputs).singleElement().satisfies(output -> {
+            assertThat(output.getScoredRowCount()).isBetween(1, 9);
+            assertThat(output.getElapsedNanos()).isLessThan(100_000_000);
+        });
+    }
+
+    @Test
     void dropsWorkAtItsDeadline() {
         run(200, createTask(1, 100, 20));
 
         assertThat(core.getCpuTimeNanos()).isBetween(19 * ROW_CPU_NANOS, 21 * ROW_CPU_NANOS);
-    }
-
-    @Test
-    void suspendsTheTasksOfASilentCoordinatorUntilItResumes() {
-        run(5, createTask(1, 500, 30_000));
-        coordinator.getLoop().pause();
-        scheduler.runFor(Duration.ofSeconds(1));
-        assertThat(core.getCpuTimeNanos()).isLessThan(100 * ROW_CPU_NANOS);
-
-        coordinator.getLoop().resume();
-        scheduler.runFor(Duration.ofSeconds(1));
-
-        assertThat(core.getCpuTimeNanos()).isEqualTo(500 * ROW_CPU_NANOS);
     }
 
     @Test
@@ -219,7 +174,7 @@ class WorkerTest {
         coreLimit = 0.1;
         run(1_000, createTask(1, 50, 1_000));
 
-        assertThat(outputs.getLast().getLoad().getSpeed()).isBetween(0.09f, 0.17f);
+        assertThat(outputs.getLast().getLoad().getScoreSpeed()).isBetween(0.09f, 0.17f);
         assertThat(outputs.getLast().getElapsedNanos()).isBetween(495_000_000L, 505_000_000L);
     }
 
@@ -237,9 +192,7 @@ class WorkerTest {
     void returnsPagesWithoutScoresWhileItHoldsTooManyBytesOfThem() {
         run(2_000, IntStream.range(0, 200).mapToObj(WorkerTest::createReadTask).toArray(Task.Builder[]::new));
         assertThat(outputs).filteredOn(TaskOutput::hasPage).hasSize(200);
-        assertThat(outputs)
-                .filteredOn(output -> output.getAcceptedRowCount() > 0)
-                .hasSize(32);
+        assertThat(outputs).filteredOn(output -> output.getScoredRowCount() > 0).hasSize(32);
 
         run(50, createReadTask(200));
 
@@ -277,14 +230,16 @@ class WorkerTest {
     private static Task.Builder createTask(long id, int rowCount, long timeoutMs) {
         return Task.newBuilder()
                 .setId(id)
-                .setScorerCount(1)
+                .addScorerIndexes(0)
+                .setDueNanos(timeoutMs * 1_000_000 / 3)
+                .setTimeLimitNanos(timeoutMs * 1_000_000)
                 .setTimeoutNanos(timeoutMs * 1_000_000)
-                .setEstimatedRowCpuNanos(ROW_CPU_NANOS)
+                .setRowScoreWorkNanos(ROW_CPU_NANOS)
                 .addAllPayloads(Collections.nCopies(rowCount, encodeScan("parcel")));
     }
 
     private static Task.Builder createReadTask(long id) {
-        return createTask(id, 0, 5_000).setRange(ScanRange.getDefaultInstance()).setScoreReadRows(true);
+        return createTask(id, 0, 5_000).setRange(ScanRange.getDefaultInstance());
     }
 
     /** Returns a page of one row, padded to 256 KiB. */

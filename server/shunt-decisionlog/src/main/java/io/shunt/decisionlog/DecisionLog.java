@@ -1,13 +1,13 @@
 package io.shunt.decisionlog;
 
 import io.shunt.api.Verdict;
-import io.shunt.coordinator.EndedQuery;
-import io.shunt.coordinator.QueryObserver;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.RowMatcher;
+import io.shunt.query.execution.EndedQuery;
+import io.shunt.query.execution.QueryObserver;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

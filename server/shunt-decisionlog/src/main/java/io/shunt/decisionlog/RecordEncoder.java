@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.Verdict;
-import io.shunt.coordinator.EndedQuery;
 import io.shunt.json.JsonBuffer;
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ResultJson;
 import io.shunt.protocol.ScanFields;
 import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.wire.ScanRecord;
+import io.shunt.query.execution.EndedQuery;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;

@@ -5,6 +5,7 @@ import io.shunt.client.ClientEngine;
 import io.shunt.client.ShuntClient;
 import io.shunt.protocol.Component;
 import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.LocalPeer;
 import io.shunt.protocol.Metrics;
 import io.shunt.protocol.OutcomeRecorder;
 import io.shunt.protocol.Peer;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +98,8 @@ public final class CoordinatorBackend implements Backend, Component {
 
     /** One token's connection to the coordinator. */
     private final class Link {
-        private final Peer coordinatorPeer = new LocalPeer("local", null, this::deliverRequest);
+        private final Peer coordinatorPeer =
+                new LocalPeer("local", null, loop, (_, envelope) -> deliverRequest(envelope));
         private final ClientEngine engine = ClientEngine.createForLocalCoordinator(loop, metrics, coordinatorPeer);
         private final ShuntClient client = new ShuntClient(engine);
         private final Peer clientPeer;
@@ -107,44 +108,12 @@ public final class CoordinatorBackend implements Backend, Component {
             clientPeer = new LocalPeer(
                     "http@" + grant.getName(),
                     grant.getTokenHash(),
-                    envelope -> engine.onMessage(coordinatorPeer, envelope, 0));
+                    loop,
+                    (_, envelope) -> engine.onMessage(coordinatorPeer, envelope, 0));
         }
 
         private void deliverRequest(Envelope envelope) {
             coordinator.onMessage(clientPeer, envelope, 0);
-        }
-    }
-
-    /** Delivers in a later task, because neither state machine is reentrant. */
-    private final class LocalPeer implements Peer {
-        private final String id;
-        private final @Nullable ByteString tokenHash;
-        private final Consumer<Envelope> receiver;
-
-        LocalPeer(String id, @Nullable ByteString tokenHash, Consumer<Envelope> receiver) {
-            this.id = id;
-            this.tokenHash = tokenHash;
-            this.receiver = receiver;
-        }
-
-        @Override
-        public String getId() {
-            return id;
-        }
-
-        @Override
-        public @Nullable ByteString getTokenHash() {
-            return tokenHash;
-        }
-
-        @Override
-        public void send(Envelope envelope) {
-            loop.execute(() -> receiver.accept(envelope));
-        }
-
-        @Override
-        public boolean isWritable() {
-            return true;
         }
     }
 }

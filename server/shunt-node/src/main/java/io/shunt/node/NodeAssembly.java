@@ -6,8 +6,6 @@ import io.shunt.catalog.CatalogWitness;
 import io.shunt.catalog.RuleSubscription;
 import io.shunt.catalog.TopologySubscription;
 import io.shunt.coordinator.Coordinator;
-import io.shunt.coordinator.CoordinatorSettings;
-import io.shunt.coordinator.QueryObserver;
 import io.shunt.coordinator.admin.CoordinatorAdmin;
 import io.shunt.coordinator.admin.StatusReporter;
 import io.shunt.node.config.ClusterConfig;
@@ -22,6 +20,8 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.query.SchedulingPolicy;
+import io.shunt.query.execution.QueryObserver;
 import io.shunt.storage.Disk;
 import io.shunt.storage.QuorumWriter;
 import io.shunt.storage.ScanReplica;
@@ -85,10 +85,10 @@ public final class NodeAssembly implements Component {
         var admin = add(new CoordinatorAdmin(context, this::getUnreadyReason, resources.createExecutor("admin")));
         List<QueryObserver> observers = new ArrayList<>(List.of(admin));
         observers.addAll(resources.createQueryObservers(context));
-        var settings = new CoordinatorSettings(
+        var policy = SchedulingPolicy.create(
                 clusterFile.config().policy(), clusterFile.config().tuning());
         drainAction = add(new Coordinator(
-                context, settings, resources.getMaxHeapBytes(), catalog, catalog, writer, admin, observers))::drain;
+                context, policy, resources.getMaxHeapBytes(), catalog, catalog, writer, admin, observers))::drain;
     }
 
     private FilteredScanSource createScanSource() throws IOException {

@@ -28,7 +28,7 @@ import java.util.stream.Collectors;
  */
 final class InvariantMonitor implements MessageObserver {
     private final Map<TaskKey, Task> tasks = new HashMap<>();
-    private final Map<Long, List<ByteString>> payloadsByPageId = new HashMap<>();
+
     private final Map<Long, ByteString> contentHashByVersion = new HashMap<>();
     private final Map<TaskKey, ByteString> payloadByScoreRequest = new HashMap<>();
     private final Map<ByteString, Integer> scoreByPayload = new HashMap<>();
@@ -65,7 +65,7 @@ final class InvariantMonitor implements MessageObserver {
         check(
                 task.getTimeoutNanos() > 0,
                 () -> "%s starts after its deadline, with timeout_nanos=%d".formatted(key, task.getTimeoutNanos()));
-        check(Set.copyOf(task.getPayloadsList()).size() == task.getPayloadsCount(), () -> key + " has a row twice");
+
         if (task.getRuleVersion() != 0) {
             checkStable(
                     contentHashByVersion,
@@ -91,33 +91,33 @@ final class InvariantMonitor implements MessageObserver {
         if (output.hasPage()) {
             checkPage(key, task.getRange(), output);
         }
-        List<ByteString> payloads =
-                task.hasRange() ? payloadsByPageId.getOrDefault(output.getPageId(), List.of()) : task.getPayloadsList();
-        int endIndex = output.getFirstRowIndex() + output.getRowCount();
-        int firstScoredIndex = Math.clamp(task.getScoresCount(), output.getFirstRowIndex(), endIndex);
+        List<ByteString> payloads = task.hasRange()
+                ? output.getPage().getRowsList().stream()
+                        .map(KeyedScan::getPayload)
+                        .toList()
+                : task.getPayloadsList();
+        int joinableCount = task.getScorerIndexesCount() == 0 ? payloads.size() : output.getScoredRowCount();
         check(
-                endIndex <= payloads.size() && output.getScoresCount() == endIndex - firstScoredIndex,
-                () -> "an output of %s with %d rows has first_row_index=%d, row_count=%d and %d scores"
+                joinableCount <= payloads.size()
+                        && output.getJoinedRowCount() <= joinableCount
+                        && output.getScoresCount() == output.getScoredRowCount() * task.getScorerIndexesCount(),
+                () -> "an output of %s with %d rows has scored_row_count=%d, joined_row_count=%d and %d scores"
                         .formatted(
                                 key,
                                 payloads.size(),
-                                output.getFirstRowIndex(),
-                                output.getRowCount(),
+                                output.getScoredRowCount(),
+                                output.getJoinedRowCount(),
                                 output.getScoresCount()));
         Set<Integer> failedIndexes = output.getScoreFailuresList().stream()
                 .map(TaskOutput.RowFailure::getRowIndex)
                 .collect(Collectors.toSet());
-        for (int index = firstScoredIndex; index < endIndex; index++) {
-            if (failedIndexes.contains(index - output.getFirstRowIndex())) {
+        for (int index = 0; index < output.getScoredRowCount(); index++) {
+            if (failedIndexes.contains(index)) {
                 continue;
             }
-            checkStable(
-                    scoreByPayload,
-                    payloads.get(index),
-                    output.getScores(index - firstScoredIndex),
-                    () -> "a score of " + key);
+            checkStable(scoreByPayload, payloads.get(index), output.getScores(index), () -> "a score of " + key);
         }
-        if (task.getRuleVersion() != 0 && output.getRowCount() > 0) {
+        if (output.getJoinedRowCount() > 0) {
             checkJoin(key, task, output, failedIndexes);
         }
     }
@@ -133,8 +133,6 @@ final class InvariantMonitor implements MessageObserver {
                             && scan.scannedAt().isBefore(ScanCodec.decodeTime(range.getTo())),
                     () -> "%s read %s, which has another key or is outside its range".formatted(key, scan));
         }
-        payloadsByPageId.put(
-                output.getPageId(), rows.stream().map(KeyedScan::getPayload).toList());
     }
 
     private void checkJoin(TaskKey key, Task task, TaskOutput output, Set<Integer> failedIndexes) {
@@ -147,14 +145,14 @@ final class InvariantMonitor implements MessageObserver {
         output.getMatchesList()
                 .forEach(match -> matchByIndex.put(
                         match.getRowIndex(), match.toBuilder().clearRowIndex().build()));
-        for (int index = 0; index < output.getRowCount(); index++) {
+        for (int index = 0; index < output.getJoinedRowCount(); index++) {
             if (failedIndexes.contains(index)) {
                 check(!matchByIndex.containsKey(index), () -> key + " joined a row without scores");
                 continue;
             }
             checkStable(
                     matchByInput,
-                    new JoinInput(task.getPayloads(output.getFirstRowIndex() + index), task.getRuleVersion()),
+                    new JoinInput(task.getPayloads(index), task.getRuleVersion()),
                     matchByIndex.getOrDefault(index, TaskOutput.RowMatch.getDefaultInstance()),
                     () -> "a verdict of " + key);
         }

@@ -50,14 +50,14 @@ final class JoinLedger implements MessageFilter {
         Request request = envelope.getClient().getRequest();
         Task task = envelope.getExecution().getTask();
         TaskOutput output = envelope.getExecution().getOutput();
-        if (request.hasSweep() || request.hasScreen()) {
+        if ((request.hasSweep() && !request.hasPart()) || request.hasScreen()) {
             queries.add(new SentQuery(request, nowNanos + MICROSECONDS.toNanos(request.getTimeoutMicros())));
         } else if (task.getRuleVersion() != 0) {
             tasks.put(new TaskKey(senderId, task.getId()), new SentTask(task, nowNanos));
         } else if (output.getJoinCpuNanosCount() > 0) {
             SentTask sent = tasks.get(new TaskKey(receiverId, output.getTaskId()));
             if (sent != null) {
-                joins.add(new FinishedJoin(sent, nowNanos, output.getFirstRowIndex(), output.getRowCount()));
+                joins.add(new FinishedJoin(sent, nowNanos, output.getJoinedRowCount()));
             }
         }
         return false;
@@ -145,9 +145,9 @@ final class JoinLedger implements MessageFilter {
 
     private record SentTask(Task task, long sentNanos) {}
 
-    private record FinishedJoin(SentTask sent, long endNanos, int firstRowIndex, int rowCount) {
+    private record FinishedJoin(SentTask sent, long endNanos, int rowCount) {
         List<ByteString> getPayloads() {
-            return sent.task().getPayloadsList().subList(firstRowIndex, firstRowIndex + rowCount);
+            return sent.task().getPayloadsList().subList(0, rowCount);
         }
     }
 

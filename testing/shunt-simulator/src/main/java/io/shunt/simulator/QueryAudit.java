@@ -1,8 +1,8 @@
 package io.shunt.simulator;
 
-import io.shunt.coordinator.EndedQuery;
-import io.shunt.coordinator.QueryObserver;
 import io.shunt.protocol.wire.QueryTrace;
+import io.shunt.query.execution.EndedQuery;
+import io.shunt.query.execution.QueryObserver;
 
 /** Checks the attempts of each ended query, and throws {@link IllegalStateException} at the first violation. */
 final class QueryAudit implements QueryObserver {
@@ -11,7 +11,8 @@ final class QueryAudit implements QueryObserver {
 
     @Override
     public void onQueryEnded(EndedQuery query) {
-        if (query.getFailure() != null) {
+        // The parts of a sweep have its decisions.
+        if (query.getFailure() != null || (query.isSweep() && !query.isPart())) {
             return;
         }
         QueryTrace trace = query.buildTrace();
@@ -21,7 +22,7 @@ final class QueryAudit implements QueryObserver {
             joinedRowCount += attempt.getOperator().endsWith("join") ? attempt.getCommittedRowCount() : 0;
             shippedRowCount += attempt.getOperator().startsWith("read") ? 0 : attempt.getRowCount();
         }
-        int rowCount = query.getTracedRowCount();
+        int rowCount = query.getDecisionCount();
         if (joinedRowCount != rowCount) {
             throw new IllegalStateException("the winning joins have %d rows, expected row_count=%d: %s"
                     .formatted(joinedRowCount, rowCount, trace));

@@ -2,7 +2,6 @@ package io.shunt.simulator;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shunt.client.ClientEngine;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.Member;
@@ -79,11 +78,12 @@ public record RandomFaultRun(
         RandomGenerator random = workload.createRandom("policy", 0);
         String policy = POLICIES.get(random.nextInt(POLICIES.size()));
         boolean forcesReplans = policy.equals("adaptive") && random.nextInt(3) == 0;
-        Map<String, String> tuning =
-                forcesReplans ? Map.of("force_replan", CHECKPOINTS.get(random.nextInt(CHECKPOINTS.size()))) : Map.of();
-        // These clusters have too few replica groups for a client to split a sweep by default.
-        int partGroupCount = random.nextBoolean() ? 1 : ClientEngine.DEFAULT_PART_GROUP_COUNT;
-        return new Scenario(workload, policy, tuning, /* checksInvariants= */ true, partGroupCount);
+        if (forcesReplans) {
+            policy = "replan-at-" + CHECKPOINTS.get(random.nextInt(CHECKPOINTS.size()));
+        }
+        // By default, these clusters have too few replica groups for a sweep to have several parts.
+        Map<String, String> tuning = random.nextBoolean() ? Map.of("groups_per_shard", "1") : Map.of();
+        return new Scenario(workload, policy, tuning, /* checksInvariants= */ true);
     }
 
     /** Without this check, the liveness phase could pass on the other members after {@link MembershipChurn} lost one. */

@@ -50,13 +50,13 @@ final class SimulatedCluster implements FaultTarget {
     private final ClusterConfig config;
     private final Map<String, Machine> machineById = new LinkedHashMap<>();
     private final Set<Node> partitionedNodes = new HashSet<>();
-    private final int partGroupCount;
+
     private int clientCount;
     private long traceHash;
 
     SimulatedCluster(VirtualScheduler scheduler, Scenario scenario) {
         this.scheduler = scheduler;
-        partGroupCount = scenario.partGroupCount();
+
         Workload.Cluster shape = scenario.workload().cluster();
         network = new SimulatedNetwork(scheduler);
         network.setCosts(Hardware.NETWORK_COSTS);
@@ -122,7 +122,7 @@ final class SimulatedCluster implements FaultTarget {
                 .map(member -> String.valueOf(member.clientAddress()))
                 .toList();
         ClientEngine engine = ClientEngine.createForCluster(
-                process.getLoop(), process, process.getContext().metrics(), seeds, partGroupCount);
+                process.getLoop(), process, process.getContext().metrics(), seeds);
         process.getLoop().setSlowdown(0);
         process.start(engine);
         return new Client(process.getLoop(), new ShuntClient(engine));

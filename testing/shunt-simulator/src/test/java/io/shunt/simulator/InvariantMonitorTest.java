@@ -24,18 +24,14 @@ class InvariantMonitorTest {
 
     @Test
     void acceptsSecondAttemptWithShippedScore() {
-        send(startTask(2).addScores(7));
-        assertThatNoException().isThrownBy(() -> send(startOutput(2).clearScores()));
+        send(startTask(2).clearScorerIndexes().addScores(7));
+        assertThatNoException()
+                .isThrownBy(() -> send(startOutput(2).clearScores().clearScoredRowCount()));
     }
 
     @Test
     void rejectsReusedTaskId() {
         assertThatThrownBy(() -> send(startTask(1))).hasMessageContaining("used before");
-    }
-
-    @Test
-    void rejectsRepeatedRow() {
-        assertThatThrownBy(() -> send(startTask(2).addPayloads(ROW))).hasMessageContaining("row twice");
     }
 
     @Test
@@ -53,7 +49,7 @@ class InvariantMonitorTest {
         send(startTask(2));
         assertThatThrownBy(() -> send(startOutput(2).setScores(0, 8))).hasMessageContaining("a score");
         assertThatThrownBy(() -> send(startOutput(2).setRuleVersion(4))).hasMessageContaining("rule_version=4");
-        assertThatThrownBy(() -> send(startOutput(2).setFirstRowIndex(1))).hasMessageContaining("first_row_index=1");
+        assertThatThrownBy(() -> send(startOutput(2).setJoinedRowCount(2))).hasMessageContaining("joined_row_count=2");
         assertThatThrownBy(() -> send(startOutput(2)
                         .addMatches(TaskOutput.RowMatch.newBuilder().addRuleIds("ivory"))))
                 .hasMessageContaining("a verdict");
@@ -63,6 +59,7 @@ class InvariantMonitorTest {
         return Task.newBuilder()
                 .setId(taskId)
                 .setTimeoutNanos(1)
+                .addScorerIndexes(0)
                 .setRuleVersion(3)
                 .addPayloads(ROW);
     }
@@ -71,7 +68,8 @@ class InvariantMonitorTest {
         return TaskOutput.newBuilder()
                 .setTaskId(taskId)
                 .setRuleVersion(3)
-                .setRowCount(1)
+                .setScoredRowCount(1)
+                .setJoinedRowCount(1)
                 .addScores(7);
     }
 

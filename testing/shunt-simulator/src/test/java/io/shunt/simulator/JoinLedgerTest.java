@@ -120,7 +120,7 @@ class JoinLedgerTest {
         nowMillis += 100;
         TaskOutput.Builder output = TaskOutput.newBuilder()
                 .setTaskId(task.getId())
-                .setRowCount(rowCount)
+                .setJoinedRowCount(rowCount)
                 .addAllJoinCpuNanos(Collections.nCopies(rowCount, 1L));
         send("rule-0", "coordinator-0", ExecutionMessage.newBuilder().setOutput(output));
     }

@@ -2,8 +2,8 @@ package io.shunt.cli.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import io.shunt.coordinator.CoordinatorSettings;
 import io.shunt.node.config.ClusterSpec;
+import io.shunt.query.SchedulingPolicy;
 import io.shunt.simulator.Scenario;
 import io.shunt.workload.Workload;
 import io.shunt.workload.WorkloadClusters;
@@ -48,7 +48,7 @@ public final class WorkloadOptions {
             names = "--policy",
             paramLabel = "NAME",
             description = "adaptive (default), static, hedge, greedy or reroute-only.")
-    private String policy = CoordinatorSettings.DEFAULT.policy();
+    private String policy = SchedulingPolicy.DEFAULT_NAME;
 
     @Option(names = "--tuning", paramLabel = "KEY=VALUE", description = "Sets a parameter of the policy.")
     private Map<String, String> tuning = new LinkedHashMap<>();
@@ -73,8 +73,8 @@ public final class WorkloadOptions {
     }
 
     public ClusterSpec createClusterSpec(Workload workload) {
-        var settings = new CoordinatorSettings(policy, tuning);
-        return WorkloadClusters.createSpec(workload).setPolicy(settings.policy(), settings.tuning());
+        var _ = SchedulingPolicy.create(policy, tuning);
+        return WorkloadClusters.createSpec(workload).setPolicy(policy, Map.copyOf(tuning));
     }
 
     Scenario createScenario() throws IOException {

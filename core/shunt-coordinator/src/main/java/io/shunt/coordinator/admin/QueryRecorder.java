@@ -1,7 +1,5 @@
 package io.shunt.coordinator.admin;
 
-import io.shunt.coordinator.EndedQuery;
-import io.shunt.coordinator.QueryObserver;
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ResultJson;
 import io.shunt.protocol.BackgroundExecutor;
@@ -14,6 +12,8 @@ import io.shunt.protocol.wire.NodeReport;
 import io.shunt.protocol.wire.QueryRecord;
 import io.shunt.protocol.wire.QueryRecords;
 import io.shunt.protocol.wire.QueryTrace;
+import io.shunt.query.execution.EndedQuery;
+import io.shunt.query.execution.QueryObserver;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -52,6 +52,13 @@ final class QueryRecorder implements QueryObserver {
     public void onQueryEnded(EndedQuery query) {
         QueryStatistics statistics = query.isSweep() ? sweeps : screens;
         Failure failure = query.getFailure();
+        if (query.isPart()) {
+            // The root has the outcome, and the trace of a part that succeeds.
+            if (failure != null && QueryStatistics.isMiss(failure)) {
+                recordMiss(query);
+            }
+            return;
+        }
         if (!httpOutcomes.isHttpQuery(query.getQueryId())) {
             statistics.recordOutcome(
                     query.getElapsedNanos(), failure, context.loop().wallTimeMillis());

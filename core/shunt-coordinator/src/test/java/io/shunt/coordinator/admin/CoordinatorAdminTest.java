@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
-import io.shunt.coordinator.EndedQuery;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.AdminRequest;
@@ -27,6 +26,7 @@ import io.shunt.protocol.wire.StatusRequest;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import io.shunt.protocol.wire.TracesRequest;
+import io.shunt.query.execution.EndedQuery;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;

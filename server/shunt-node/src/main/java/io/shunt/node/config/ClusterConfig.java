@@ -1,10 +1,10 @@
 package io.shunt.node.config;
 
 import com.google.protobuf.ByteString;
-import io.shunt.coordinator.CoordinatorSettings;
 import io.shunt.protocol.Sha256;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.query.SchedulingPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -50,10 +50,11 @@ public record ClusterConfig(
         Validation.check(!scorers.isEmpty(), () -> "scorers is empty, expected at least one");
         Validation.checkDistinct("scorer", scorers.stream().map(ScorerConfig::name));
         Validation.checkDistinct("token", tokens.stream().map(TokenConfig::name));
-        var _ = new CoordinatorSettings(policy, tuning);
+        var _ = SchedulingPolicy.create(policy, tuning);
         sharedNames.forEach(name -> Validation.check(
                 Address.isHost(name),
                 () -> "shared_names has \"" + name + "\", expected a host name or IP address without a port"));
+
         validateMembers(members, tls);
         validateGroups(replicaGroups, members);
     }

@@ -3,11 +3,11 @@ package io.shunt.node.fault;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
-import io.shunt.coordinator.EndedQuery;
-import io.shunt.coordinator.QueryObserver;
-import io.shunt.coordinator.RequestTimeline;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.wire.Request;
+import io.shunt.query.execution.EndedQuery;
+import io.shunt.query.execution.QueryObserver;
+import io.shunt.query.execution.RequestTimeline;
 import java.time.Instant;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.shunt.node.server;
 
-import io.shunt.coordinator.QueryObserver;
 import io.shunt.node.fault.SlowRequest;
 import io.shunt.protocol.BackgroundExecutor;
+import io.shunt.query.execution.QueryObserver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -49,7 +49,7 @@ class ClusterFileTest {
                 .setTls(true)
                 .setCores(NodeRole.RULE, 0.5)
                 .setStandInCosts(1.5, 200)
-                .setPolicy("hedge", Map.of("force_replan", "input"))
+                .setPolicy("adaptive", Map.of("tick_ms", "3"))
                 .createConfig("token", nodeId -> new Address(nodeId + ".example", nextPort.getAndIncrement()));
 
         assertThat(read(ClusterFile.formatYaml(config))).isEqualTo(config);

@@ -1,5 +1,0 @@
-/** Retries rows that a worker could not score, and attributes each failure to the row or to the worker. */
-@NullMarked
-package io.shunt.coordinator.scoring;
-
-import org.jspecify.annotations.NullMarked;

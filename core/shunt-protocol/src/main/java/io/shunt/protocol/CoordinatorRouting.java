@@ -1,0 +1,58 @@
+package io.shunt.protocol;
+
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * How clients and coordinators choose a coordinator. Work for the same replica groups prefers the same one, where it
+ * shares packets and one queue. A coordinator reports its load on every reply: 0 when idle, 1 when its event loop is
+ * full, and up to 2 when it stalls or cannot reach the catalog or its workers. A caller adds what it knows itself.
+ */
+public final class CoordinatorRouting {
+    /** Above this load, a coordinator's running work is better off elsewhere too. */
+    public static final double STALLING_LOAD = 1.5;
+    /** Added for the rack of a coordinator that has failed the same call, since racks fail together. */
+    public static final double FAILED_RACK_LOAD = 1;
+
+    public static final double DRAINING_LOAD = 4;
+    public static final double SILENT_LOAD = 8;
+
+    /** A screen up to this size is cheap to repeat, and takes about as long as any other. */
+    public static final int MAX_SMALL_SCREEN_SCAN_COUNT = 16;
+
+    /** Up to this load a coordinator keeps all its work. */
+    private static final double BUSY_LOAD = 0.65;
+    /** Over this range of excess load, a coordinator loses from none to all of its new work. */
+    private static final double DIVERSION_RANGE = 0.2;
+
+    private CoordinatorRouting() {}
+
+    /** Returns the coordinators in the order that every caller derives alike. */
+    public static List<Member> listCoordinators(ClusterState state) {
+        return state.getMembersList().stream()
+                .filter(member -> member.getRole() == NodeRole.COORDINATOR)
+                .toList();
+    }
+
+    /**
+     * Returns the index of the first candidate that is not busy, or is hardly busier than the least loaded one. So
+     * nothing is diverted when all are overloaded alike.
+     *
+     * @param tolerance a random number from 0 to 1
+     */
+    public static <T> int selectIndex(List<T> candidates, ToDoubleFunction<T> getLoad, double tolerance) {
+        double toleratedLoad = tolerance * DIVERSION_RANGE;
+        double minLoad = Double.POSITIVE_INFINITY;
+        for (int index = 0; index < candidates.size() && minLoad > BUSY_LOAD; index++) {
+            minLoad = Math.min(minLoad, getLoad.applyAsDouble(candidates.get(index)));
+        }
+        int index = 0;
+        while (getLoad.applyAsDouble(candidates.get(index)) > Math.max(BUSY_LOAD, minLoad) + toleratedLoad) {
+            index++;
+        }
+        return index;
+    }
+}

@@ -1,0 +1,66 @@
+package io.shunt.protocol;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.ResultPage;
+import io.shunt.protocol.wire.ResultSummary;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the pages and the summary of one request's result, which can arrive in any order and more than once. */
+public final class ResultPages {
+    private @Nullable ResultSummary summary;
+    /** A request that is duplicated or rebased has several results. */
+    private final Map<Long, SortedMap<Integer, List<ByteString>>> pagesByResultId = new HashMap<>();
+
+    /** Returns the id of the request that a coordinator's message answers, or 0. */
+    public static long getRequestId(ClientMessage message) {
+        return switch (message.getKindCase()) {
+            case RESPONSE -> message.getResponse().getRequestId();
+            case RESULT_PAGE -> message.getResultPage().getRequestId();
+            case STORE_OUTCOME -> message.getStoreOutcome().getRequestId();
+            case PROGRESS -> message.getProgress().getRequestId();
+            default -> 0;
+        };
+    }
+
+    /** Ignores a message that is neither a page nor a result. */
+    public void add(ClientMessage message) {
+        if (message.hasResultPage()) {
+            ResultPage page = message.getResultPage();
+            pagesByResultId
+                    .computeIfAbsent(page.getResultId(), _ -> new TreeMap<>())
+                    .put(page.getPageIndex(), page.getRowsList());
+        } else if (summary == null && message.getResponse().hasResult()) {
+            summary = message.getResponse().getResult();
+        }
+    }
+
+    /** Returns null until the summary and all of its pages have arrived. */
+    public @Nullable ResultSummary findCompleteSummary() {
+        return summary != null && getLeadingPages(summary).size() == summary.getPageCount() ? summary : null;
+    }
+
+    /** Returns the encoded rows of a complete result, page by page. */
+    public List<List<ByteString>> listPages() {
+        ResultSummary complete = requireNonNull(findCompleteSummary());
+        List<List<ByteString>> pages = new ArrayList<>(getLeadingPages(complete));
+        pages.add(complete.getRowsList());
+        return pages;
+    }
+
+    private Collection<List<ByteString>> getLeadingPages(ResultSummary result) {
+        return pagesByResultId
+                .getOrDefault(result.getResultId(), Collections.emptySortedMap())
+                .values();
+    }
+}

@@ -1,0 +1,30 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.shunt</groupId>
+    <artifactId>shunt</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>shunt-query</artifactId>
+  <description>Plans, cost model, replanning, execution and admission of queries</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-rules</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

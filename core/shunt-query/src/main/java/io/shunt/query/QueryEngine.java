@@ -1,0 +1,320 @@
+package io.shunt.query;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.Component;
+import io.shunt.protocol.CoordinatorRouting;
+import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.Failures;
+import io.shunt.protocol.LocalPeer;
+import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.Peer;
+import io.shunt.protocol.ScanWriter;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.VersionPinner;
+import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.CoordinatorStatus;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.Request;
+import io.shunt.query.admission.Batcher;
+import io.shunt.query.admission.InputShedder;
+import io.shunt.query.admission.LoadMeter;
+import io.shunt.query.admission.MemoryBudget;
+import io.shunt.query.admission.PinRounds;
+import io.shunt.query.cost.CostModel;
+import io.shunt.query.cost.Lane;
+import io.shunt.query.cost.SchedulerConfig;
+import io.shunt.query.execution.ClientRequest;
+import io.shunt.query.execution.HealthMonitor;
+import io.shunt.query.execution.NodeSelector;
+import io.shunt.query.execution.PartRegistry;
+import io.shunt.query.execution.PartRouter;
+import io.shunt.query.execution.PartSubscription;
+import io.shunt.query.execution.PipelineFactory;
+import io.shunt.query.execution.QueryObserver;
+import io.shunt.query.execution.QueryTracker;
+import io.shunt.query.execution.RowScheduler;
+import io.shunt.query.execution.SchedulerMetrics;
+import io.shunt.query.execution.ScreenExecution;
+import io.shunt.query.execution.StoreExecution;
+import io.shunt.query.execution.SweepExecution;
+import io.shunt.query.execution.TaskTracker;
+import io.shunt.query.plan.ShardLayout;
+import io.shunt.query.replan.Reoptimizer;
+import io.shunt.query.scoring.ScoreRecovery;
+import java.util.List;
+
+/**
+ * Runs the screens, sweeps and stores of one coordinator. While it has work it ticks: it reviews the running tasks,
+ * expires queries, and sends the pins, writes and batches that are due. Only the event loop calls it.
+ */
+public final class QueryEngine implements Component {
+    /** A pin that has been outstanding this long, beyond the round trips, counts as a full load. */
+    private static final double FULL_LOAD_PIN_WAIT_NANOS = MILLISECONDS.toNanos(50);
+
+    private static final int TICKS_PER_MODEL_REFRESH = 4;
+
+    private final NodeContext context;
+    private final EventLoop loop;
+    private final SchedulerConfig config;
+    private final CostModel model;
+    private final HealthMonitor health;
+    private final TaskTracker tasks;
+    private final QueryTracker queries;
+    private final ScoreRecovery scoreRecovery;
+    private final PipelineFactory screens;
+    private final PipelineFactory sweeps;
+    private final PartRouter router;
+    private final PartRegistry parts;
+    private final PinRounds pins;
+    private final Batcher batcher;
+    private final LoadMeter loadMeter;
+    private final InputShedder shedder = new InputShedder();
+    private final MemoryBudget memory;
+    private CoordinatorStatus status = CoordinatorStatus.getDefaultInstance();
+    private long statusNanos = Long.MIN_VALUE;
+    private long topologyEpoch = -1;
+    private boolean draining;
+    private boolean dispatchScheduled;
+    private boolean defersInput;
+    /** -1 while the engine is idle. */
+    private long tickDueNanos = -1;
+
+    private long tickCount;
+
+    public QueryEngine(
+            NodeContext context,
+            SchedulingPolicy policy,
+            long maxHeapBytes,
+            VersionPinner pinner,
+            ScanWriter writer,
+            List<QueryObserver> observers) {
+        this.context = context;
+        loop = context.loop();
+        config = policy.config();
+        model = new CostModel(config);
+        health = new HealthMonitor(context, config, model, LocalPeer.createLoopback(context.nodeId(), loop, this));
+        var metrics = new SchedulerMetrics(context.metrics());
+        tasks = new TaskTracker(config, model, health, new Reoptimizer(policy.rules()), metrics, loop.random());
+        queries = new QueryTracker(context, observers, metrics);
+        scoreRecovery = new ScoreRecovery(context, health::isResponsive);
+        memory = new MemoryBudget(maxHeapBytes / 2);
+        var selector = new NodeSelector(config, model, policy.ranking(), health, loop.random());
+        screens = new PipelineFactory(
+                new RowScheduler(Lane.SCREEN, config, model, selector, tasks), memory, scoreRecovery);
+        sweeps = new PipelineFactory(
+                new RowScheduler(Lane.SWEEP, config, model, selector, tasks), memory, scoreRecovery);
+        router = new PartRouter(tasks);
+        parts = new PartRegistry(sweeps, router, loop);
+        pins = new PinRounds(pinner, loop, pin -> onTopology(pin.topology()));
+        batcher = new Batcher(config, pins, writer);
+        loadMeter = new LoadMeter(loop);
+        context.metrics().registerGauge("buffered_row_bytes", memory::getUsedBytes);
+    }
+
+    @Override
+    public void start() {
+        pins.add(_ -> {});
+        scheduleDispatch();
+    }
+
+    @Override
+    public void onTopology(Topology topology) {
+        if (topology.getEpoch() > topologyEpoch) {
+            topologyEpoch = topology.getEpoch();
+            var layout = new ShardLayout(
+                    topology, config.groupsPerShard, config.joinWorkersPerShard, config.shardsPerWorker);
+            health.setLayout(layout);
+            router.setLayout(layout);
+            sweeps.getScheduler().getAdmission().setExpectedShare(layout.getWorkerShare());
+            scoreRecovery.onTopology(topology);
+        }
+    }
+
+    public Topology getTopology() {
+        return router.getLayout().getTopology();
+    }
+
+    /** Returns the request that {@code message} makes, after {@code delayNanos} in queues. */
+    public ClientRequest createRequest(Peer client, Request message, long delayNanos) {
+        long nowNanos = loop.nanoTime();
+        long deadlineNanos = nowNanos - delayNanos + MICROSECONDS.toNanos(message.getTimeoutMicros());
+        return new ClientRequest(
+                new ClientRequest.Key(client, message.getId()), message, nowNanos, deadlineNanos, this::getStatus);
+    }
+
+    /** Starts an authorized screen, sweep or store. Throws {@link ShuntException} if it is refused at once. */
+    public void submit(ClientRequest request) {
+        try {
+            shedder.checkWait(
+                    request.arrivalNanos() - request.getSentNanos(),
+                    request.getTimeoutNanos(),
+                    isPartitionedFromCatalog(),
+                    request.arrivalNanos());
+        } catch (ShuntException e) {
+            queries.reportRefusal(request);
+            throw e;
+        }
+        long delayNanos = batcher.computeDelayNanos(request.getTimeoutNanos(), queries.getRunningCount());
+        // Input waits for the tick only while that is a small part of the wait for a batch.
+        defersInput = delayNanos >= 4 * config.tickNanos;
+        scheduleDispatch();
+        if (request.message().hasSweep()) {
+            // Sweeps are few, and cannot read before their pin.
+            queries.startQuery(new SweepExecution(request, queries, pins, router));
+            loop.execute(pins::flush);
+        } else if (request.message().hasScreen()) {
+            long flushNanos = Math.max(request.arrivalNanos(), batcher.requestFlush(delayNanos));
+            queries.startQuery(new ScreenExecution(request, queries, screens, pins, batcher, flushNanos));
+        } else {
+            batcher.requestFlush(delayNanos);
+            new StoreExecution(request, loop, screens, pins, batcher).start();
+        }
+    }
+
+    /** Handles the messages of other nodes, and the cancellations of clients. */
+    @Override
+    public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
+        ClientMessage message = envelope.getClient();
+        if (message.hasCancelRequestId()) {
+            var key = new ClientRequest.Key(sender, message.getCancelRequestId());
+            queries.cancelQuery(key, delayNanos);
+            parts.releasePart(key);
+        } else if (sender.getTokenHash() != null || !(envelope.hasExecution() || envelope.hasClient())) {
+            return;
+        } else if (message.hasRequest()) {
+            startPart(createRequest(sender, message.getRequest(), delayNanos));
+        } else if (envelope.getExecution().hasProbe()) {
+            queries.answerProbe(sender, envelope.getExecution().getProbe(), getStatus());
+        } else {
+            scoreRecovery.onMessage(sender, envelope, delayNanos);
+            tasks.onMessage(sender, envelope, loop.nanoTime(), delayNanos);
+            scheduleDispatch();
+        }
+    }
+
+    private void startPart(ClientRequest request) {
+        try {
+            queries.startQuery(new PartSubscription(request, queries, parts, pins));
+        } catch (ShuntException e) {
+            request.fail(Failures.fromException(e));
+        }
+        scheduleDispatch();
+    }
+
+    @Override
+    public void onDisconnect(Peer peer) {
+        queries.cancelQueriesOf(peer);
+        parts.onDisconnect(peer);
+        tasks.onDisconnect(peer, loop.nanoTime());
+        scheduleDispatch();
+    }
+
+    /** Dispatches after the input that has already arrived, so that one pass and one packet serve all of it. */
+    private void scheduleDispatch() {
+        if (!dispatchScheduled) {
+            dispatchScheduled = true;
+            loop.execute(this::dispatch);
+        }
+    }
+
+    private void dispatch() {
+        dispatchScheduled = false;
+        long nowNanos = loop.nanoTime();
+        if (tickDueNanos < 0) {
+            model.refresh();
+        }
+        batcher.flushIfDue(nowNanos);
+        screens.getScheduler().dispatch(nowNanos);
+        sweeps.getScheduler().dispatch(nowNanos);
+        if (tickDueNanos < 0 && hasWork()) {
+            scheduleTick();
+        }
+    }
+
+    private boolean hasWork() {
+        return !isIdle() || tasks.hasRunningTasks() || health.isProbing() || pins.hasUnsentCallers();
+    }
+
+    private void scheduleTick() {
+        tickDueNanos = loop.nanoTime() + config.tickNanos;
+        if (defersInput) {
+            loop.deferInput(tickDueNanos);
+        }
+        loop.schedule(config.tickNanos, this::tick);
+    }
+
+    private void tick() {
+        long nowNanos = loop.nanoTime();
+        long lateNanos = nowNanos - tickDueNanos;
+        tickDueNanos = -1;
+        if (!hasWork()) {
+            return;
+        }
+        scheduleTick();
+
+        if (lateNanos > 2 * config.tickNanos) {
+            loadMeter.recordStall(lateNanos - 2 * config.tickNanos);
+            tasks.recordOwnStall(lateNanos, nowNanos);
+        }
+        if (tickCount++ % TICKS_PER_MODEL_REFRESH == 0) {
+            model.refresh();
+        }
+        health.checkProbes(nowNanos);
+        queries.tick(getStatus().getLoad() <= CoordinatorRouting.STALLING_LOAD, nowNanos);
+        tasks.reviewTasks(nowNanos);
+        scheduleDispatch();
+    }
+
+    /** Returns what this coordinator tells its callers about itself. It is recomputed once in a tick. */
+    public CoordinatorStatus getStatus() {
+        long nowNanos = loop.nanoTime();
+        if (nowNanos >= statusNanos + config.tickNanos) {
+            statusNanos = nowNanos;
+            double pinLoad =
+                    (pins.getWaitNanos(nowNanos) - 2 * model.getJoinPool().getRoundTripNanos())
+                            / FULL_LOAD_PIN_WAIT_NANOS;
+            double unusableShare = model.getJoinPool().getUnusableShare();
+            loadMeter.setExternalLoad(Math.max(pinLoad, 2 * unusableShare * unusableShare));
+            Member member = getTopology().findMember(context.nodeId());
+            status = CoordinatorStatus.newBuilder()
+                    .setLoad((float) loadMeter.getLoad(nowNanos))
+                    .setDraining(draining || !hasPinned() || (member != null && member.getDraining()))
+                    .setTopologyEpoch(topologyEpoch)
+                    .setScreenLatencyMicros((int) (queries.getScreenLatencyNanos() / 1_000))
+                    .build();
+        }
+        return status;
+    }
+
+    /** Tells callers to prefer other coordinators. */
+    public void drain() {
+        draining = true;
+    }
+
+    public boolean hasPinned() {
+        return pins.findNewestPin() != null;
+    }
+
+    /** Returns whether a pin has been outstanding for long. */
+    private boolean isPartitionedFromCatalog() {
+        return pins.getWaitNanos(loop.nanoTime()) > FULL_LOAD_PIN_WAIT_NANOS;
+    }
+
+    public boolean hasUnreachedWorker() {
+        return health.hasUnreachedWorker();
+    }
+
+    /** Returns whether no query or store is running. */
+    public boolean isIdle() {
+        return queries.getRunningCount() == 0 && memory.getUsedBytes(Lane.SCREEN) == 0;
+    }
+
+    /** Throws {@link IllegalStateException} if a running query has lost or duplicated a row. It visits every row. */
+    public void checkInvariants() {
+        queries.checkInvariants();
+    }
+}

@@ -1,0 +1,79 @@
+package io.shunt.query.admission;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.RuleMatcher;
+import io.shunt.api.ShuntException;
+import io.shunt.query.cost.Lane;
+
+/** Bounds the heap that the rows of all running queries hold. Sweeps leave a quarter of it to screens. */
+public final class MemoryBudget {
+    /** The objects that a row needs besides its payload. */
+    public static final int ROW_OVERHEAD_BYTES = 200;
+
+    private static final int RULE_ID_OVERHEAD_BYTES = 48;
+
+    private final long limitBytes;
+    private long usedBytes;
+    private long sweepBytes;
+
+    public MemoryBudget(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    /** The bytes that one query holds. */
+    public final class Reservation {
+        private final Lane lane;
+        private long heldBytes;
+
+        private Reservation(Lane lane) {
+            this.lane = lane;
+        }
+
+        /** Holds {@code bytes} more, or throws {@link ShuntException}. */
+        public void reserve(long bytes) {
+            long allowedBytes = lane == Lane.SWEEP ? limitBytes / 4 * 3 : limitBytes;
+            if (heldBytes + bytes > allowedBytes) {
+                throw new ShuntException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "the query needs over %d MiB of coordinator memory; select fewer rows"
+                                .formatted(allowedBytes >> 20));
+            }
+            if (bytes > 0 && usedBytes + bytes > allowedBytes) {
+                throw new ShuntException(
+                        ErrorCode.OVERLOADED, "cause=memory: running queries hold %d MiB".formatted(usedBytes >> 20));
+            }
+            addBytes(bytes);
+        }
+
+        public void release() {
+            addBytes(-heldBytes);
+        }
+
+        private void addBytes(long bytes) {
+            heldBytes += bytes;
+            usedBytes += bytes;
+            sweepBytes += lane == Lane.SWEEP ? bytes : 0;
+        }
+    }
+
+    public Reservation createReservation(Lane lane) {
+        return new Reservation(lane);
+    }
+
+    /** Returns the heap that the rule ids of one row hold. Broad rules can make that far more than the row itself. */
+    public static long estimateMatchBytes(RuleMatcher.Match match) {
+        long bytes = 0;
+        for (int index = 0; index < match.ruleIds().size(); index++) {
+            bytes += RULE_ID_OVERHEAD_BYTES + match.ruleIds().get(index).length();
+        }
+        return bytes;
+    }
+
+    public long getUsedBytes() {
+        return usedBytes;
+    }
+
+    public long getUsedBytes(Lane lane) {
+        return lane == Lane.SWEEP ? sweepBytes : usedBytes - sweepBytes;
+    }
+}

@@ -1,0 +1,91 @@
+package io.shunt.query.admission;
+
+import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.Pin;
+import io.shunt.protocol.VersionPinner;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Shares each pin round among all the callers that arrived before it was sent. */
+public final class PinRounds {
+    /** Further callers wait for one of these to finish, which bounds the load on a slow catalog. */
+    private static final int MAX_RUNNING_ROUNDS = 8;
+
+    private final VersionPinner pinner;
+    private final EventLoop loop;
+    private final Consumer<Pin> onPinned;
+    private final Deque<Round> runningRounds = new ArrayDeque<>();
+    private Set<Consumer<Pin>> unsentCallers = new LinkedHashSet<>();
+    private @Nullable Pin newestPin;
+
+    private static final class Round {
+        private final long startNanos;
+        private final Set<Consumer<Pin>> callers;
+        private Cancellable request = () -> {};
+
+        Round(long startNanos, Set<Consumer<Pin>> callers) {
+            this.startNanos = startNanos;
+            this.callers = callers;
+        }
+    }
+
+    /** {@code onPinned} sees every pin before the callers do. */
+    public PinRounds(VersionPinner pinner, EventLoop loop, Consumer<Pin> onPinned) {
+        this.pinner = pinner;
+        this.loop = loop;
+        this.onPinned = onPinned;
+    }
+
+    /** Adds a caller to the round that the next {@link #flush} starts. */
+    public Cancellable add(Consumer<Pin> caller) {
+        Set<Consumer<Pin>> callers = unsentCallers;
+        callers.add(caller);
+        return () -> callers.remove(caller);
+    }
+
+    /** Returns the pin of the last round. It says nothing about a query that arrived after that round started. */
+    public @Nullable Pin findNewestPin() {
+        return newestPin;
+    }
+
+    public boolean hasTokenLease() {
+        return pinner.hasTokenLease();
+    }
+
+    public boolean hasUnsentCallers() {
+        return !unsentCallers.isEmpty();
+    }
+
+    /** Starts a round for the added callers. */
+    public void flush() {
+        if (hasUnsentCallers() && runningRounds.size() < MAX_RUNNING_ROUNDS) {
+
+            Round round = new Round(loop.nanoTime(), unsentCallers);
+            unsentCallers = new LinkedHashSet<>();
+            runningRounds.add(round);
+            round.request = pinner.requestPin(0, pin -> finish(round, pin));
+        }
+    }
+
+    /** Returns for how long the oldest running round has gone unanswered. */
+    public long getWaitNanos(long nowNanos) {
+        return runningRounds.isEmpty() ? 0 : nowNanos - runningRounds.getFirst().startNanos;
+    }
+
+    /** A round also serves the callers of earlier rounds, because it started after they arrived. */
+    private void finish(Round finishedRound, Pin pin) {
+        newestPin = pin;
+        onPinned.accept(pin);
+        while (runningRounds.contains(finishedRound)) {
+            Round round = runningRounds.removeFirst();
+            round.request.cancel();
+            List.copyOf(round.callers).forEach(caller -> caller.accept(pin));
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package io.shunt.query.cost;
+
+/**
+ * Everything that one coordinator has learned about workers and rows, and the one objective that decides fusion and
+ * batch size: the predicted wall time, plus the worker time that rows and packets take at the price of their pool.
+ */
+public final class CostModel {
+    private final SchedulerConfig config;
+    private final RowCostModel scoreCosts = new RowCostModel();
+    private final RowCostModel joinCosts = new RowCostModel();
+    private final NodePool intakePool = new NodePool();
+    private final NodePool joinPool = new NodePool();
+
+    public CostModel(SchedulerConfig config) {
+        this.config = config;
+    }
+
+    public void refresh() {
+        intakePool.refresh();
+        joinPool.refresh();
+    }
+
+    /** Returns the cost of one call of a scorer. */
+    public RowCostModel getScoreCosts() {
+        return scoreCosts;
+    }
+
+    public RowCostModel getJoinCosts() {
+        return joinCosts;
+    }
+
+    public NodePool getIntakePool() {
+        return intakePool;
+    }
+
+    public NodePool getJoinPool() {
+        return joinPool;
+    }
+
+    /**
+     * Returns the running time of the batches into which {@code work} is best divided. Batches of length b finish after
+     * b, and take work / b exchanges, so the sum of both costs is least at a square root.
+     */
+    public double computeBatchNanos(NodePool pool, Work work, long maxBatchNanos) {
+        double bestNanos = Math.sqrt(getExchangeCost(pool) * pool.predictRunNanos(work));
+        return Math.min(Math.max(bestNanos, pool.predictDrainNanos(work)), (double) maxBatchNanos);
+    }
+
+    /** Returns whether to ship rows to an intake node for {@code scoring}, instead of fusing it with their join. */
+    public boolean prefersIntake(Work scoring, long slackNanos, long maxBatchNanos) {
+        double batchShare = Math.min(
+                1, computeBatchNanos(intakePool, scoring, maxBatchNanos) / intakePool.predictRunNanos(scoring));
+        Work batch = scoring.multiply(batchShare);
+        double hopNanos = intakePool.getRoundTripNanos() + config.tickNanos;
+        return computeCost(intakePool, batch, hopNanos, slackNanos) + getExchangeCost(intakePool)
+                < computeCost(joinPool, batch, 0, slackNanos);
+    }
+
+    /** Returns whether a replica should score the rows that it reads, which takes no further exchange. */
+    public boolean prefersScoringAtReplica(long slackNanos) {
+        var row = new Work(scoreCosts.getMeanCpuNanos(), 0);
+        return computeCost(intakePool, row, 0, slackNanos) <= computeCost(joinPool, row, 0, slackNanos);
+    }
+
+    /** Returns whether a full batch of scoring takes more CPU time than its exchange. */
+    public boolean isScoringWorthAnExchange() {
+        return scoreCosts.getMeanCpuNanos() * config.maxBatchRowCount > getPrice(intakePool) * config.exchangeCpuNanos;
+    }
+
+    public boolean hasWorkingScorer(long scorerDigest, long nowNanos) {
+        return intakePool.hasWorkingScorer(scorerDigest, nowNanos) || joinPool.hasWorkingScorer(scorerDigest, nowNanos);
+    }
+
+    private double computeCost(NodePool pool, Work work, double hopNanos, long slackNanos) {
+        double runNanos = pool.predictRunNanos(work);
+        // A delay weighs more as it approaches half of the slack, after which no replacement could finish.
+        double urgency = 1 / Math.max(1e-3, 1 - 2 * (hopNanos + runNanos) / Math.max(1, slackNanos));
+        return urgency * (hopNanos + runNanos) + getPrice(pool) * runNanos;
+    }
+
+    /** Returns the delay that one exchange with a worker of {@code pool} is worth. */
+    public double getExchangeCost(NodePool pool) {
+        return getPrice(pool) * pool.predictRunNanos(new Work(0, (double) config.exchangeCpuNanos));
+    }
+
+    /** Returns the delay that one unit of a worker's time adds for all queries together, as in an M/M/1 queue. */
+    private double getPrice(NodePool pool) {
+        double idleShare = 1 - Math.min(config.maxPricedUtilization, pool.getUtilization());
+        return 1 / (idleShare * idleShare);
+    }
+}

@@ -1,0 +1,157 @@
+package io.shunt.query.cost;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.protocol.CoordinatorRouting;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.WorkerLoad;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One coordinator's view of another node, learned from its replies and shared by all queries. */
+public final class NodeModel {
+    private static final WorkerLoad UNKNOWN_LOAD = WorkerLoad.newBuilder()
+            .setScoreSpeed(0.5f)
+            .setSpeed(0.5f)
+            .setParallelism(1)
+            .build();
+    private static final double ROUND_TRIP_GAIN = 0.5;
+
+    /** After this time, one failed exchange shows whether a node's scorers or replicas have recovered. */
+    private static final long FAULT_MEMORY_NANOS = SECONDS.toNanos(1);
+
+    private final String id;
+    private final List<RunningTask> tasks = new ArrayList<>(2);
+    private Member member;
+    private WorkerLoad load = UNKNOWN_LOAD;
+    /** The newest rule version that the coordinator had used when {@link #load} arrived. */
+    private long knownRuleVersion;
+
+    private double roundTripNanos = MILLISECONDS.toNanos(1);
+    private long faultyScorerDigest;
+    private long scorerFaultEndNanos;
+    private long readRefusalEndNanos;
+    private boolean suspect;
+    /** Since when the node has been suspect or stalling, or -1. */
+    private long failedSinceNanos = -1;
+
+    /** A task that this coordinator has sent to the node. */
+    public interface RunningTask {
+        /** Returns how long this task delays a new one, which is infinite once this one is overdue. */
+        double getDelayNanos(Lane lane, long dueNanos, long nowNanos);
+    }
+
+    public NodeModel(Member member) {
+        this.id = member.getId();
+        this.member = member;
+    }
+
+    public String getId() {
+        return id;
+    }
+
+    public Member getMember() {
+        return member;
+    }
+
+    public void setMember(Member newMember) {
+        member = newMember;
+    }
+
+    public WorkerLoad getLoad() {
+        return load;
+    }
+
+    /** Records a reply, which ends any suspicion. */
+    public void recordLoad(WorkerLoad newLoad, long newestRuleVersion, long nowNanos) {
+        boolean isStalling = newLoad.getUtilization() > CoordinatorRouting.STALLING_LOAD;
+        failedSinceNanos = !isStalling ? -1 : failedSinceNanos < 0 ? nowNanos : failedSinceNanos;
+        suspect = false;
+        load = newLoad;
+        knownRuleVersion = newestRuleVersion;
+    }
+
+    /** Records the part of a reply's latency that was spent outside the node's queue. */
+    public void recordRoundTrip(long sampleNanos) {
+        roundTripNanos += (Math.max(1, sampleNanos) - roundTripNanos) * ROUND_TRIP_GAIN;
+    }
+
+    public double getRoundTripNanos() {
+        return roundTripNanos;
+    }
+
+    /** Returns whether the node has left a probe unanswered, or has disconnected. */
+    public boolean isSuspect() {
+        return suspect;
+    }
+
+    public void markSuspect(long silentSinceNanos) {
+        suspect = true;
+        failedSinceNanos = failedSinceNanos < 0 ? silentSinceNanos : failedSinceNanos;
+    }
+
+    /** Returns for how long the node has been silent or has reported that it stalls, or 0 if it is healthy. */
+    public long getFailedNanos(long nowNanos) {
+        return failedSinceNanos < 0 ? 0 : nowNanos - failedSinceNanos;
+    }
+
+    public boolean isUsable() {
+        return failedSinceNanos < 0 && !member.getDraining() && !load.getDraining();
+    }
+
+    /** Returns whether the node has reported that it lacks {@code version}. A report that predates the version says nothing. */
+    public boolean lacksVersion(long version) {
+        long age = load.getNewestRuleVersion() - version;
+        return version <= knownRuleVersion
+                && (age < 0 || age >= Long.SIZE || (load.getRuleVersionMask() >>> age & 1) == 0);
+    }
+
+    public void recordScorerFault(long scorerDigest, long nowNanos) {
+        faultyScorerDigest = scorerDigest;
+        scorerFaultEndNanos = nowNanos + FAULT_MEMORY_NANOS;
+    }
+
+    public boolean canScore(long scorerDigest, long nowNanos) {
+        return nowNanos >= scorerFaultEndNanos || scorerDigest != faultyScorerDigest;
+    }
+
+    public void recordReadRefusal(long nowNanos) {
+        readRefusalEndNanos = nowNanos + FAULT_MEMORY_NANOS;
+    }
+
+    public boolean hasRefusedRead(long nowNanos) {
+        return nowNanos < readRefusalEndNanos;
+    }
+
+    public void addTask(RunningTask task) {
+        tasks.add(task);
+    }
+
+    public void removeTask(RunningTask task) {
+        tasks.remove(task);
+    }
+
+    public int getTaskCount() {
+        return tasks.size();
+    }
+
+    /** Returns the running time of this coordinator's tasks that precede a new one on the node. */
+    public double getQueuedNanos(Lane lane, long dueNanos, long nowNanos) {
+        double queuedNanos = 0;
+        for (int index = 0; index < tasks.size(); index++) {
+            queuedNanos += tasks.get(index).getDelayNanos(lane, dueNanos, nowNanos);
+        }
+        return queuedNanos;
+    }
+
+    /** Predicts the wall time that the node takes for {@code work}. */
+    public double predictRunNanos(Work work) {
+        return work.getWallNanos(load.getScoreSpeed(), load.getSpeed());
+    }
+
+    @Override
+    public String toString() {
+        return id;
+    }
+}

@@ -1,0 +1,99 @@
+package io.shunt.query.cost;
+
+import io.shunt.protocol.wire.WorkerLoad;
+import java.util.List;
+
+/** The intake or the join workers that a coordinator uses, and what is typical of them. */
+public final class NodePool {
+    private List<NodeModel> shardNodes = List.of();
+    private List<NodeModel> allNodes = List.of();
+    private List<NodeModel> nodes = List.of();
+    private double scoreSpeed = 1;
+    private double joinSpeed = 1;
+    private double scoreCapacity = 1;
+    private double joinCapacity = 1;
+    private double utilization;
+    private double roundTripNanos;
+
+    public void setNodes(List<NodeModel> newShardNodes, List<NodeModel> newAllNodes) {
+        shardNodes = newShardNodes;
+        allNodes = newAllNodes;
+        refresh();
+    }
+
+    /** Recomputes the averages. Each weights a node by its speed, so that slow nodes do not make themselves typical. */
+    void refresh() {
+        nodes = 2 * countUsable(shardNodes) > shardNodes.size() ? shardNodes : allNodes;
+        double scoreSum = 0;
+        double joinSum = 0;
+        double weightedScoreSpeed = 0;
+        double weightedJoinSpeed = 0;
+        double weightedUtilization = 0;
+        double roundTripRate = 0;
+        for (NodeModel node : nodes) {
+            if (node.isUsable()) {
+                WorkerLoad load = node.getLoad();
+                double nodeScoreCapacity = load.getScoreSpeed() * load.getParallelism();
+                double nodeJoinCapacity = load.getSpeed() * load.getParallelism();
+                scoreSum += nodeScoreCapacity;
+                joinSum += nodeJoinCapacity;
+                weightedScoreSpeed += nodeScoreCapacity * load.getScoreSpeed();
+                weightedJoinSpeed += nodeJoinCapacity * load.getSpeed();
+                weightedUtilization += nodeJoinCapacity * load.getUtilization();
+                roundTripRate += 1 / node.getRoundTripNanos();
+            }
+        }
+        if (joinSum > 0) {
+            scoreCapacity = scoreSum;
+            joinCapacity = joinSum;
+            scoreSpeed = weightedScoreSpeed / scoreSum;
+            joinSpeed = weightedJoinSpeed / joinSum;
+            utilization = weightedUtilization / joinSum;
+            roundTripNanos = countUsable(nodes) / roundTripRate;
+        }
+    }
+
+    private static int countUsable(List<NodeModel> candidates) {
+        int count = 0;
+        for (NodeModel node : candidates) {
+            count += node.isUsable() ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** Returns the workers of this coordinator's shard, or all workers while most of those are unusable. */
+    public List<NodeModel> getNodes() {
+        return nodes;
+    }
+
+    boolean hasWorkingScorer(long scorerDigest, long nowNanos) {
+        for (NodeModel node : nodes) {
+            if (node.isUsable() && node.canScore(scorerDigest, nowNanos)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public double getUnusableShare() {
+        return 1 - (double) countUsable(nodes) / Math.max(1, nodes.size());
+    }
+
+    public double getUtilization() {
+        return utilization;
+    }
+
+    public double getRoundTripNanos() {
+        return roundTripNanos;
+    }
+
+    /** Predicts the wall time that a typical node takes for {@code work}. */
+    public double predictRunNanos(Work work) {
+        return work.getWallNanos(scoreSpeed, joinSpeed);
+    }
+
+    /** Predicts the wall time that all nodes together take for {@code work}, if they have no other. */
+    public double predictDrainNanos(Work work) {
+        return work.getWallNanos(scoreCapacity, joinCapacity);
+    }
+}

@@ -1,0 +1,54 @@
+package io.shunt.query.execution;
+
+import io.shunt.query.plan.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One query's rows in one task. */
+final class Attempt {
+    final RowPipeline pipeline;
+    final WorkerTask task;
+    final Snapshot snapshot;
+    final int stageIndex;
+    /** How many attempts the rows have left since their last checkpoint. */
+    final int moveCount;
+
+    final List<Row> rows = new ArrayList<>(4);
+    final PlanHistory.Entry history;
+    private final int endStageIndex;
+    private int firstOpenIndex;
+
+    Attempt(RowPipeline pipeline, WorkerTask task, int stageIndex, @Nullable Attempt replacedAttempt) {
+        this.pipeline = pipeline;
+        this.task = task;
+        this.snapshot = pipeline.getPlan().getSnapshot();
+        this.stageIndex = stageIndex;
+        this.endStageIndex = stageIndex
+                + task.getFragment().getScorerCount()
+                + (task.getFragment().hasJoin() ? 1 : 0);
+        this.moveCount = replacedAttempt == null ? 0 : replacedAttempt.moveCount + 1;
+        this.history = pipeline.getHistory().addEntry(task, replacedAttempt == null ? null : replacedAttempt.history);
+    }
+
+    /** Returns the index of the first stage that this attempt does not run. */
+    int getEndStageIndex() {
+        return endStageIndex;
+    }
+
+    void takeRow(Row row, double workNanos) {
+        pipeline.getLedger().assignRow(row, this);
+        rows.add(row);
+        history.rowCount++;
+        history.estimatedCpuNanos += (long) workNanos;
+    }
+
+    /** Returns whether the query has ended, or other attempts have committed all that this one would. */
+    boolean isObsolete() {
+        while (firstOpenIndex < rows.size()
+                && (rows.get(firstOpenIndex).isFinished() || rows.get(firstOpenIndex).stageIndex >= endStageIndex)) {
+            firstOpenIndex++;
+        }
+        return pipeline.isClosed() || firstOpenIndex == rows.size();
+    }
+}

@@ -1,0 +1,175 @@
+package io.shunt.query.execution;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.protocol.Failures;
+import io.shunt.protocol.wire.Task;
+import io.shunt.protocol.wire.TaskOutput;
+import io.shunt.query.cost.Lane;
+import io.shunt.query.cost.NodeModel;
+import io.shunt.query.cost.Work;
+import io.shunt.query.plan.Fragment;
+import io.shunt.query.plan.Snapshot;
+import io.shunt.query.replan.Trigger;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Rows of one or more queries, shipped to one worker for the same stages. */
+final class BatchTask extends WorkerTask {
+    private final Snapshot snapshot;
+    private final int stageIndex;
+    private final int scorerCount;
+    private final long dueNanos;
+    private final List<Attempt> attempts = new ArrayList<>();
+    private int rowCount;
+    private double scoreWorkNanos;
+    private double joinWorkNanos;
+    private double filledNanos;
+    private boolean hadCostlyRows;
+
+    BatchTask(TaskTracker tracker, Fragment fragment, NodeModel node, StageExecution head, long nowNanos) {
+        super(tracker, fragment, head.pipeline.getLane(), node, nowNanos);
+        snapshot = head.pipeline.getPlan().getSnapshot();
+        stageIndex = head.stageIndex;
+        scorerCount = fragment.getScorerCount();
+        dueNanos = head.pipeline.getDueNanos();
+    }
+
+    /** Takes the leading rows of {@code stage} up to a running time of {@code batchNanos}, and returns whether more would fit. */
+    boolean takeRows(StageExecution stage, double batchNanos, int maxRowCount) {
+        Attempt attempt = null;
+        while (!stage.getRows().isEmpty()) {
+            Row row = stage.getRows().getFirst();
+            var work = new Work(
+                    (double) scorerCount * row.scoreWorkNanos, getFragment().hasJoin() ? row.joinWorkNanos : 0);
+            // A row may have moved because it is costly, so each move halves its batch.
+            double rowNanos = Math.scalb(getNode().predictRunNanos(work), row.getMoveCount());
+            if (rowCount > 0 && (filledNanos + rowNanos / 2 > batchNanos || rowCount == maxRowCount)) {
+                return false;
+            }
+            if (attempt == null) {
+                attempt = stage.pipeline.startAttempt(this, stageIndex, row.attempt);
+                attempts.add(attempt);
+                stage.recordDispatch(sentNanos);
+            }
+            attempt.takeRow(row, work.getTotalNanos());
+            rowCount++;
+            filledNanos += rowNanos;
+            scoreWorkNanos += work.scoreNanos();
+            joinWorkNanos += work.joinNanos();
+        }
+        return true;
+    }
+
+    /** The worker returns the unfinished rows once it has run for {@code overrunNanos} more than predicted. */
+    void send(long overrunNanos) {
+        double runNanos = getRunNanos();
+        Task.Builder task = getFragment()
+                .createTask()
+                .setTimeLimitNanos((long) runNanos + overrunNanos)
+                .setRowScoreWorkNanos((long) (scoreWorkNanos / rowCount))
+                .setRowJoinWorkNanos((long) (joinWorkNanos / rowCount));
+        long deadlineNanos = 0;
+        for (Attempt attempt : attempts) {
+            deadlineNanos = Math.max(deadlineNanos, attempt.pipeline.getDeadlineNanos());
+            for (Row row : attempt.rows) {
+                task.addPayloads(row.payload);
+                for (int scorerIndex = 0; scorerIndex < stageIndex; scorerIndex++) {
+                    task.addScores(row.scores[scorerIndex]);
+                }
+            }
+        }
+        tracker.getHealth().recordRuleVersion(snapshot.ruleVersion());
+        sendTask(task, dueNanos, deadlineNanos, runNanos);
+    }
+
+    private double getRunNanos() {
+        return getNode().predictRunNanos(new Work(scoreWorkNanos, joinWorkNanos));
+    }
+
+    @Override
+    State commitOutput(TaskOutput output, long nowNanos) {
+        if (output.getRejection() != TaskOutput.Rejection.NONE) {
+            onRejected(output, nowNanos);
+            return State.REJECTED;
+        }
+        var results = new RowResults(output, scorerCount);
+        hadCostlyRows = results.hasCostlyRow((scoreWorkNanos + joinWorkNanos) / rowCount);
+        int firstRowIndex = 0;
+        for (Attempt attempt : attempts) {
+            attempt.pipeline.commitResults(attempt, results, firstRowIndex, nowNanos);
+            firstRowIndex += attempt.rows.size();
+        }
+        if (results.hasScorerFault()) {
+            return State.REJECTED;
+        }
+        return (getFragment().hasJoin() ? output.getJoinedRowCount() : output.getScoredRowCount()) == rowCount
+                ? State.COMPLETED
+                : State.RETURNED;
+    }
+
+    private void onRejected(TaskOutput output, long nowNanos) {
+        if (output.getRejection() == TaskOutput.Rejection.FAILED) {
+            // Moves separate the queries of a batch until the one with the failing row is alone.
+            if (attempts.size() == 1) {
+                attempts.getFirst()
+                        .pipeline
+                        .fail(Failures.create(ErrorCode.INTERNAL, this + " failed: " + output.getFailureMessage()));
+            }
+        } else if (getNode().isUsable()
+                && !(getFragment().hasJoin() && getNode().lacksVersion(snapshot.ruleVersion()))) {
+            // The node's report does not explain the rejection, so it would get the rows again at once.
+            tracker.getHealth().markSuspect(getNode(), nowNanos);
+        }
+    }
+
+    @Override
+    void onReplaced(Trigger trigger, String reason, long nowNanos) {
+        attempts.forEach(attempt -> attempt.pipeline.replaceAttempt(attempt, trigger, reason, nowNanos));
+    }
+
+    @Override
+    boolean isObsolete() {
+        for (Attempt attempt : attempts) {
+            if (!attempt.isObsolete()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public long getSlackNanos(long nowNanos) {
+        for (Attempt attempt : attempts) {
+            if (!attempt.pipeline.isClosed()) {
+                return attempt.pipeline.getDeadlineNanos() - nowNanos;
+            }
+        }
+        return 0;
+    }
+
+    @Override
+    public boolean isReplacement() {
+        return attempts.stream().anyMatch(attempt -> attempt.moveCount > 0);
+    }
+
+    @Override
+    public double getWorkNanos() {
+        return scoreWorkNanos + joinWorkNanos;
+    }
+
+    @Override
+    public boolean exceededEstimate() {
+        return hadCostlyRows;
+    }
+
+    /** The worker runs the earliest due task first, and each lane has a window of its own. */
+    @Override
+    public double getDelayNanos(Lane otherLane, long otherDueNanos, long nowNanos) {
+        boolean precedes = otherLane == getLane() && dueNanos - otherDueNanos <= STACK;
+        return isReplaced() || (precedes && isOverdue(nowNanos))
+                ? Double.POSITIVE_INFINITY
+                : precedes ? getRunNanos() : 0;
+    }
+
+    static final long STACK = 250_000_000;
+}

@@ -1,0 +1,155 @@
+package io.shunt.query.execution;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.shunt.protocol.ResultPages;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.QueryTrace;
+import io.shunt.protocol.wire.Request;
+import io.shunt.protocol.wire.ResultSummary;
+import io.shunt.query.cost.NodeModel;
+import io.shunt.query.plan.Fragment;
+import io.shunt.query.plan.PlanNode;
+import io.shunt.query.replan.TaskStatus;
+import io.shunt.query.replan.Trigger;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One part of a sweep as its root sees it: the tasks that compute it, of which the first result wins. */
+final class ExchangeSource {
+    /** Further copies of a part would only add to the load that makes its coordinators late. */
+    private static final int MAX_RUNNING_TASK_COUNT = 3;
+
+    private final SweepExecution sweep;
+    private final PartRouter router;
+    private final PlanHistory history;
+    private final PlanNode.Exchange.Part part;
+    private final Request partRequest;
+    private final List<PartTask> tasks = new ArrayList<>(1);
+    private @Nullable PartTask winner;
+    private boolean released;
+
+    ExchangeSource(
+            SweepExecution sweep,
+            PartRouter router,
+            PlanHistory history,
+            PlanNode.Exchange.Part part,
+            Request partRequest) {
+        this.sweep = sweep;
+        this.router = router;
+        this.history = history;
+        this.part = part;
+        this.partRequest = partRequest;
+    }
+
+    /** {@code previousCoordinatorId} holds the part from an earlier attempt of the same call. */
+    void start(@Nullable String previousCoordinatorId, long nowNanos) {
+        NodeModel node = previousCoordinatorId == null ? null : router.findResponsiveCoordinator(previousCoordinatorId);
+        startTask(node != null ? node : selectCoordinator(nowNanos), nowNanos);
+    }
+
+    private NodeModel selectCoordinator(long nowNanos) {
+        return router.selectCoordinator(part.shardIndex(), sweep.getQueryId(), tasks, nowNanos);
+    }
+
+    private void startTask(NodeModel node, long nowNanos) {
+        var fragment = new Fragment(List.of(new PlanNode.Exchange(List.of(part))));
+        var task = new PartTask(
+                router.getTaskTracker(),
+                fragment,
+                node,
+                this,
+                history,
+                tasks.isEmpty() ? null : tasks.getLast(),
+                nowNanos);
+        tasks.add(task);
+        task.send(partRequest);
+    }
+
+    void onTaskReplaced(PartTask task, Trigger trigger, String reason, long nowNanos) {
+        NodeModel node = selectCoordinator(nowNanos);
+        if (!isObsolete() && node.isUsable() && countRunningTasks() < MAX_RUNNING_TASK_COUNT) {
+            history.addRevision(trigger, reason, task.history, 0, nowNanos);
+            startTask(node, nowNanos);
+        }
+    }
+
+    /** Starts a task once a coordinator is usable, if none was when the last task failed. */
+    void restartIfIdle(long nowNanos) {
+        if (isObsolete() || tasks.getLast().isResponsible()) {
+            return;
+        }
+        NodeModel node = selectCoordinator(nowNanos);
+        if (node.isUsable() || (countRunningTasks() == 0 && !node.isSuspect())) {
+            // On a coordinator that still runs the part, the new task attaches to it.
+            startTask(node, nowNanos);
+        }
+    }
+
+    private long countRunningTasks() {
+        return tasks.stream()
+                .filter(task -> task.getState() == TaskStatus.State.RUNNING)
+                .count();
+    }
+
+    void onResult(PartTask task) {
+        if (!isObsolete()) {
+            winner = task;
+            task.history.committedRowCount = task.history.rowCount;
+            sweep.runStep(sweep::onPartResult);
+        }
+    }
+
+    void onFailure(PartTask task, Failure failure) {
+        // A copy can be refused for the load that the original causes, and a replaced task for its coordinator's
+        // trouble.
+        boolean hasOtherChance = tasks.stream()
+                .anyMatch(other -> other.getState() == TaskStatus.State.RUNNING
+                        && (task.isReplaced() || !other.getNode().isSuspect()));
+        if (!isObsolete() && !hasOtherChance) {
+            sweep.fail(failure);
+        }
+    }
+
+    /** Lets the coordinators forget the part. They do so by themselves at its deadline. */
+    void release(long nowNanos) {
+        released = true;
+        tasks.forEach(task -> task.tracker.cancelTask(task, nowNanos));
+        if (winner != null && getDeadlineNanos() - nowNanos > SweepExecution.PART_RETENTION_NANOS) {
+            winner.sendCancellation();
+        }
+    }
+
+    boolean isObsolete() {
+        return winner != null || released || sweep.isEnded();
+    }
+
+    long getDeadlineNanos() {
+        return sweep.request.deadlineNanos();
+    }
+
+    @Nullable
+    ResultPages findResult() {
+        return winner == null ? null : winner.result;
+    }
+
+    String getCoordinatorId() {
+        return requireNonNullElse(winner, tasks.getLast()).getNode().getId();
+    }
+
+    int getPartReplanCount() {
+        return winner == null
+                ? 0
+                : requireNonNull(winner.result.findCompleteSummary()).getReplanCount();
+    }
+
+    /** Appends the trace of the winning part, if it sent one. */
+    void writePartTrace(QueryTrace.Builder trace, long originNanos) {
+        ResultSummary summary = winner == null ? null : winner.result.findCompleteSummary();
+        if (winner != null && summary != null && summary.hasTrace()) {
+            Traces.appendPart(trace, summary.getTrace(), PlanHistory.toMillis(winner.sentNanos - originNanos));
+        }
+    }
+}

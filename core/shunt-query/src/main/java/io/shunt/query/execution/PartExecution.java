@@ -1,0 +1,116 @@
+package io.shunt.query.execution;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.protocol.Failures;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.PartQuery;
+import io.shunt.protocol.wire.SweepQuery;
+import io.shunt.query.plan.Plan;
+import io.shunt.query.plan.PlanNode;
+import io.shunt.query.plan.Planner;
+import io.shunt.query.plan.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Computes one part of a sweep for every root of the same call. A second root, after a failover or a hedge, attaches
+ * to it instead of running it again, and rebases it if its pin is newer.
+ */
+final class PartExecution implements RowPipeline.Listener {
+    private final PartRegistry registry;
+    private final ClientRequest firstRequest;
+    private final Topology topology;
+    private final RowPipeline pipeline;
+    private final ScanExecution scan;
+    private final List<PartSubscription> subscriptions = new ArrayList<>(1);
+
+    PartExecution(
+            PartRegistry registry,
+            PipelineFactory pipelines,
+            TaskTracker tasks,
+            ClientRequest request,
+            Topology topology,
+            PlanHistory history) {
+        this.registry = registry;
+        this.firstRequest = request;
+        this.topology = topology;
+        this.pipeline = pipelines.createPipeline(createPlan(request), request, history, this);
+        this.scan = new ScanExecution(pipelines.getScheduler(), tasks, pipeline, topology);
+    }
+
+    private Plan createPlan(ClientRequest request) {
+        return Planner.planPart(
+                request.message().getSweep(), Snapshot.of(request.message().getPart()), topology);
+    }
+
+    void start(double expectedRowCount, RandomGenerator random, long nowNanos) {
+        pipeline.runStep(nowNanos, () -> {
+            pipeline.admit(expectedRowCount, nowNanos);
+            scan.start((PlanNode.QuorumScan) pipeline.getPlan().getLeaf(), random, nowNanos);
+        });
+    }
+
+    /**
+     * Returns whether {@code request} repeats the call that started this part, whose reads then began after that call.
+     * An id that is reused after its call has ended must not get the old rows, so a finished part needs {@code resumes}.
+     */
+    boolean canServe(ClientRequest request) {
+        PartQuery first = firstRequest.message().getPart();
+        PartQuery part = request.message().getPart();
+        return (!pipeline.isFinished() || part.getResumes())
+                && request.message().getSweep().equals(firstRequest.message().getSweep())
+                && part.getTokenHash().equals(first.getTokenHash())
+                && part.getScorerDigest() == first.getScorerDigest()
+                && request.deadlineNanos() - firstRequest.deadlineNanos() < request.getTimeoutNanos() / 4;
+    }
+
+    void attach(PartSubscription subscription, long nowNanos) {
+        subscriptions.add(subscription);
+        if (subscription.request.message().getPart().getRuleVersion()
+                > pipeline.getPlan().getSnapshot().ruleVersion()) {
+            subscriptions.forEach(PartSubscription::stopResponding);
+            pipeline.rebase(createPlan(subscription.request), nowNanos);
+        }
+        if (pipeline.isFinished()) {
+            onRowsFinished(nowNanos);
+        }
+    }
+
+    void detach(PartSubscription subscription) {
+        subscriptions.remove(subscription);
+    }
+
+    void tick(long nowNanos) {
+        pipeline.runStep(nowNanos, () -> scan.continueReads(nowNanos));
+    }
+
+    @Override
+    public void onRowsFinished(long nowNanos) {
+        registry.recordRowCount(
+                firstRequest.message().getSweep(),
+                pipeline.getLedger().getRows().size());
+        List.copyOf(subscriptions).forEach(subscription -> subscription.sendResult(pipeline));
+    }
+
+    @Override
+    public void onPipelineFailed(Failure failure) {
+        registry.closePart(this);
+        List.copyOf(subscriptions).forEach(subscription -> subscription.fail(failure));
+    }
+
+    Failure describeDelay() {
+        return pipeline.isInputKnown()
+                ? Failures.create(ErrorCode.DEADLINE_EXCEEDED, pipeline.describeDelay())
+                : scan.describeMissingInput();
+    }
+
+    SweepQuery getQuery() {
+        return firstRequest.message().getSweep();
+    }
+
+    RowPipeline getPipeline() {
+        return pipeline;
+    }
+}

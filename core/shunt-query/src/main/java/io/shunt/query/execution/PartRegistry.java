@@ -1,0 +1,118 @@
+package io.shunt.query.execution;
+
+import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.Peer;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.SweepQuery;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The parts of sweeps that this coordinator computes. A part lasts until every root has released it, or its deadline. */
+public final class PartRegistry {
+    private static final double DENSITY_GAIN = 0.25;
+
+    private final PipelineFactory pipelines;
+    private final PartRouter router;
+    private final EventLoop loop;
+    private final Map<Key, PartExecution> partByKey = new HashMap<>();
+    private final Map<ClientRequest.Key, PartExecution> partByRequest = new LinkedHashMap<>();
+    private final Map<PartExecution, Cancellable> expiryByPart = new HashMap<>();
+    /** The recent rows of a part for each station and second of its window. */
+    private double rowDensity;
+
+    /** The parts of one sweep have different stations. */
+    private record Key(long queryId, String firstStation) {
+        static Key of(SweepQuery query) {
+            return new Key(query.getQueryId(), query.getStations(0));
+        }
+    }
+
+    public PartRegistry(PipelineFactory pipelines, PartRouter router, EventLoop loop) {
+        this.pipelines = pipelines;
+        this.router = router;
+        this.loop = loop;
+    }
+
+    Topology getTopology() {
+        return router.getLayout().getTopology();
+    }
+
+    /** Attaches {@code subscription} to the part of its call, which starts unless it is running. */
+    void subscribe(PartSubscription subscription, long nowNanos) {
+        ClientRequest request = subscription.request;
+        SweepQuery query = request.message().getSweep();
+        PartExecution runningPart = partByKey.get(Key.of(query));
+        boolean isNew = runningPart == null || !runningPart.canServe(request);
+        PartExecution part = runningPart != null && !isNew
+                ? runningPart
+                : new PartExecution(
+                        this,
+                        pipelines,
+                        router.getTaskTracker(),
+                        request,
+                        getTopology(),
+                        subscription.tracker.createHistory());
+        partByKey.put(Key.of(query), part);
+        partByRequest.put(request.key(), part);
+        subscription.setPart(part);
+        part.attach(subscription, nowNanos);
+        if (isNew) {
+            expiryByPart.put(part, loop.schedule(request.deadlineNanos() - nowNanos, () -> expirePart(part)));
+            part.start(rowDensity * computeExtent(query), loop.random(), nowNanos);
+        }
+    }
+
+    private void expirePart(PartExecution part) {
+        if (part.getPipeline().isFinished()) {
+            closePart(part);
+        } else {
+            part.getPipeline().fail(part.describeDelay());
+        }
+    }
+
+    void recordRowCount(SweepQuery query, int rowCount) {
+        double extent = computeExtent(query);
+        if (extent > 0) {
+            rowDensity += (rowCount / extent - rowDensity) * DENSITY_GAIN;
+        }
+    }
+
+    /** Returns the stations times the seconds of the window, to which the row count is roughly proportional. */
+    private double computeExtent(SweepQuery query) {
+        double seconds = (double) query.getTo().getEpochSecond()
+                - query.getFrom().getEpochSecond()
+                + (query.getTo().getNano() - query.getFrom().getNano()) / 1e9;
+        return query.getStationsCount()
+                * Math.min(seconds, getTopology().getState().getRetentionMillis() / 1e3);
+    }
+
+    public void releasePart(ClientRequest.Key key) {
+        PartExecution part = partByRequest.remove(key);
+        if (part != null && !partByRequest.containsValue(part)) {
+            closePart(part);
+        }
+    }
+
+    /** The clients of a root that has died repeat their calls elsewhere, so its parts are kept for a while. */
+    public void onDisconnect(Peer root) {
+        List<ClientRequest.Key> keys = partByRequest.keySet().stream()
+                .filter(key -> key.client().equals(root))
+                .toList();
+        if (!keys.isEmpty()) {
+            loop.schedule(SweepExecution.PART_RETENTION_NANOS, () -> keys.forEach(this::releasePart));
+        }
+    }
+
+    void closePart(PartExecution part) {
+        part.getPipeline().close();
+        partByKey.remove(Key.of(part.getQuery()), part);
+        partByRequest.values().removeIf(part::equals);
+        Cancellable expiry = expiryByPart.remove(part);
+        if (expiry != null) {
+            expiry.cancel();
+        }
+    }
+}

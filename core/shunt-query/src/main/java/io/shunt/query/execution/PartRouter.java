@@ -1,0 +1,72 @@
+package io.shunt.query.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.shunt.protocol.CoordinatorRouting;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.query.cost.NodeModel;
+import io.shunt.query.plan.ShardLayout;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the coordinator that computes a part of a sweep. */
+public final class PartRouter {
+    /** Below 1, so that screens leave a busy coordinator before the queue of a shard divides. */
+    private static final double LOAD_WEIGHT = 0.85;
+
+    private final TaskTracker tasks;
+    private @Nullable ShardLayout layout;
+    private List<List<NodeModel>> coordinatorsByShard = List.of();
+
+    public PartRouter(TaskTracker tasks) {
+        this.tasks = tasks;
+    }
+
+    /** The {@link HealthMonitor} must have the same layout already. */
+    public void setLayout(ShardLayout newLayout) {
+        layout = newLayout;
+        coordinatorsByShard = IntStream.range(0, newLayout.getShardCount())
+                .mapToObj(shardIndex -> newLayout.listCoordinators(shardIndex).stream()
+                        .map(member -> requireNonNull(tasks.getHealth().findNode(member.getId())))
+                        .toList())
+                .toList();
+    }
+
+    public ShardLayout getLayout() {
+        return requireNonNull(layout, "the coordinator has no topology yet");
+    }
+
+    TaskTracker getTaskTracker() {
+        return tasks;
+    }
+
+    @Nullable
+    NodeModel findResponsiveCoordinator(String nodeId) {
+        NodeModel node = tasks.getHealth().findNode(nodeId);
+        return node != null && node.getMember().getRole() == NodeRole.COORDINATOR && !node.isSuspect() ? node : null;
+    }
+
+    /** The choice among loaded coordinators follows from {@code queryId}, so that every root of a call makes the same one. */
+    NodeModel selectCoordinator(int shardIndex, long queryId, List<PartTask> earlierTasks, long nowNanos) {
+        List<NodeModel> coordinators = coordinatorsByShard.get(shardIndex % coordinatorsByShard.size());
+        int index = CoordinatorRouting.selectIndex(
+                coordinators, node -> estimateLoad(node, earlierTasks), new SplittableRandom(queryId).nextDouble());
+        coordinators.subList(0, index).forEach(node -> tasks.getHealth().refresh(node, nowNanos));
+        return coordinators.get(index);
+    }
+
+    private static double estimateLoad(NodeModel node, List<PartTask> earlierTasks) {
+        double load = LOAD_WEIGHT * node.getLoad().getUtilization();
+        if (!node.isUsable()) {
+            load += node.isSuspect() ? CoordinatorRouting.SILENT_LOAD : CoordinatorRouting.DRAINING_LOAD;
+        }
+        for (PartTask task : earlierTasks) {
+            load += task.getNode().getMember().getRack() == node.getMember().getRack()
+                    ? CoordinatorRouting.FAILED_RACK_LOAD / earlierTasks.size()
+                    : 0;
+        }
+        return load;
+    }
+}

@@ -1,0 +1,105 @@
+package io.shunt.query.execution;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.shunt.protocol.ResultPages;
+import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.CoordinatorStatus;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.Request;
+import io.shunt.protocol.wire.ResultSummary;
+import io.shunt.protocol.wire.WorkerLoad;
+import io.shunt.query.cost.Lane;
+import io.shunt.query.cost.NodeModel;
+import io.shunt.query.plan.Fragment;
+import io.shunt.query.replan.Trigger;
+import org.jspecify.annotations.Nullable;
+
+/** The request for a part of a sweep, to one coordinator. */
+final class PartTask extends RemoteTask {
+    final ResultPages result = new ResultPages();
+    final PlanHistory.Entry history;
+    private final ExchangeSource source;
+
+    PartTask(
+            TaskTracker tracker,
+            Fragment fragment,
+            NodeModel node,
+            ExchangeSource source,
+            PlanHistory planHistory,
+            @Nullable PartTask replacedTask,
+            long nowNanos) {
+        super(tracker, fragment, Lane.SWEEP, node, nowNanos);
+        this.source = source;
+        this.history = planHistory.addEntry(this, replacedTask == null ? null : replacedTask.history);
+    }
+
+    static WorkerLoad toNodeLoad(CoordinatorStatus status) {
+        return WorkerLoad.newBuilder()
+                .setUtilization(status.getLoad())
+                .setDraining(status.getDraining())
+                .build();
+    }
+
+    /** The part's deadline is earlier by a round trip, so that the cause of its timeout still reaches the root. */
+    void send(Request request) {
+        long slackNanos = getSlackNanos(sentNanos);
+        long timeoutNanos =
+                slackNanos - Math.min(slackNanos / 50, (long) getNode().getRoundTripNanos() + MILLISECONDS.toNanos(5));
+        Request.Builder message =
+                request.toBuilder().setId(id).setTimeoutMicros(Math.max(1, NANOSECONDS.toMicros(timeoutNanos)));
+        tracker.startTask(
+                this, Envelope.newBuilder().setClient(ClientMessage.newBuilder().setRequest(message)), 0);
+    }
+
+    void onMessage(ClientMessage message, long nowNanos) {
+        recordReport(nowNanos);
+        if (message.getResponse().hasFailure()) {
+            tracker.endTask(this, State.CANCELLED, nowNanos);
+            source.onFailure(this, message.getResponse().getFailure());
+            return;
+        }
+        result.add(message);
+        ResultSummary summary = result.findCompleteSummary();
+        if (summary != null) {
+            history.rowCount = (int) summary.getRowCount();
+            tracker.endTask(this, State.COMPLETED, nowNanos);
+            source.onResult(this);
+        }
+    }
+
+    @Override
+    boolean isObsolete() {
+        return source.isObsolete();
+    }
+
+    @Override
+    void onReplaced(Trigger trigger, String reason, long nowNanos) {
+        source.onTaskReplaced(this, trigger, reason, nowNanos);
+    }
+
+    @Override
+    void sendCancellation() {
+        tracker.getHealth()
+                .send(
+                        getNode(),
+                        Envelope.newBuilder()
+                                .setClient(ClientMessage.newBuilder().setCancelRequestId(id)));
+    }
+
+    @Override
+    public long getSlackNanos(long nowNanos) {
+        return source.getDeadlineNanos() - nowNanos;
+    }
+
+    @Override
+    public boolean isReplacement() {
+        return history.getRevisionIndex() > 0;
+    }
+
+    @Override
+    public boolean exceededEstimate() {
+        return false;
+    }
+}

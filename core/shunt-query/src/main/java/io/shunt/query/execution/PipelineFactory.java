@@ -1,0 +1,50 @@
+package io.shunt.query.execution;
+
+import io.shunt.protocol.Pin;
+import io.shunt.protocol.ScanParser;
+import io.shunt.query.admission.MemoryBudget;
+import io.shunt.query.plan.Plan;
+import io.shunt.query.plan.Planner;
+import io.shunt.query.plan.Snapshot;
+import io.shunt.query.scoring.ScoreRecovery;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the pipelines of one lane. */
+public final class PipelineFactory {
+    private final RowScheduler scheduler;
+    private final MemoryBudget memory;
+    private final ScoreRecovery recovery;
+    private final ScanParser parser = new ScanParser();
+    private @Nullable Plan screenPlan;
+
+    public PipelineFactory(RowScheduler scheduler, MemoryBudget memory, ScoreRecovery recovery) {
+        this.scheduler = scheduler;
+        this.memory = memory;
+        this.recovery = recovery;
+    }
+
+    RowPipeline createPipeline(Plan plan, ClientRequest request, PlanHistory history, RowPipeline.Listener listener) {
+        return new RowPipeline(scheduler, createReservation(), recovery, parser, plan, request, history, listener);
+    }
+
+    /** Returns the plan that all screens with this pin share. */
+    Plan getScreenPlan(Pin pin) {
+        Snapshot snapshot = Snapshot.of(pin);
+        if (screenPlan == null || !screenPlan.getSnapshot().equals(snapshot)) {
+            screenPlan = Planner.planScreen(snapshot);
+        }
+        return screenPlan;
+    }
+
+    MemoryBudget.Reservation createReservation() {
+        return memory.createReservation(scheduler.getLane());
+    }
+
+    ScanParser getParser() {
+        return parser;
+    }
+
+    public RowScheduler getScheduler() {
+        return scheduler;
+    }
+}

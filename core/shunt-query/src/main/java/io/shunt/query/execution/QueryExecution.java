@@ -1,0 +1,326 @@
+package io.shunt.query.execution;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.Failures;
+import io.shunt.protocol.Pin;
+import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.Progress;
+import io.shunt.protocol.wire.QueryTrace;
+import io.shunt.protocol.wire.Request;
+import io.shunt.protocol.wire.ResultSummary;
+import io.shunt.query.admission.PinRounds;
+import io.shunt.query.plan.Plan;
+import io.shunt.query.plan.Snapshot;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One request for a screen, a sweep or a part of a sweep. It ends once: with a complete result, a failure or a cancellation. */
+public abstract sealed class QueryExecution implements EndedQuery
+        permits ScreenExecution, SweepExecution, PartSubscription {
+    private static final Logger LOG = LoggerFactory.getLogger(QueryExecution.class);
+    private static final Failure CANCELLED =
+            Failures.create(ErrorCode.DEADLINE_EXCEEDED, "the client cancelled the request");
+    /** A query with a distant deadline is still refused promptly when the catalog has no majority. */
+    private static final long MAX_PIN_WAIT_NANOS = SECONDS.toNanos(2);
+
+    private static final long PIN_FAILURE_MARGIN_NANOS = MILLISECONDS.toNanos(15);
+    private static final long MIN_REPORTED_STALL_NANOS = MILLISECONDS.toNanos(50);
+
+    final ClientRequest request;
+    final QueryTracker tracker;
+    private final long queryId;
+    private Cancellable pinRequest = () -> {};
+    private long pinnedNanos = RequestTimeline.NOT_REACHED;
+    private long finishedNanos = RequestTimeline.NOT_REACHED;
+    private long progressSentNanos;
+    private long endNanos = -1;
+    private @Nullable ResultSender sender;
+    private @Nullable Failure failure;
+
+    QueryExecution(ClientRequest request, QueryTracker tracker) {
+        this.request = request;
+        this.tracker = tracker;
+        long requestedId = request.message().hasSweep()
+                ? request.message().getSweep().getQueryId()
+                : request.message().getScreen().getQueryId();
+        this.queryId =
+                requestedId != 0 ? requestedId : tracker.getLoop().random().nextLong();
+        this.progressSentNanos = request.getSentNanos();
+    }
+
+    /** May throw {@link ShuntException}, as may {@link #onTick}. */
+    abstract void start(long nowNanos);
+
+    abstract void onTick(long nowNanos);
+
+    abstract void onEnded(long nowNanos);
+
+    /** Returns the failure of a pinned query whose deadline has passed. */
+    abstract Failure describeDelay();
+
+    /** Returns null until the query is planned. */
+    abstract @Nullable Plan findPlan();
+
+    /** Returns null unless the query's rows are on this coordinator. */
+    abstract @Nullable RowPipeline findPipeline();
+
+    /** Adds the revisions and attempts to {@code trace}. */
+    abstract void writeHistory(QueryTrace.Builder trace, long nowNanos);
+
+    /** Returns null if the timelines of other requests explain this one's. */
+    abstract @Nullable RequestTimeline buildTimeline();
+
+    static Failure toFailure(RuntimeException exception) {
+        if (exception instanceof ShuntException refusal) {
+            return Failures.fromException(refusal);
+        }
+        LOG.error("A query failed", exception);
+        return Failures.create(ErrorCode.INTERNAL, exception.toString());
+    }
+
+    /** Applies one event. An exception fails this query and no other. */
+    final void runStep(Runnable step) {
+        try {
+            if (!isEnded()) {
+                step.run();
+            }
+        } catch (RuntimeException e) {
+            fail(toFailure(e));
+        }
+    }
+
+    /** Passes the next pin to {@code step}, unless the catalog has no rule version. */
+    final void requestPin(PinRounds pins, Consumer<Pin> step) {
+        pinRequest.cancel();
+        pinRequest = pins.add(pin -> runStep(() -> {
+            if (request.key().client().getTokenHash() != null) {
+                request.checkToken(pin.topology());
+            }
+            if (pin.ruleVersion() == 0) {
+                throw new ShuntException(
+                        ErrorCode.NO_RULE_VERSION, "the catalog has no rule version yet; import rules first");
+            }
+            recordPinned();
+            step.accept(pin);
+        }));
+    }
+
+    final void recordPinned() {
+        pinnedNanos = Math.min(pinnedNanos, nanoTime());
+    }
+
+    final boolean isPinned() {
+        return pinnedNanos != RequestTimeline.NOT_REACHED;
+    }
+
+    final long nanoTime() {
+        return tracker.getLoop().nanoTime();
+    }
+
+    /** A coordinator that is not {@code isHealthy} reports no progress, so that the client tries another. */
+    final void tick(boolean isHealthy, long nowNanos) {
+        if (isEnded()) {
+            return;
+        }
+        if (nowNanos >= request.deadlineNanos() || hasPinTimedOut(nowNanos)) {
+            fail(describeTimeout(nowNanos));
+            return;
+        }
+        long intervalNanos = MICROSECONDS.toNanos(request.message().getProgressIntervalMicros());
+        if (intervalNanos > 0 && nowNanos - progressSentNanos >= intervalNanos && isPinned() && isHealthy) {
+            sendProgress(nowNanos);
+        }
+        runStep(() -> onTick(nowNanos));
+    }
+
+    /** A query that has waited long for its pin fails early, or the caller's own timer would hide the cause. */
+    private boolean hasPinTimedOut(long nowNanos) {
+        long waitNanos = nowNanos - request.arrivalNanos();
+        return !isPinned()
+                && (waitNanos > MAX_PIN_WAIT_NANOS
+                        || request.deadlineNanos() - nowNanos < Math.min(PIN_FAILURE_MARGIN_NANOS, waitNanos / 4));
+    }
+
+    final void sendProgress(long nowNanos) {
+        progressSentNanos = nowNanos;
+        request.send(ClientMessage.newBuilder()
+                .setProgress(Progress.newBuilder()
+                        .setRequestId(request.key().requestId())
+                        .setRuleVersion(getRuleVersion())
+                        .addAllPartCoordinators(listPartCoordinators())));
+    }
+
+    List<String> listPartCoordinators() {
+        return List.of();
+    }
+
+    /** Sends a result, in place of any that is being sent. {@code summary} has the fields that are particular to the query. */
+    final void respond(ResultSummary.Builder summary, Aggregation aggregation) {
+        finishedNanos = nanoTime();
+        Snapshot snapshot = requireNonNull(findPlan()).getSnapshot();
+        summary.setQueryId(queryId)
+                .setRuleVersion(snapshot.ruleVersion())
+                .setScorerDigest(snapshot.scorerDigest())
+                .addAllScorerNames(snapshot.scorerNames())
+                .setReplanCount(getReplanCount());
+        Request message = request.message();
+        if (message.getScreen().getExplain() || message.getSweep().getExplain() || (isPart() && getReplanCount() > 0)) {
+            summary.setTrace(buildTrace());
+        }
+        stopResponding();
+        sender = new ResultSender(request, tracker.getLoop(), summary, aggregation, () -> end(null));
+        sender.sendPages();
+    }
+
+    final void stopResponding() {
+        if (sender != null) {
+            sender.cancel();
+            sender = null;
+        }
+    }
+
+    final boolean isResponding() {
+        return sender != null;
+    }
+
+    final void fail(Failure newFailure) {
+        if (!isEnded()) {
+            request.fail(newFailure);
+            end(newFailure);
+        }
+    }
+
+    /** Ends the query without a response, because its client cancelled it {@code delayNanos} ago. */
+    final void cancel(long delayNanos) {
+        // A client that cancels near the deadline has timed out; one that cancels earlier has failed over.
+        boolean hasTimedOut = request.deadlineNanos() - (nanoTime() - delayNanos) <= request.getTimeoutNanos() / 10;
+        end(hasTimedOut ? describeTimeout(nanoTime()) : CANCELLED);
+    }
+
+    private void end(@Nullable Failure finalFailure) {
+        failure = finalFailure;
+        endNanos = nanoTime();
+        if (finalFailure != null) {
+            stopResponding();
+        }
+        tracker.onEnded(this);
+        onEnded(endNanos);
+    }
+
+    private Failure describeTimeout(long nowNanos) {
+        long lateNanos = nowNanos - request.deadlineNanos();
+        if (lateNanos > MIN_REPORTED_STALL_NANOS) {
+            return Failures.create(
+                    ErrorCode.DEADLINE_EXCEEDED,
+                    "cause=coordinator: it stalled until late_ms=" + lateNanos / 1_000_000);
+        }
+        if (!isPinned()) {
+            return Failures.create(
+                    ErrorCode.CATALOG_UNAVAILABLE, "cause=pin: no majority of the catalog replicas answered in time");
+        }
+        return sender == null
+                ? describeDelay()
+                : Failures.create(ErrorCode.DEADLINE_EXCEEDED, "cause=transfer: the result was still being sent");
+    }
+
+    final RequestTimeline buildTimeline(@Nullable RemoteTask awaitedTask) {
+        RowPipeline pipeline = findPipeline();
+        return new RequestTimeline(
+                request.message(),
+                failure == null,
+                request.getSentNanos(),
+                request.arrivalNanos(),
+                pinnedNanos,
+                pipeline == null ? pinnedNanos : pipeline.getInputKnownNanos(),
+                pipeline == null ? pinnedNanos : pipeline.getScoredNanos(),
+                finishedNanos,
+                endNanos,
+                awaitedTask == null ? null : awaitedTask.getNode().getId(),
+                awaitedTask == null ? RequestTimeline.NOT_REACHED : awaitedTask.sentNanos);
+    }
+
+    final boolean isEnded() {
+        return endNanos >= 0;
+    }
+
+    final boolean isCancelled() {
+        return CANCELLED.equals(failure);
+    }
+
+    @Override
+    public final long getQueryId() {
+        return queryId;
+    }
+
+    @Override
+    public final boolean isSweep() {
+        return request.message().hasSweep();
+    }
+
+    @Override
+    public final boolean isPart() {
+        return this instanceof PartSubscription;
+    }
+
+    @Override
+    public final long getElapsedNanos() {
+        return endNanos - request.arrivalNanos();
+    }
+
+    @Override
+    public final @Nullable Failure getFailure() {
+        return failure;
+    }
+
+    @Override
+    public final long getRuleVersion() {
+        Plan plan = findPlan();
+        return plan == null || !isPinned() ? 0 : plan.getSnapshot().ruleVersion();
+    }
+
+    @Override
+    public final long getScorerDigest() {
+        return requireNonNull(findPlan()).getSnapshot().scorerDigest();
+    }
+
+    @Override
+    public final List<String> getScorerNames() {
+        return requireNonNull(findPlan()).getSnapshot().scorerNames();
+    }
+
+    @Override
+    public final int getDecisionCount() {
+        return sender == null ? 0 : sender.getAggregation().getDecisions().size();
+    }
+
+    @Override
+    public final Decision getDecision(int index) {
+        return requireNonNull(sender).getAggregation().getDecisions().get(index);
+    }
+
+    @Override
+    public final QueryTrace buildTrace() {
+        long originNanos = request.arrivalNanos();
+        long nowNanos = isEnded() ? endNanos : nanoTime();
+        QueryTrace.Builder trace = QueryTrace.newBuilder()
+                .setCoordinator(tracker.getNodeId())
+                .setLogicalPlan(Objects.toString(findPlan(), ""))
+                .setDeadlineMs(PlanHistory.toMillis(request.deadlineNanos() - originNanos))
+                .setPinnedMs(isPinned() ? PlanHistory.toMillis(pinnedNanos - originNanos) : -1)
+                .setElapsedMs(PlanHistory.toMillis(nowNanos - originNanos));
+        writeHistory(trace, nowNanos);
+        return trace.build();
+    }
+}

@@ -1,0 +1,139 @@
+package io.shunt.query.execution;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.CoordinatorRouting;
+import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.Peer;
+import io.shunt.protocol.RowVerdictCodec;
+import io.shunt.protocol.wire.CoordinatorStatus;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.ExecutionMessage;
+import io.shunt.protocol.wire.ProbeReply;
+import io.shunt.query.cost.LatencyEstimator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The running queries of a coordinator. It tells the observers when one ends. */
+public final class QueryTracker {
+    private static final int MAX_RUNNING_QUERY_COUNT = 100_000;
+
+    private final NodeContext context;
+    private final List<QueryObserver> observers;
+    private final SchedulerMetrics metrics;
+    private final Map<ClientRequest.Key, QueryExecution> queryByKey = new LinkedHashMap<>();
+    private final LatencyEstimator screenLatency = new LatencyEstimator();
+    private final RowVerdictCodec rowCodec = new RowVerdictCodec();
+
+    public QueryTracker(NodeContext context, List<QueryObserver> observers, SchedulerMetrics metrics) {
+        this.context = context;
+        this.observers = observers;
+        this.metrics = metrics;
+        context.metrics().registerGauge("running_queries", queryByKey::size);
+    }
+
+    EventLoop getLoop() {
+        return context.loop();
+    }
+
+    String getNodeId() {
+        return context.nodeId();
+    }
+
+    PlanHistory createHistory() {
+        return new PlanHistory(metrics);
+    }
+
+    Aggregation aggregateRows(RowPipeline pipeline) {
+        return new RowAggregation(pipeline, rowCodec);
+    }
+
+    public double getScreenLatencyNanos() {
+        return screenLatency.getMeanNanos();
+    }
+
+    public int getRunningCount() {
+        return queryByKey.size();
+    }
+
+    /** Starts a query, unless its request repeats one that is still running. */
+    public void startQuery(QueryExecution query) {
+        if (queryByKey.size() >= MAX_RUNNING_QUERY_COUNT) {
+            throw new ShuntException(ErrorCode.OVERLOADED, "cause=coordinator: running_queries=" + queryByKey.size());
+        }
+        if (queryByKey.putIfAbsent(query.request.key(), query) == null) {
+            query.runStep(() -> query.start(query.request.arrivalNanos()));
+        }
+    }
+
+    public void tick(boolean isHealthy, long nowNanos) {
+        for (QueryExecution query : List.copyOf(queryByKey.values())) {
+            query.tick(isHealthy, nowNanos);
+        }
+    }
+
+    public void cancelQuery(ClientRequest.Key key, long delayNanos) {
+        QueryExecution query = queryByKey.get(key);
+        if (query != null) {
+            query.cancel(delayNanos);
+        }
+    }
+
+    public void cancelQueriesOf(Peer client) {
+        queryByKey.keySet().stream()
+                .filter(key -> key.client().equals(client))
+                .toList()
+                .forEach(key -> cancelQuery(key, 0));
+    }
+
+    /** Tells a root which of its parts are running here. */
+    public void answerProbe(Peer root, long probe, CoordinatorStatus status) {
+        ProbeReply.Builder reply = ProbeReply.newBuilder().setProbe(probe).setLoad(PartTask.toNodeLoad(status));
+        for (ClientRequest.Key key : queryByKey.keySet()) {
+            if (key.client().equals(root)) {
+                reply.addTaskIds(key.requestId());
+            }
+        }
+        root.send(Envelope.newBuilder()
+                .setExecution(ExecutionMessage.newBuilder().setProbeReply(reply))
+                .build());
+    }
+
+    public void reportRefusal(ClientRequest request) {
+        var timeline = RequestTimeline.createRefused(request.message(), request.getSentNanos(), request.arrivalNanos());
+        observers.forEach(observer -> observer.onSlowRequest(timeline));
+    }
+
+    void onEnded(QueryExecution query) {
+        queryByKey.remove(query.request.key());
+        if (RequestTimeline.isSlow(
+                query.request.message(), query.getFailure() == null, query.nanoTime() - query.request.getSentNanos())) {
+            RequestTimeline timeline = query.buildTimeline();
+            if (timeline != null) {
+                observers.forEach(observer -> observer.onSlowRequest(timeline));
+            }
+        }
+        if (query.getFailure() == null
+                && !query.isSweep()
+                && query.getDecisionCount() <= CoordinatorRouting.MAX_SMALL_SCREEN_SCAN_COUNT) {
+            screenLatency.record((double) query.getElapsedNanos());
+        }
+        if (!query.isCancelled()) {
+            for (QueryObserver observer : observers) {
+                observer.onQueryEnded(query);
+            }
+        }
+    }
+
+    /** Throws {@link IllegalStateException} if a running query has lost or duplicated a row. It visits every row. */
+    public void checkInvariants() {
+        for (QueryExecution query : queryByKey.values()) {
+            RowPipeline pipeline = query.findPipeline();
+            if (pipeline != null && !pipeline.isClosed()) {
+                pipeline.getLedger().checkEveryRow();
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package io.shunt.query.execution;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.Response;
+import io.shunt.protocol.wire.ResultPage;
+import io.shunt.protocol.wire.ResultSummary;
+import java.util.List;
+
+/** Sends a complete result, one page in each loop iteration. */
+final class ResultSender implements Cancellable {
+    private static final long BACKPRESSURE_POLL_NANOS = MILLISECONDS.toNanos(1);
+
+    private final ClientRequest request;
+    private final EventLoop loop;
+    private final ResultSummary.Builder summary;
+    private final Aggregation aggregation;
+    private final Runnable onSent;
+    private boolean cancelled;
+
+    ResultSender(
+            ClientRequest request,
+            EventLoop loop,
+            ResultSummary.Builder summary,
+            Aggregation aggregation,
+            Runnable onSent) {
+        this.request = request;
+        this.loop = loop;
+        this.summary = summary;
+        this.aggregation = aggregation;
+        this.onSent = onSent;
+    }
+
+    Aggregation getAggregation() {
+        return aggregation;
+    }
+
+    void sendPages() {
+        if (cancelled) {
+            return;
+        }
+        if (summary.getPageCount() > 0 && !request.key().client().isWritable()) {
+            loop.schedule(BACKPRESSURE_POLL_NANOS, this::sendPages);
+            return;
+        }
+        List<ByteString> page = aggregation.takePage(summary);
+        if (aggregation.isFinished()) {
+            request.respond(Response.newBuilder().setResult(summary.addAllRows(page)));
+            onSent.run();
+            return;
+        }
+        if (!page.isEmpty()) {
+            if (summary.getPageCount() == 0) {
+                summary.setResultId(loop.random().nextLong());
+            }
+            request.send(ClientMessage.newBuilder()
+                    .setResultPage(ResultPage.newBuilder()
+                            .setRequestId(request.key().requestId())
+                            .setResultId(summary.getResultId())
+                            .setPageIndex(summary.getPageCount())
+                            .addAllRows(page)));
+            summary.setPageCount(summary.getPageCount() + 1);
+        }
+        loop.execute(this::sendPages);
+    }
+
+    @Override
+    public void cancel() {
+        cancelled = true;
+    }
+}

@@ -1,0 +1,81 @@
+package io.shunt.query.execution;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.RowKey;
+import io.shunt.api.RuleMatcher;
+import io.shunt.protocol.ScanFields;
+import io.shunt.protocol.wire.ScanRecord;
+import org.jspecify.annotations.Nullable;
+
+/** One distinct input row of a query, and its checkpoints. {@link RowLedger} changes its state. */
+final class Row {
+    enum State {
+        /** A read or a score recovery is responsible for the row. */
+        HELD,
+        /** It waits in the {@link StageExecution} of its stage. */
+        QUEUED,
+        /** {@link #attempt} is responsible for it. */
+        RUNNING,
+        JOINED,
+        /** No worker could score it. */
+        FAILED
+    }
+
+    // A sweep retains millions of rows, so the key is not an object of its own.
+    final long keyHigh;
+    final long keyLow;
+    final ByteString payload;
+    /** A hash of the station and scanner. */
+    final int streamHash;
+    /** Valid below {@link #stageIndex}. */
+    final int[] scores;
+
+    State state = State.HELD;
+    /** The next stage that the row needs. */
+    int stageIndex;
+
+    RuleMatcher.@Nullable Match match;
+    /** The responsible attempt of a running row, and the replaced one of a queued row that has moved. */
+    @Nullable
+    Attempt attempt;
+    /** How many times the usual cost of its stream the row took to score, if that was far more. */
+    float costRatio = 1;
+    // The estimates for one scorer and for the join, from when the row was queued.
+    float scoreWorkNanos;
+    float joinWorkNanos;
+
+    Row(RowKey key, ByteString payload, ScanFields fields, int scorerCount) {
+        this.keyHigh = key.high();
+        this.keyLow = key.low();
+        this.payload = payload;
+        this.scores = new int[scorerCount];
+        int hash = hashField(
+                fields, ScanRecord.SCANNER_FIELD_NUMBER, hashField(fields, ScanRecord.STATION_FIELD_NUMBER, 0));
+        this.streamHash = hash ^ (hash >>> 16);
+    }
+
+    private static int hashField(ScanFields fields, int fieldNumber, int seed) {
+        int hash = seed;
+        for (int offset = fields.getStart(fieldNumber); offset < fields.getEnd(fieldNumber); offset++) {
+            hash = 31 * hash + fields.getBytes()[offset];
+        }
+        return hash * 0x9E3779B1;
+    }
+
+    RowKey getKey() {
+        return new RowKey(keyHigh, keyLow);
+    }
+
+    boolean isFinished() {
+        return state == State.JOINED || state == State.FAILED;
+    }
+
+    boolean isOwnedBy(Attempt other) {
+        return state == State.RUNNING && other.equals(attempt);
+    }
+
+    /** Returns how often a queued row has moved since its last checkpoint. */
+    int getMoveCount() {
+        return attempt == null ? 0 : attempt.moveCount + 1;
+    }
+}

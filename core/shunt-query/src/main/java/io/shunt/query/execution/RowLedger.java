@@ -1,0 +1,141 @@
+package io.shunt.query.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.shunt.api.RuleMatcher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one query, and who is responsible for each. An unfinished row is held, queued once, or owned by one
+ * attempt, and the first result for a stage wins. So every row counts once, whatever is moved or repeated.
+ */
+final class RowLedger {
+    private final List<Row> rows = new ArrayList<>(4);
+    private final List<StageExecution> stages;
+    private int heldCount;
+    private int runningCount;
+    private int finishedCount;
+    private int checkpointedCount;
+
+    RowLedger(List<StageExecution> stages) {
+        this.stages = stages;
+    }
+
+    List<Row> getRows() {
+        return rows;
+    }
+
+    int getUnfinishedCount() {
+        return rows.size() - finishedCount;
+    }
+
+    /** Returns how many rows have passed at least one stage. */
+    int getCheckpointedCount() {
+        return checkpointedCount;
+    }
+
+    /** Adds a row that the caller holds. */
+    void addRow(Row row) {
+        rows.add(row);
+        heldCount++;
+    }
+
+    /** Queues a row for its next stage. {@code replacedAttempt} is the one from which it moves. */
+    void queueRow(Row row, @Nullable Attempt replacedAttempt, long nowNanos) {
+        setState(row, Row.State.QUEUED, replacedAttempt);
+        stages.get(row.stageIndex).addRow(row, nowNanos);
+    }
+
+    void assignRow(Row row, Attempt attempt) {
+        if (row.state != Row.State.QUEUED) {
+            throw new IllegalStateException(
+                    "row_key=%s has state=%s, expected QUEUED".formatted(row.getKey(), row.state));
+        }
+        setState(row, Row.State.RUNNING, attempt);
+    }
+
+    void holdRow(Row row) {
+        setState(row, Row.State.HELD, null);
+    }
+
+    void failRow(Row row) {
+        setState(row, Row.State.FAILED, null);
+    }
+
+    /** Records that the row has its scores below {@code stageIndex}. An owner that runs later stages too keeps it. */
+    void advanceRow(Row row, int stageIndex, long nowNanos) {
+        boolean keepsOwner =
+                row.state == Row.State.RUNNING && requireNonNull(row.attempt).getEndStageIndex() > stageIndex;
+        if (!keepsOwner) {
+            holdRow(row);
+        }
+        checkpointedCount += row.stageIndex == 0 ? 1 : 0;
+        row.stageIndex = stageIndex;
+        if (!keepsOwner) {
+            queueRow(row, null, nowNanos);
+        }
+    }
+
+    void finishRow(Row row, RuleMatcher.Match match) {
+        if (row.isFinished()) {
+            throw new IllegalStateException("row_key=" + row.getKey() + " is joined twice");
+        }
+        setState(row, Row.State.JOINED, null);
+        checkpointedCount += row.stageIndex == 0 ? 1 : 0;
+        row.stageIndex = row.scores.length;
+        row.match = match;
+    }
+
+    private void setState(Row row, Row.State state, @Nullable Attempt attempt) {
+        if (row.state == Row.State.QUEUED) {
+            stages.get(row.stageIndex).removeRow(row);
+        }
+        addToCount(row.state, -1);
+        addToCount(state, 1);
+        row.state = state;
+        row.attempt = attempt;
+    }
+
+    private void addToCount(Row.State state, int change) {
+        switch (state) {
+            case HELD -> heldCount += change;
+            case RUNNING -> runningCount += change;
+            case JOINED, FAILED -> finishedCount += change;
+            case QUEUED -> {}
+        }
+    }
+
+    /** Throws {@link IllegalStateException} unless the queues and owners account for every row. It follows each rewrite. */
+    void checkCoverage() {
+        int coveredCount = heldCount + runningCount + finishedCount;
+        for (StageExecution stage : stages) {
+            coveredCount += stage.getRows().size();
+        }
+        if (coveredCount != rows.size()) {
+            throw new IllegalStateException("the plan covers row_count=" + coveredCount + ", expected " + rows.size());
+        }
+    }
+
+    /** Like {@link #checkCoverage}, but it visits every row. */
+    void checkEveryRow() {
+        checkCoverage();
+        List<Set<Row>> queuedRows =
+                stages.stream().map(stage -> Set.copyOf(stage.getRows())).toList();
+        for (Row row : rows) {
+            boolean isCovered = switch (row.state) {
+                case QUEUED -> queuedRows.get(row.stageIndex).contains(row);
+                case RUNNING ->
+                    row.attempt != null && row.attempt.task.isResponsible() && row.attempt.rows.contains(row);
+                case JOINED -> row.match != null;
+                case HELD, FAILED -> true;
+            };
+            if (!isCovered) {
+                throw new IllegalStateException(
+                        "nothing is responsible for row_key=%s with state=%s".formatted(row.getKey(), row.state));
+            }
+        }
+    }
+}

@@ -1,0 +1,349 @@
+package io.shunt.query.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.RowKey;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.ScanParser;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.ScoreFailure;
+import io.shunt.query.admission.AdmissionController;
+import io.shunt.query.admission.MemoryBudget;
+import io.shunt.query.cost.CostModel;
+import io.shunt.query.cost.Lane;
+import io.shunt.query.plan.Plan;
+import io.shunt.query.replan.Trigger;
+import io.shunt.query.scoring.ScoreRecovery;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the rows of one screen, or of one part of a sweep, through the stages of its plan. */
+final class RowPipeline implements AdmissionController.Candidate {
+    private static final int MAX_MOVE_COUNT = 24;
+
+    /** Orders pipelines that have the same deadline. */
+    final long sequence;
+
+    private final RowScheduler scheduler;
+    private final PlanHistory history;
+    private final MemoryBudget.Reservation memory;
+    private final ScanParser parser;
+    private final Listener listener;
+    private final List<StageExecution> stages;
+    private final RowLedger ledger;
+    private final ScoreFailures scoreFailures;
+    private final long timeoutNanos;
+    private final long deadlineNanos;
+    private Plan plan;
+    private double expectedRowCount;
+    private long batchDueNanos;
+    private long inputKnownNanos = RequestTimeline.NOT_REACHED;
+    private long lastScoredNanos;
+    private boolean closed;
+
+    /** The owner of a pipeline. */
+    interface Listener {
+        /** Every row is joined or has failed. After a rebase, another call follows. */
+        void onRowsFinished(long nowNanos);
+
+        /** The pipeline has closed. */
+        void onPipelineFailed(Failure failure);
+    }
+
+    RowPipeline(
+            RowScheduler scheduler,
+            MemoryBudget.Reservation memory,
+            ScoreRecovery recovery,
+            ScanParser parser,
+            Plan plan,
+            ClientRequest request,
+            PlanHistory history,
+            Listener listener) {
+        this.scheduler = scheduler;
+        this.memory = memory;
+        this.parser = parser;
+        this.plan = plan;
+        this.timeoutNanos = request.getTimeoutNanos();
+        this.deadlineNanos = request.deadlineNanos();
+        this.history = history;
+        this.listener = listener;
+        this.sequence = scheduler.allocateSequence();
+        this.stages = scheduler.createStages(this, plan);
+        this.ledger = new RowLedger(stages);
+        boolean listsFailedRows = request.message().getScreen().getListFailedRows()
+                || request.message().getSweep().getListFailedRows();
+        this.scoreFailures = new ScoreFailures(recovery, this, listsFailedRows);
+    }
+
+    /** Throws {@code OVERLOADED} unless the lane has capacity for about {@code rowCount} more rows. */
+    void admit(double rowCount, long nowNanos) {
+        expectedRowCount = rowCount;
+        scheduler.getAdmission().admit(this, nowNanos);
+    }
+
+    /** Lets the rows wait until {@code dueNanos} for those of later queries to fill their batch. */
+    void setBatchDueNanos(long dueNanos) {
+        batchDueNanos = dueNanos;
+    }
+
+    /** Adds a row that the caller holds until it {@linkplain RowLedger#queueRow queues} it. */
+    Row addRow(RowKey key, ByteString payload) {
+        memory.reserve((long) payload.size() + MemoryBudget.ROW_OVERHEAD_BYTES);
+        var row = new Row(key, payload, parser.locateFields(payload), stages.size() - 1);
+        ledger.addRow(row);
+        return row;
+    }
+
+    /** Queues a new row for its first stage, unless it is quarantined. */
+    void startRow(Row row, long nowNanos) {
+        if (!scoreFailures.failIfQuarantined(row, nowNanos)) {
+            ledger.queueRow(row, null, nowNanos);
+        }
+    }
+
+    /** Notes that every row has been added. */
+    void closeInput(long nowNanos) {
+        inputKnownNanos = nowNanos;
+        scheduler.getAdmission().add(this);
+    }
+
+    /** Applies one event. An exception fails this query and no other. */
+    void runStep(long nowNanos, Runnable step) {
+        if (closed) {
+            return;
+        }
+        boolean wasFinished = isFinished();
+        try {
+            step.run();
+        } catch (RuntimeException e) {
+            fail(QueryExecution.toFailure(e));
+        }
+        if (!closed && !wasFinished && isFinished()) {
+            scheduler.getAdmission().remove(this);
+            listener.onRowsFinished(nowNanos);
+        }
+    }
+
+    Attempt startAttempt(WorkerTask task, int stageIndex, @Nullable Attempt replacedAttempt) {
+        return new Attempt(this, task, stageIndex, replacedAttempt);
+    }
+
+    /** Commits what no other attempt has. The attempt's rows start at {@code firstRowIndex} of its task. */
+    void commitResults(Attempt attempt, RowResults results, int firstRowIndex, long nowNanos) {
+        runStep(nowNanos, () -> {
+            results.checkVersion(attempt.snapshot);
+            for (int index = 0; index < attempt.rows.size(); index++) {
+                commitRow(attempt, attempt.rows.get(index), results, firstRowIndex + index, nowNanos);
+            }
+        });
+    }
+
+    void commitRow(Attempt attempt, Row row, RowResults results, int rowIndex, long nowNanos) {
+        ScoreFailure failure = results.findFailure(rowIndex);
+        if (failure != null) {
+            scoreFailures.onFailure(row, attempt, failure, nowNanos);
+            return;
+        }
+        recordCosts(attempt, row, results, rowIndex);
+        if (row.isFinished()) {
+            return;
+        }
+        // Scores outlast a rebase, and a verdict does not.
+        boolean hasVerdict = results.isJoined(rowIndex) && attempt.snapshot.equals(plan.getSnapshot());
+        int scoredStageIndex = attempt.stageIndex + (results.isScored(rowIndex) ? results.getScorerCount() : 0);
+        // A result reports the scores from which its verdict was computed, even if a scorer is not deterministic.
+        for (int stageIndex = hasVerdict ? attempt.stageIndex : row.stageIndex;
+                stageIndex < scoredStageIndex;
+                stageIndex++) {
+            row.scores[stageIndex] = results.getScore(rowIndex, stageIndex - attempt.stageIndex);
+        }
+        if (hasVerdict) {
+            memory.reserve(MemoryBudget.estimateMatchBytes(results.getMatch(rowIndex)));
+            ledger.finishRow(row, results.getMatch(rowIndex));
+            scheduler.getAdmission().recordFinishedRow();
+            attempt.history.committedRowCount++;
+        } else if (scoredStageIndex > row.stageIndex) {
+            ledger.advanceRow(row, scoredStageIndex, nowNanos);
+            lastScoredNanos = nowNanos;
+            attempt.history.committedRowCount += attempt.task.getFragment().hasJoin() ? 0 : 1;
+        }
+    }
+
+    private void recordCosts(Attempt attempt, Row row, RowResults results, int rowIndex) {
+        CostModel model = scheduler.getCostModel();
+        if (results.isScored(rowIndex)) {
+            long scorerCpuNanos = results.getScoreCpuNanos(rowIndex) / results.getScorerCount();
+            // A row that is costly to score is probably as costly to join.
+            row.costRatio = (float) RowResults.computeCostRatio(
+                    (double) scorerCpuNanos, model.getScoreCosts().estimateCpuNanos(row.streamHash));
+            model.getScoreCosts().record(row.streamHash, scorerCpuNanos);
+            attempt.history.actualCpuNanos += results.getScoreCpuNanos(rowIndex);
+        }
+        if (results.isJoined(rowIndex)) {
+            model.getJoinCosts().record(row.streamHash, results.getJoinCpuNanos(rowIndex));
+            attempt.history.actualCpuNanos += results.getJoinCpuNanos(rowIndex);
+        }
+    }
+
+    /** Queues exactly the rows that {@code attempt} owns again. */
+    void replaceAttempt(Attempt attempt, Trigger trigger, String reason, long nowNanos) {
+        runStep(nowNanos, () -> {
+            List<Row> ownedRows =
+                    attempt.rows.stream().filter(row -> row.isOwnedBy(attempt)).toList();
+            if (ownedRows.isEmpty()) {
+                return;
+            }
+            if (attempt.moveCount == MAX_MOVE_COUNT) {
+                throw new ShuntException(
+                        ErrorCode.DEADLINE_EXCEEDED,
+                        "cause=%s: %s, after move_count=%d".formatted(trigger.getLabel(), reason, MAX_MOVE_COUNT));
+            }
+            history.addRevision(trigger, reason, attempt.history, ledger.getCheckpointedCount(), nowNanos);
+            ownedRows.forEach(row -> ledger.queueRow(row, attempt, nowNanos));
+            ledger.checkCoverage();
+        });
+    }
+
+    /** Continues with {@code newPlan}, which differs only in its rule version. Scores stay valid, and verdicts are computed again. */
+    void rebase(Plan newPlan, long nowNanos) {
+        history.addRevision(
+                Trigger.VERSION,
+                "rule_version=%d replaces rule_version=%d"
+                        .formatted(
+                                newPlan.getSnapshot().ruleVersion(),
+                                plan.getSnapshot().ruleVersion()),
+                null,
+                ledger.getCheckpointedCount(),
+                nowNanos);
+        plan = newPlan;
+        history.discardVerdicts();
+        for (Row row : ledger.getRows()) {
+            if (row.state == Row.State.JOINED
+                    || (row.state == Row.State.RUNNING
+                            && requireNonNull(row.attempt).task.getFragment().hasJoin())) {
+                ledger.queueRow(row, null, nowNanos);
+            }
+        }
+        ledger.checkCoverage();
+        if (!isFinished()) {
+            scheduler.getAdmission().add(this);
+        }
+    }
+
+    void fail(Failure failure) {
+        if (!closed) {
+            close();
+            listener.onPipelineFailed(failure);
+        }
+    }
+
+    /** Drops the queued rows. The running tasks are cancelled on the next tick, unless other queries need them. */
+    void close() {
+        if (!closed) {
+            closed = true;
+            stages.forEach(StageExecution::clear);
+            scoreFailures.cancelRecoveries();
+            scheduler.getAdmission().remove(this);
+            memory.release();
+        }
+    }
+
+    /** Returns whether the rows of {@code stage} should wait for those of later queries, or for this query's earlier stages. */
+    boolean awaitsMoreRows(StageExecution stage, long nowNanos) {
+        boolean hasEarlierRows = !isInputKnown()
+                || (stage.stageIndex > 0
+                        && ledger.getCheckpointedCount() < ledger.getRows().size());
+        return stage.getRows().getFirst().attempt == null
+                && (nowNanos < batchDueNanos
+                        || (hasEarlierRows && stage.getWaitNanos(nowNanos) < getMaxBatchNanos() / 4));
+    }
+
+    /** Names what the query is waiting for. */
+    String describeDelay() {
+        RemoteTask task = history.findAwaitedTask();
+        String cause = task == null
+                ? "cause=capacity: no suitable worker was free" + history.describeLastOutcome()
+                : "cause=" + (task.getNode().isSuspect() ? "silence" : "queue") + ": waiting for " + task;
+        return "%s; joined_rows=%d of %d, replan_count=%d"
+                .formatted(
+                        cause,
+                        ledger.getRows().size() - ledger.getUnfinishedCount(),
+                        ledger.getRows().size(),
+                        history.getReplanCount());
+    }
+
+    long getInputKnownNanos() {
+        return inputKnownNanos;
+    }
+
+    /** Returns when the last row left separate scoring, or {@link RequestTimeline#NOT_REACHED} if the query waits for that. */
+    long getScoredNanos() {
+        RemoteTask task = history.findAwaitedTask();
+        return !isFinished() && task != null && !task.getFragment().hasJoin()
+                ? RequestTimeline.NOT_REACHED
+                : Math.max(inputKnownNanos, lastScoredNanos);
+    }
+
+    boolean isInputKnown() {
+        return inputKnownNanos != RequestTimeline.NOT_REACHED;
+    }
+
+    boolean isFinished() {
+        return isInputKnown() && ledger.getUnfinishedCount() == 0;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    Plan getPlan() {
+        return plan;
+    }
+
+    Lane getLane() {
+        return scheduler.getLane();
+    }
+
+    RowLedger getLedger() {
+        return ledger;
+    }
+
+    PlanHistory getHistory() {
+        return history;
+    }
+
+    ScoreFailures getScoreFailures() {
+        return scoreFailures;
+    }
+
+    long getMaxBatchNanos() {
+        return scheduler.getConfig().getMaxBatchNanos(timeoutNanos);
+    }
+
+    /** Returns the time by which workers order this query's tasks. */
+    long getDueNanos() {
+        return getLane() == Lane.SWEEP
+                ? deadlineNanos - scheduler.getConfig().sweepLeadNanos
+                : deadlineNanos - (long) ((1 - scheduler.getConfig().screenDueShare) * timeoutNanos);
+    }
+
+    @Override
+    public long getDeadlineNanos() {
+        return deadlineNanos;
+    }
+
+    @Override
+    public long getTimeoutNanos() {
+        return timeoutNanos;
+    }
+
+    @Override
+    public double estimateUnfinishedRowCount() {
+        return ledger.getUnfinishedCount()
+                + (isInputKnown()
+                        ? 0
+                        : Math.max(0, expectedRowCount - ledger.getRows().size()));
+    }
+}

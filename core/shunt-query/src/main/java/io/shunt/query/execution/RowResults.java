@@ -1,0 +1,113 @@
+package io.shunt.query.execution;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shunt.api.RuleMatcher;
+import io.shunt.api.Verdict;
+import io.shunt.protocol.wire.ScoreFailure;
+import io.shunt.protocol.wire.TaskOutput;
+import io.shunt.query.plan.Snapshot;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a {@link TaskOutput} by the index of a row in its task. */
+final class RowResults {
+    /** Noise explains a smaller excess over a row's estimate. */
+    private static final double MIN_COSTLY_RATIO = 3;
+
+    private static final long MIN_COSTLY_NANOS = MILLISECONDS.toNanos(1);
+
+    private final TaskOutput output;
+    private final int scorerCount;
+    private final Map<Integer, RuleMatcher.Match> matchByIndex = new HashMap<>();
+    private final Map<Integer, ScoreFailure> failureByIndex = new HashMap<>();
+
+    RowResults(TaskOutput output, int scorerCount) {
+        this.output = output;
+        this.scorerCount = scorerCount;
+        for (TaskOutput.RowMatch match : output.getMatchesList()) {
+            matchByIndex.put(
+                    match.getRowIndex(),
+                    new RuleMatcher.Match(
+                            match.getBlocked() ? Verdict.BLOCK : Verdict.INSPECT, match.getRuleIdsList()));
+        }
+        output.getScoreFailuresList()
+                .forEach(failure -> failureByIndex.put(failure.getRowIndex(), failure.getFailure()));
+    }
+
+    /** Returns {@code cpuNanos} as a multiple of {@code estimatedNanos}, or 1 if noise could explain the difference. */
+    static double computeCostRatio(double cpuNanos, double estimatedNanos) {
+        return cpuNanos < Math.max((double) MIN_COSTLY_NANOS, MIN_COSTLY_RATIO * estimatedNanos)
+                ? 1
+                : cpuNanos / estimatedNanos;
+    }
+
+    /** Returns whether a failure is the worker's, and says nothing about the row. */
+    static boolean isScorerFault(ScoreFailure failure) {
+        return failure.getCause() == ScoreFailure.Cause.BROKEN
+                || failure.getCause() == ScoreFailure.Cause.OTHER_SCORERS;
+    }
+
+    boolean hasScorerFault() {
+        return !failureByIndex.isEmpty() && failureByIndex.values().stream().anyMatch(RowResults::isScorerFault);
+    }
+
+    boolean hasCostlyRow(double estimatedRowNanos) {
+        for (int index = 0; index < Math.max(output.getScoredRowCount(), output.getJoinedRowCount()); index++) {
+            long cpuNanos = (isScored(index) ? output.getScoreCpuNanos(index) : 0)
+                    + (isJoined(index) ? output.getJoinCpuNanos(index) : 0);
+            if (computeCostRatio((double) cpuNanos, estimatedRowNanos) > 1) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Throws {@link IllegalStateException} if rows were joined with other rules than those of {@code snapshot}. */
+    void checkVersion(Snapshot snapshot) {
+        if (output.getJoinedRowCount() > 0
+                && (output.getRuleVersion() != snapshot.ruleVersion()
+                        || !output.getContentHash().equals(snapshot.contentHash()))) {
+            throw new IllegalStateException(
+                    "rows were joined with rule_version=%d, expected rule_version=%d and its content hash"
+                            .formatted(output.getRuleVersion(), snapshot.ruleVersion()));
+        }
+    }
+
+    int getScorerCount() {
+        return scorerCount;
+    }
+
+    @Nullable
+    ScoreFailure findFailure(int rowIndex) {
+        return failureByIndex.isEmpty() ? null : failureByIndex.get(rowIndex);
+    }
+
+    boolean isScored(int rowIndex) {
+        return rowIndex < output.getScoredRowCount();
+    }
+
+    boolean isJoined(int rowIndex) {
+        return rowIndex < output.getJoinedRowCount();
+    }
+
+    /** {@code scorerOffset} counts from the task's first scorer. */
+    int getScore(int rowIndex, int scorerOffset) {
+        return output.getScores(rowIndex * scorerCount + scorerOffset);
+    }
+
+    RuleMatcher.Match getMatch(int rowIndex) {
+        return matchByIndex.isEmpty()
+                ? RuleMatcher.Match.CLEAR
+                : matchByIndex.getOrDefault(rowIndex, RuleMatcher.Match.CLEAR);
+    }
+
+    long getScoreCpuNanos(int rowIndex) {
+        return output.getScoreCpuNanos(rowIndex);
+    }
+
+    long getJoinCpuNanos(int rowIndex) {
+        return output.getJoinCpuNanos(rowIndex);
+    }
+}

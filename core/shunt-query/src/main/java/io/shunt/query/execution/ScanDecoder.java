@@ -1,0 +1,98 @@
+package io.shunt.query.execution;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
+import io.shunt.api.RowKey;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.ScanParser;
+import io.shunt.protocol.Topology;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Validates the scans of a request and removes repeats, a page in each loop iteration. */
+final class ScanDecoder {
+    private static final int PAGE_SCAN_COUNT = 512;
+    private static final int MAX_SEARCHED_SCAN_COUNT = 8;
+    private static final int DECODED_SCAN_OVERHEAD_BYTES = 500;
+
+    private final List<ByteString> payloads;
+    private final List<EncodedScan> scans;
+    /** Stays empty while a search of the scans is cheaper. */
+    private final Set<RowKey> keys;
+
+    private int nextIndex;
+
+    ScanDecoder(List<ByteString> payloads) {
+        if (payloads.size() > Limits.MAX_SCANS_PER_REQUEST) {
+            throw new ShuntException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "scans has %d items, expected at most %d".formatted(payloads.size(), Limits.MAX_SCANS_PER_REQUEST));
+        }
+        this.payloads = payloads;
+        this.keys = payloads.size() > MAX_SEARCHED_SCAN_COUNT ? new HashSet<>() : Set.of();
+        this.scans = new ArrayList<>(payloads.size());
+    }
+
+    /** Returns the heap that the request's bytes and the decoded scans take, without their new encoding. */
+    long estimateHeapBytes() {
+        long bytes = 0;
+        for (ByteString payload : payloads) {
+            // A string with one character outside Latin-1 takes two bytes for each of its characters.
+            bytes += 3L * payload.size() + DECODED_SCAN_OVERHEAD_BYTES;
+        }
+        return bytes;
+    }
+
+    /** Decodes the next page, and returns whether all scans are decoded. Throws {@link ShuntException} for an invalid one. */
+    boolean decodePage(ScanParser parser) {
+        for (int endIndex = Math.min(payloads.size(), nextIndex + PAGE_SCAN_COUNT); nextIndex < endIndex; nextIndex++) {
+            try {
+                EncodedScan scan = parser.canonicalize(payloads.get(nextIndex));
+                if (isNew(scan.key())) {
+                    scans.add(scan);
+                }
+            } catch (ShuntException e) {
+                throw new ShuntException(e.getCode(), "scans[" + nextIndex + "]: " + e.getMessage());
+            }
+        }
+        return nextIndex == payloads.size();
+    }
+
+    private boolean isNew(RowKey key) {
+        if (payloads.size() > MAX_SEARCHED_SCAN_COUNT) {
+            return keys.add(key);
+        }
+        for (EncodedScan scan : scans) {
+            if (scan.key().equals(key)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    int getPayloadCount() {
+        return payloads.size();
+    }
+
+    /** Returns the distinct scans in request order. */
+    List<EncodedScan> getScans() {
+        return scans;
+    }
+
+    boolean hasOnlyStationsOf(Topology topology) {
+        for (EncodedScan scan : scans) {
+            if (topology.findGroup(scan.station()) == null) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    void requireStationsOf(Topology topology) {
+        scans.forEach(scan -> topology.requireGroup(scan.station()));
+    }
+}

@@ -1,0 +1,142 @@
+package io.shunt.query.execution;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.RowKey;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.ScanRange;
+import io.shunt.query.cost.CostModel;
+import io.shunt.query.cost.NodeModel;
+import io.shunt.query.cost.SchedulerConfig;
+import io.shunt.query.cost.Work;
+import io.shunt.query.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link PlanNode.QuorumScan}: it chooses the replicas of each group, and paces their pages. */
+final class ScanExecution {
+    private final SchedulerConfig config;
+    private final CostModel model;
+    private final TaskTracker tasks;
+    private final RowPipeline pipeline;
+    private final Topology topology;
+    private final List<GroupRead> openReads = new ArrayList<>();
+    /** The reads of pages after a replica's first. */
+    private final List<ReadTask> pageReads = new ArrayList<>(0);
+
+    ScanExecution(RowScheduler scheduler, TaskTracker tasks, RowPipeline pipeline, Topology topology) {
+        this.config = scheduler.getConfig();
+        this.model = scheduler.getCostModel();
+        this.tasks = tasks;
+        this.pipeline = pipeline;
+        this.topology = topology;
+    }
+
+    void start(PlanNode.QuorumScan scan, RandomGenerator random, long nowNanos) {
+        boolean prefersReplica = model.prefersScoringAtReplica(pipeline.getDeadlineNanos() - nowNanos);
+        for (ScanRange range : scan.ranges()) {
+            ReplicaGroup group = topology.requireGroup(range.getStations(0));
+            List<NodeModel> nodes = rankReplicas(group, random, nowNanos);
+            var read = new GroupRead(this, pipeline, group, range, nodes);
+            openReads.add(read);
+            read.start(prefersReplica && !nodes.isEmpty() && scoresWell(nodes.getFirst(), nowNanos), nowNanos);
+        }
+    }
+
+    /** Returns the replicas in random order, except that the unhealthy ones are last. */
+    private List<NodeModel> rankReplicas(ReplicaGroup group, RandomGenerator random, long nowNanos) {
+        List<NodeModel> nodes = new ArrayList<>(group.getReplicasCount());
+        for (String nodeId : group.getReplicasList()) {
+            NodeModel node = tasks.getHealth().findNode(nodeId);
+            if (node != null) {
+                nodes.add(random.nextInt(nodes.size() + 1), node);
+                if (computePenalty(node, nowNanos) > 0) {
+                    tasks.getHealth().refresh(node, nowNanos);
+                }
+            }
+        }
+        nodes.sort(Comparator.comparingInt(node -> computePenalty(node, nowNanos)));
+        return nodes;
+    }
+
+    private int computePenalty(NodeModel node, long nowNanos) {
+        if (!node.isUsable() || node.hasRefusedRead(nowNanos)) {
+            return 3;
+        }
+        if (node.getRoundTripNanos()
+                > config.maxSlowdown * (model.getIntakePool().getRoundTripNanos() + config.tickNanos)) {
+            return 2;
+        }
+        return scoresWell(node, nowNanos) ? 0 : 1;
+    }
+
+    private boolean scoresWell(NodeModel node, long nowNanos) {
+        var work = new Work(1, 0);
+        return node.canScore(pipeline.getPlan().getSnapshot().scorerDigest(), nowNanos)
+                && node.predictRunNanos(work)
+                        <= config.maxSlowdown * model.getIntakePool().predictRunNanos(work);
+    }
+
+    void continueReads(long nowNanos) {
+        for (GroupRead read : openReads) {
+            read.continueReads(nowNanos);
+        }
+    }
+
+    boolean mayReadPage() {
+        pageReads.removeIf(task -> !task.isResponsible());
+        return pageReads.size() < config.maxPageReadCount
+                && pipeline.getLedger().getUnfinishedCount() < config.maxUnfinishedRowCount;
+    }
+
+    ReadTask sendRead(
+            GroupRead.Replica replica,
+            ScanRange range,
+            boolean scores,
+            @Nullable Attempt replacedAttempt,
+            long nowNanos) {
+        var task = new ReadTask(tasks, pipeline, replica, scores, replacedAttempt, nowNanos);
+        task.send(range, config.batchOverrunNanos, model.getScoreCosts().getMeanCpuNanos());
+        if (!range.getCursor().isEmpty()) {
+            pageReads.add(task);
+        }
+        return task;
+    }
+
+    Row addRow(RowKey key, ByteString payload) {
+        SweepExecution.checkRowCount(pipeline.getLedger().getRows().size() + 1L);
+        return pipeline.addRow(key, payload);
+    }
+
+    void onPageRead(GroupRead read, boolean isComplete, long nowNanos) {
+        if (isComplete && openReads.remove(read) && openReads.isEmpty()) {
+            pipeline.closeInput(nowNanos);
+        } else if (!isComplete) {
+            read.continueReads(nowNanos);
+        }
+    }
+
+    /** Returns how long a replica that failed this query is left alone. */
+    long getRetryDelayNanos(long nowNanos) {
+        return Math.min(
+                config.refreshNanos, Math.max(config.silenceNanos, (pipeline.getDeadlineNanos() - nowNanos) / 8));
+    }
+
+    ShuntException createRetentionError() {
+        return new ShuntException(
+                ErrorCode.OUTSIDE_RETENTION,
+                "from is older than the retention of %d s"
+                        .formatted(topology.getState().getRetentionMillis() / 1_000));
+    }
+
+    /** Returns the failure of a query whose deadline passed before its input was known. */
+    Failure describeMissingInput() {
+        return openReads.getFirst().describeFailure();
+    }
+}

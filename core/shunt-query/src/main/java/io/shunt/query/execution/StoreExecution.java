@@ -1,0 +1,101 @@
+package io.shunt.query.execution;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.Failures;
+import io.shunt.protocol.Pin;
+import io.shunt.protocol.ScanParser;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.Response;
+import io.shunt.protocol.wire.StoreRequest;
+import io.shunt.query.admission.Batcher;
+import io.shunt.query.admission.MemoryBudget;
+import io.shunt.query.admission.PinRounds;
+import org.jspecify.annotations.Nullable;
+
+/** A request to store scans without screening them. A refused one stores none of them. */
+public final class StoreExecution {
+    private final ClientRequest request;
+    private final EventLoop loop;
+    private final ScanParser parser;
+    private final PinRounds pins;
+    private final Batcher batcher;
+    private final ScanDecoder decoder;
+    private final MemoryBudget.Reservation memory;
+    private Cancellable pinTimeout = () -> {};
+
+    /** Throws {@link ShuntException} if the request is past a limit. */
+    public StoreExecution(
+            ClientRequest request, EventLoop loop, PipelineFactory pipelines, PinRounds pins, Batcher batcher) {
+        StoreRequest store = request.message().getStore();
+        this.request = request;
+        this.loop = loop;
+        this.parser = pipelines.getParser();
+        this.pins = pins;
+        this.batcher = batcher;
+        this.decoder = new ScanDecoder(store.getScansList());
+        this.memory = pipelines.createReservation();
+        memory.reserve(decoder.estimateHeapBytes()
+                + store.getSerializedSize()
+                + (long) store.getScansCount() * MemoryBudget.ROW_OVERHEAD_BYTES);
+    }
+
+    public void start() {
+        runStep(() -> {
+            Pin newestPin = pins.findNewestPin();
+            if (!decoder.decodePage(parser)) {
+                loop.execute(this::continueDecoding);
+            } else if (newestPin != null && pins.hasTokenLease() && decoder.hasOnlyStationsOf(newestPin.topology())) {
+                write();
+            } else {
+                writeAfterPin();
+            }
+        });
+    }
+
+    private void continueDecoding() {
+        if (loop.nanoTime() < request.deadlineNanos()) {
+            start();
+        } else {
+            end(Failures.create(ErrorCode.DEADLINE_EXCEEDED, "the deadline passed while the scans were decoded"));
+        }
+    }
+
+    /** A pin reveals a station that has just been added, or a token that has been revoked. */
+    private void writeAfterPin() {
+        Cancellable pinRequest = pins.add(pin -> runStep(() -> {
+            pinTimeout.cancel();
+            request.checkToken(pin.topology());
+            decoder.requireStationsOf(pin.topology());
+            write();
+        }));
+        pinTimeout = loop.schedule(request.deadlineNanos() - loop.nanoTime(), () -> {
+            pinRequest.cancel();
+            end(Failures.create(
+                    ErrorCode.CATALOG_UNAVAILABLE,
+                    "cannot verify the token and the stations: no majority of the catalog replicas answered in time"));
+        });
+    }
+
+    private void write() {
+        batcher.prepareWrite().write(decoder.getScans(), request.deadlineNanos() - loop.nanoTime(), this::end);
+    }
+
+    private void runStep(Runnable step) {
+        try {
+            step.run();
+        } catch (ShuntException e) {
+            end(Failures.fromException(e));
+        }
+    }
+
+    private void end(@Nullable Failure failure) {
+        memory.release();
+        request.respond(
+                failure == null
+                        ? Response.newBuilder().setStored(true)
+                        : Response.newBuilder().setFailure(failure));
+    }
+}

@@ -1,0 +1,213 @@
+package io.shunt.query.execution;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.Failures;
+import io.shunt.protocol.Pin;
+import io.shunt.protocol.ResultPages;
+import io.shunt.protocol.RuleCodec;
+import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.PartQuery;
+import io.shunt.protocol.wire.QueryTrace;
+import io.shunt.protocol.wire.Request;
+import io.shunt.protocol.wire.ResultSummary;
+import io.shunt.protocol.wire.SweepQuery;
+import io.shunt.query.admission.PinRounds;
+import io.shunt.query.plan.Plan;
+import io.shunt.query.plan.PlanNode;
+import io.shunt.query.plan.Planner;
+import io.shunt.query.plan.Snapshot;
+import io.shunt.rules.ScanFilter;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The root of a sweep. It pins once, has each part computed by the coordinator of its shard, and merges results that all
+ * have the same snapshot.
+ */
+public final class SweepExecution extends QueryExecution {
+    /** Finished parts are kept this long for a client that finds the result too old, and repeats its call. */
+    static final long PART_RETENTION_NANOS = MILLISECONDS.toNanos(500);
+
+    private final SweepQuery query;
+    private final PinRounds pins;
+    private final PartRouter router;
+    private final PlanHistory history;
+    private final List<ExchangeSource> sources = new ArrayList<>();
+    private @Nullable Plan plan;
+
+    /** Throws {@link ShuntException} if the window or the filter is invalid. */
+    public SweepExecution(ClientRequest request, QueryTracker tracker, PinRounds pins, PartRouter router) {
+        super(request, tracker);
+        this.query = request.message().getSweep();
+        this.pins = pins;
+        this.router = router;
+        this.history = tracker.createHistory();
+        Instant from = ScanCodec.decodeTime(query.getFrom());
+        Instant to = ScanCodec.decodeTime(query.getTo());
+        if (to.isBefore(from)) {
+            throw ShuntException.invalidArgument("to=" + to + " is before from=" + from);
+        }
+        if (query.getWhere().getSerializedSize() > Limits.MAX_FILTER_BYTES) {
+            throw new ShuntException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "where has %d bytes, expected at most %d"
+                            .formatted(query.getWhere().getSerializedSize(), Limits.MAX_FILTER_BYTES));
+        }
+        if (query.hasWhere()) {
+            ScanFilter.validate(RuleCodec.decode(query.getWhere()));
+        }
+    }
+
+    static void checkRowCount(long rowCount) {
+        if (rowCount > Limits.MAX_ROWS_PER_SWEEP) {
+            throw new ShuntException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the sweep selects over %d rows; narrow its window, stations or filter"
+                            .formatted(Limits.MAX_ROWS_PER_SWEEP));
+        }
+    }
+
+    @Override
+    void start(long nowNanos) {
+        requestPin(pins, this::onPinned);
+    }
+
+    /** Parts start after the pin, because its topology has every station and replica address that a writer used. */
+    private void onPinned(Pin pin) {
+        long nowNanos = nanoTime();
+        List<String> previousCoordinators =
+                sources.isEmpty() ? query.getPartCoordinatorsList() : listPartCoordinators();
+        List<ExchangeSource> previousSources = List.copyOf(sources);
+        plan = Planner.planSweep(query, Snapshot.of(pin), router.getLayout());
+        List<PlanNode.Exchange.Part> parts = ((PlanNode.Exchange) plan.getLeaf()).parts();
+        sources.clear();
+        for (PlanNode.Exchange.Part part : parts) {
+            String previousCoordinator =
+                    previousCoordinators.size() == parts.size() ? previousCoordinators.get(sources.size()) : null;
+            sources.add(new ExchangeSource(
+                    this,
+                    router,
+                    history,
+                    part,
+                    createPartRequest(part, plan.getSnapshot(), previousCoordinator != null)));
+            sources.getLast().start(previousCoordinator, nowNanos);
+        }
+        previousSources.forEach(source -> source.release(nowNanos));
+        if (request.message().getProgressIntervalMicros() > 0) {
+            sendProgress(nowNanos);
+        }
+        onPartResult();
+    }
+
+    private Request createPartRequest(PlanNode.Exchange.Part part, Snapshot snapshot, boolean resumes) {
+        return Request.newBuilder()
+                .setSweep(query.toBuilder()
+                        .setQueryId(getQueryId())
+                        .clearPartCoordinators()
+                        .setAllStations(false)
+                        .clearStations()
+                        .addAllStations(part.stations()))
+                .setPart(PartQuery.newBuilder()
+                        .setRuleVersion(snapshot.ruleVersion())
+                        .setContentHash(snapshot.contentHash())
+                        .setScorerDigest(snapshot.scorerDigest())
+                        .addAllScorerNames(snapshot.scorerNames())
+                        .setTopologyEpoch(router.getLayout().getTopology().getEpoch())
+                        .setTokenHash(requireNonNull(request.key().client().getTokenHash()))
+                        .setResumes(resumes))
+                .build();
+    }
+
+    void onPartResult() {
+        Snapshot snapshot = requireNonNull(plan).getSnapshot();
+        List<ResultPages> results = new ArrayList<>(sources.size());
+        for (ExchangeSource source : sources) {
+            ResultPages result = source.findResult();
+            if (result == null) {
+                continue;
+            }
+            ResultSummary summary = requireNonNull(result.findCompleteSummary());
+            if (summary.getRuleVersion() != snapshot.ruleVersion()
+                    || summary.getScorerDigest() != snapshot.scorerDigest()) {
+                // Another root of the same call has rebased the part. A new pin has at least that root's version.
+                requestPin(pins, this::onPinned);
+                return;
+            }
+            results.add(result);
+        }
+        if (results.size() == sources.size()) {
+            respond(ResultSummary.newBuilder(), new PartAggregation(results));
+        } else {
+            stopResponding();
+        }
+    }
+
+    @Override
+    void onTick(long nowNanos) {
+        sources.forEach(source -> source.restartIfIdle(nowNanos));
+    }
+
+    @Override
+    void onEnded(long nowNanos) {
+        if (getFailure() != null || request.message().getProgressIntervalMicros() == 0) {
+            sources.forEach(source -> source.release(nowNanos));
+        } else if (request.deadlineNanos() - nowNanos > PART_RETENTION_NANOS) {
+            tracker.getLoop()
+                    .schedule(PART_RETENTION_NANOS, () -> sources.forEach(source -> source.release(nanoTime())));
+        }
+    }
+
+    @Override
+    List<String> listPartCoordinators() {
+        return sources.stream().map(ExchangeSource::getCoordinatorId).toList();
+    }
+
+    @Override
+    Failure describeDelay() {
+        RemoteTask task = history.findAwaitedTask();
+        return Failures.create(
+                ErrorCode.DEADLINE_EXCEEDED,
+                task == null || task.getNode().isSuspect()
+                        ? "cause=silence: no coordinator of a part answered"
+                        : "cause=queue: waiting for " + task);
+    }
+
+    @Override
+    @Nullable
+    Plan findPlan() {
+        return plan;
+    }
+
+    @Override
+    @Nullable
+    RowPipeline findPipeline() {
+        return null;
+    }
+
+    @Override
+    void writeHistory(QueryTrace.Builder trace, long nowNanos) {
+        history.writeTo(trace, request.arrivalNanos(), nowNanos);
+        sources.forEach(source -> source.writePartTrace(trace, request.arrivalNanos()));
+    }
+
+    @Override
+    @Nullable
+    RequestTimeline buildTimeline() {
+        RemoteTask task = history.findAwaitedTask();
+        return !isPinned() || (task != null && task.getNode().isSuspect()) ? buildTimeline(task) : null;
+    }
+
+    @Override
+    public int getReplanCount() {
+        return history.getReplanCount()
+                + sources.stream().mapToInt(ExchangeSource::getPartReplanCount).sum();
+    }
+}

@@ -1,0 +1,76 @@
+package io.shunt.query.plan;
+
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ScanRange;
+import io.shunt.protocol.wire.SweepQuery;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Builds the plan of each kind of query. Nodes are chosen later, as rows become ready. */
+public final class Planner {
+    private Planner() {}
+
+    public static Plan planScreen(Snapshot snapshot) {
+        return new Plan(new PlanNode.Aggregate(addStages(new PlanNode.Values(), snapshot), true, false), snapshot);
+    }
+
+    /** Divides a sweep into one part for each shard that holds some of its stations. */
+    public static Plan planSweep(SweepQuery query, Snapshot snapshot, ShardLayout layout) {
+        SortedMap<Integer, List<String>> stationsByShard = new TreeMap<>();
+        groupStations(query, layout.getTopology())
+                .forEach((groupId, stations) -> stationsByShard
+                        .computeIfAbsent(layout.getShardOfGroup(groupId), _ -> new ArrayList<>())
+                        .addAll(stations));
+        List<PlanNode.Exchange.Part> parts = new ArrayList<>();
+        stationsByShard.forEach((shardIndex, stations) -> parts.add(new PlanNode.Exchange.Part(shardIndex, stations)));
+        return aggregate(new PlanNode.Exchange(parts), query, snapshot);
+    }
+
+    /** Plans one part of a sweep, whose stations {@code query} lists. */
+    public static Plan planPart(SweepQuery query, Snapshot snapshot, Topology topology) {
+        List<ScanRange> ranges = new ArrayList<>();
+        groupStations(query, topology)
+                .forEach((groupId, stations) -> ranges.add(ScanRange.newBuilder()
+                        .setGroupId(groupId)
+                        .addAllStations(stations)
+                        .setFrom(query.getFrom())
+                        .setTo(query.getTo())
+                        .build()));
+        PlanNode scan = new PlanNode.QuorumScan(ranges);
+        return aggregate(
+                addStages(query.hasWhere() ? new PlanNode.Filter(scan, query.getWhere()) : scan, snapshot),
+                query,
+                snapshot);
+    }
+
+    private static Plan aggregate(PlanNode source, SweepQuery query, Snapshot snapshot) {
+        return new Plan(new PlanNode.Aggregate(source, query.getIncludeAll(), query.getIncludeScans()), snapshot);
+    }
+
+    private static PlanNode addStages(PlanNode source, Snapshot snapshot) {
+        PlanNode node = source;
+        for (int index = 0; index < snapshot.scorerNames().size(); index++) {
+            node = new PlanNode.Score(node, index, snapshot.scorerNames().get(index), snapshot.scorerDigest());
+        }
+        return new PlanNode.RuleJoin(node, snapshot.ruleVersion(), snapshot.contentHash());
+    }
+
+    private static SortedMap<Integer, List<String>> groupStations(SweepQuery query, Topology topology) {
+        SortedMap<Integer, List<String>> stationsByGroup = new TreeMap<>();
+        if (query.getAllStations()) {
+            topology.getState()
+                    .getGroupsList()
+                    .forEach(group -> stationsByGroup.put(group.getId(), group.getStationsList()));
+        } else {
+            for (String station : new LinkedHashSet<>(query.getStationsList())) {
+                stationsByGroup
+                        .computeIfAbsent(topology.requireGroup(station).getId(), _ -> new ArrayList<>())
+                        .add(station);
+            }
+        }
+        return stationsByGroup;
+    }
+}

@@ -1,0 +1,32 @@
+package io.shunt.query.replan;
+
+import io.shunt.query.cost.NodeModel;
+import io.shunt.query.cost.SchedulerConfig;
+import org.jspecify.annotations.Nullable;
+
+/** Probes the node of a quiet task, and replaces the task if the node is silent. A busy node answers a probe. */
+public final class HealthRule implements ReplanRule {
+    private final SchedulerConfig config;
+
+    public HealthRule(SchedulerConfig config) {
+        this.config = config;
+    }
+
+    @Override
+    public @Nullable Decision apply(TaskStatus task, long nowNanos) {
+        if (task.getState() != TaskStatus.State.RUNNING) {
+            return null;
+        }
+        NodeModel node = task.getNode();
+        if (node.getFailedNanos(nowNanos) > config.silenceSlackShare * Math.max(0, task.getSlackNanos(nowNanos))) {
+            return new Decision.Replace(
+                    Trigger.HEALTH,
+                    "%s was %s for %d ms"
+                            .formatted(
+                                    node,
+                                    node.isSuspect() ? "silent" : "stalling",
+                                    node.getFailedNanos(nowNanos) / 1_000_000));
+        }
+        return task.isQuiet(nowNanos) ? new Decision.Probe() : null;
+    }
+}

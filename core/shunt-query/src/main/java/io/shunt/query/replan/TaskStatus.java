@@ -1,0 +1,51 @@
+package io.shunt.query.replan;
+
+import io.shunt.query.cost.Lane;
+import io.shunt.query.cost.NodeModel;
+import io.shunt.query.plan.Fragment;
+
+/** What a {@link ReplanRule} sees of a read, a batch of rows or a part of a sweep on another node. */
+public interface TaskStatus {
+    enum State {
+        RUNNING,
+        /** The node answered a later probe without listing the task, or its connection closed. */
+        LOST,
+        REJECTED,
+        /** The node reached the task's time limit, and returned the rows that it had finished. */
+        RETURNED,
+        COMPLETED,
+        CANCELLED
+    }
+
+    State getState();
+
+    Fragment getFragment();
+
+    Lane getLane();
+
+    NodeModel getNode();
+
+    /** Returns whether the task has taken over the work of another. */
+    boolean isReplacement();
+
+    /** Returns whether another task has taken over this one's work. */
+    boolean isReplaced();
+
+    /** Returns the time since the task was sent. */
+    long getElapsedNanos(long nowNanos);
+
+    /** Returns the time until the earliest deadline among the task's queries. */
+    long getSlackNanos(long nowNanos);
+
+    /** Returns the estimated CPU time of the task's rows, which is 0 unless they were shipped. */
+    double getWorkNanos();
+
+    /** Returns whether the task has taken longer than such tasks do on healthy nodes. */
+    boolean isOverdue(long nowNanos);
+
+    /** Returns whether the node has not mentioned the task for longer than such tasks take on healthy nodes. */
+    boolean isQuiet(long nowNanos);
+
+    /** Returns whether the task had more rows than its node could score, or rows that cost far more than estimated. */
+    boolean exceededEstimate();
+}

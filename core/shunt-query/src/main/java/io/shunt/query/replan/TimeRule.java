@@ -1,0 +1,69 @@
+package io.shunt.query.replan;
+
+import io.shunt.query.cost.Lane;
+import io.shunt.query.cost.SchedulerConfig;
+import io.shunt.query.plan.PlanNode;
+import java.util.EnumMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces a task that was lost, that a slow node returned, or that puts its deadline at risk on a node that still
+ * answers. The last kind is a duplicate, and a backlog makes every task late, so it needs budget.
+ */
+public final class TimeRule implements ReplanRule {
+    /** The unused budget covers this many of the longest batches. */
+    private static final int MAX_BURST_BATCH_COUNT = 8;
+
+    private final SchedulerConfig config;
+    private final Map<Lane, Double> spentNanosByLane = new EnumMap<>(Lane.class);
+
+    public TimeRule(SchedulerConfig config) {
+        this.config = config;
+    }
+
+    @Override
+    public @Nullable Decision apply(TaskStatus task, long nowNanos) {
+        String reason = switch (task.getState()) {
+            case LOST -> "no longer has the task";
+            case RETURNED -> "was too slow to finish the task in the planned time";
+            case RUNNING ->
+                isAtRisk(task, nowNanos) && trySpendBudget(task)
+                        ? "has taken %d ms, and %d ms remain"
+                                .formatted(
+                                        task.getElapsedNanos(nowNanos) / 1_000_000,
+                                        task.getSlackNanos(nowNanos) / 1_000_000)
+                        : null;
+            case REJECTED, COMPLETED, CANCELLED -> null;
+        };
+        return reason == null ? null : new Decision.Replace(Trigger.TIME, task.getNode() + " " + reason);
+    }
+
+    @Override
+    public void onCompleted(TaskStatus task, long nowNanos) {
+        spentNanosByLane.computeIfPresent(
+                task.getLane(),
+                (_, spentNanos) -> Math.max(0, spentNanos - config.duplicateBudget * getCostNanos(task)));
+    }
+
+    private boolean isAtRisk(TaskStatus task, long nowNanos) {
+        long elapsedNanos = task.getElapsedNanos(nowNanos);
+        // The coordinator of a part replans its tasks itself, and a copy of the part would only join the same queue.
+        return task.isOverdue(nowNanos)
+                && elapsedNanos > config.duplicateTimeShare * (elapsedNanos + task.getSlackNanos(nowNanos))
+                && !(task.getFragment().operators().getFirst() instanceof PlanNode.Exchange);
+    }
+
+    private double getCostNanos(TaskStatus task) {
+        return task.getWorkNanos() + config.exchangeCpuNanos;
+    }
+
+    private boolean trySpendBudget(TaskStatus task) {
+        if (spentNanosByLane.getOrDefault(task.getLane(), 0.0)
+                > MAX_BURST_BATCH_COUNT * (double) config.maxBatchNanos) {
+            return false;
+        }
+        spentNanosByLane.merge(task.getLane(), getCostNanos(task), Double::sum);
+        return true;
+    }
+}

@@ -1,0 +1,265 @@
+package io.shunt.query.scoring;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shunt.api.RowKey;
+import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.Component;
+import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.Peer;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.ExecutionMessage;
+import io.shunt.protocol.wire.ScoreFailure;
+import io.shunt.protocol.wire.ScoreReply;
+import io.shunt.protocol.wire.ScoreRequest;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes over a row that a worker could not score, and tries it alone on one worker after another. The first scores win.
+ *
+ * <p>A failure counts against the row only if the worker finished a control row afterwards. Otherwise it counts against
+ * the worker, and a worker's silence counts against neither. An overdue row keeps running until just before its deadline,
+ * so a row that is only slow never fails a query that it could have served. Only the event loop calls it.
+ */
+public final class ScoreRecovery implements Component {
+    /** A row is not tried again after it has failed on this many workers. */
+    private static final int MAX_FAILURE_COUNT = 3;
+
+    /** When time or workers run out, this many failures that count against the row decide. */
+    private static final int MIN_FAILURE_COUNT = 2;
+
+    /** Longer than a worker takes to report an overdue row. It doubles with each silent worker. */
+    private static final long INITIAL_REPLY_TIMEOUT_NANOS = MILLISECONDS.toNanos(40);
+
+    /** The response needs this long, or a tenth of the time. */
+    private static final long MIN_RESPONSE_NANOS = MILLISECONDS.toNanos(20);
+
+    /** Receives at most one call, and never within {@link #recoverRow}. Without one, the query runs into its deadline. */
+    public interface Listener {
+        void onScores(int[] scores, long nowNanos);
+
+        /** The row has failed on every worker that tried it. */
+        void onFailure(ScoreFailure failure, long nowNanos);
+    }
+
+    private final NodeContext context;
+    private final EventLoop loop;
+    private final ScoringWorkers workers;
+    private final Quarantine quarantine;
+    private final Map<Long, Recovery> recoveryById = new HashMap<>();
+    private final LongAdder retryCounter;
+    private final LongAdder failedRowCounter;
+
+    /** {@code isResponsive} tests a worker's id. The others are tried later. */
+    public ScoreRecovery(NodeContext context, Predicate<String> isResponsive) {
+        this.context = context;
+        loop = context.loop();
+        workers = new ScoringWorkers(loop, isResponsive);
+        quarantine = new Quarantine(loop);
+        retryCounter = context.metrics().getCounter("score_retries_total");
+        failedRowCounter = context.metrics().getCounter("score_failed_rows_total");
+        context.metrics().registerGauge("quarantined_rows", quarantine::countRows);
+    }
+
+    /** Returns the failure with which a query that has {@code timeoutNanos} left reports the row, without an attempt. */
+    public @Nullable ScoreFailure findQuarantinedFailure(long scorerDigest, RowKey rowKey, long timeoutNanos) {
+        return quarantine.findFailure(scorerDigest, rowKey, timeoutNanos);
+    }
+
+    /** Takes over {@code row} after its {@code failure} on the worker {@code workerId}. */
+    public Cancellable recoverRow(
+            UnscoredRow row, String workerId, ScoreFailure failure, long deadlineNanos, Listener listener) {
+        var recovery = new Recovery(row, deadlineNanos, listener);
+        recoveryById.put(recovery.id, recovery);
+        recovery.recordFailure(workerId, failure);
+        recovery.replyTimer = loop.schedule(0, recovery::start);
+        return recovery;
+    }
+
+    private final class Recovery implements Cancellable {
+        private final long id = loop.random().nextLong();
+        private final UnscoredRow row;
+        private final long deadlineNanos;
+        private final long timeoutNanos;
+        private final Listener listener;
+
+        /** Every worker that was asked, with null until it replies. */
+        private final Map<String, @Nullable ScoreFailure> failureByWorkerId = new LinkedHashMap<>();
+
+        private Cancellable replyTimer = () -> {};
+        private Cancellable expiryTimer = () -> {};
+        private long replyTimeoutNanos = INITIAL_REPLY_TIMEOUT_NANOS;
+
+        /** The workers that were asked although they were avoided, since no other was left. */
+        private final Set<String> lastResortIds = new HashSet<>();
+
+        Recovery(UnscoredRow row, long deadlineNanos, Listener listener) {
+            this.row = row;
+            this.deadlineNanos = deadlineNanos;
+            this.timeoutNanos = deadlineNanos - loop.nanoTime();
+            this.listener = listener;
+        }
+
+        void start() {
+            expiryTimer = loop.schedule(
+                    deadlineNanos - Math.max(MIN_RESPONSE_NANOS, timeoutNanos / 10) - loop.nanoTime(), () -> {
+                        expiryTimer = loop.schedule(deadlineNanos - loop.nanoTime(), this::cancel);
+                        if (countRowFailures() >= MIN_FAILURE_COUNT) {
+                            failRow();
+                        }
+                    });
+            repeatOpenRequests();
+            tryNextWorker();
+        }
+
+        void onReply(String workerId, ScoreReply reply) {
+            if (!reply.hasFailure()) {
+                cancel();
+                listener.onScores(
+                        reply.getScoresList().stream()
+                                .mapToInt(Integer::intValue)
+                                .toArray(),
+                        loop.nanoTime());
+            } else if (recordFailure(workerId, reply.getFailure())) {
+                tryNextWorker();
+            }
+        }
+
+        /** Returns false if the worker has only repeated itself. */
+        boolean recordFailure(String workerId, ScoreFailure failure) {
+            if (!countsAgainstRow(failure)) {
+                workers.avoidWorker(workerId, row.stage().scorerDigest());
+            }
+            ScoreFailure previous = failureByWorkerId.put(workerId, failure);
+            return previous == null || previous.getCause() != failure.getCause();
+        }
+
+        private void tryNextWorker() {
+            long lastResortFailureCount = lastResortIds.stream()
+                    .filter(workerId -> hasCause(failureByWorkerId.get(workerId), ScoreFailure.Cause.BROKEN))
+                    .count();
+            boolean isAtLimit = countRowFailures() + lastResortFailureCount >= MAX_FAILURE_COUNT;
+            String workerId =
+                    isAtLimit ? null : workers.chooseWorker(row.stage().scorerDigest(), failureByWorkerId.keySet());
+            if (workerId != null) {
+                if (workers.isAvoided(workerId, row.stage().scorerDigest())) {
+                    lastResortIds.add(workerId);
+                }
+                failureByWorkerId.put(workerId, null);
+                retryCounter.increment();
+                sendRequest(workerId);
+            } else if (!hasFailure(ScoreFailure.Cause.OVERDUE)
+                    && (isAtLimit || countRowFailures() >= MIN_FAILURE_COUNT || hasFailedOnEveryWorker())) {
+                failRow();
+                return;
+            }
+            replyTimer.cancel();
+            replyTimer = loop.schedule(replyTimeoutNanos, () -> {
+                replyTimeoutNanos *= 2;
+                if (workerId == null) {
+                    repeatOpenRequests();
+                }
+                tryNextWorker();
+            });
+        }
+
+        /** Asks the workers that may still score the row. The request attaches to an overdue call, and gets its outcome. */
+        private void repeatOpenRequests() {
+            failureByWorkerId.forEach((workerId, failure) -> {
+                if (!hasCause(failure, ScoreFailure.Cause.THREW) && !hasCause(failure, ScoreFailure.Cause.BROKEN)) {
+                    sendRequest(workerId);
+                }
+            });
+        }
+
+        private void sendRequest(String workerId) {
+            ScoreRequest.Builder request = ScoreRequest.newBuilder()
+                    .setId(id)
+                    .setTimeoutNanos(Math.max(0, deadlineNanos - loop.nanoTime()))
+                    .setScorerDigest(row.stage().scorerDigest())
+                    .setFirstScorerIndex(row.stage().firstScorerIndex())
+                    .setScorerCount(row.stage().scorerCount())
+                    .setPayload(row.payload());
+            context.network()
+                    .getPeer(workerId)
+                    .send(Envelope.newBuilder()
+                            .setExecution(ExecutionMessage.newBuilder().setScoreRequest(request))
+                            .build());
+        }
+
+        private void failRow() {
+            cancel();
+            ScoreFailure failure = streamFailures()
+                    .filter(ScoreRecovery::countsAgainstRow)
+                    .findFirst()
+                    .or(() -> streamFailures()
+                            .filter(other -> hasCause(other, ScoreFailure.Cause.BROKEN))
+                            .findFirst())
+                    .orElseThrow();
+            if (countRowFailures() >= MIN_FAILURE_COUNT) {
+                quarantine.addRow(row, failure, timeoutNanos);
+            }
+            failedRowCounter.increment();
+            listener.onFailure(failure, loop.nanoTime());
+        }
+
+        private boolean hasFailedOnEveryWorker() {
+            return !failureByWorkerId.containsValue(null)
+                    && (hasFailure(ScoreFailure.Cause.THREW) || hasFailure(ScoreFailure.Cause.BROKEN));
+        }
+
+        private boolean hasFailure(ScoreFailure.Cause cause) {
+            return streamFailures().anyMatch(failure -> hasCause(failure, cause));
+        }
+
+        private long countRowFailures() {
+            return streamFailures().filter(ScoreRecovery::countsAgainstRow).count();
+        }
+
+        private Stream<ScoreFailure> streamFailures() {
+            return failureByWorkerId.values().stream().filter(Objects::nonNull);
+        }
+
+        @Override
+        public void cancel() {
+            recoveryById.remove(id);
+            replyTimer.cancel();
+            expiryTimer.cancel();
+        }
+    }
+
+    private static boolean countsAgainstRow(ScoreFailure failure) {
+        return hasCause(failure, ScoreFailure.Cause.THREW) || hasCause(failure, ScoreFailure.Cause.OVERDUE);
+    }
+
+    private static boolean hasCause(@Nullable ScoreFailure failure, ScoreFailure.Cause cause) {
+        return failure != null && failure.getCause() == cause;
+    }
+
+    @Override
+    public void onTopology(Topology topology) {
+        workers.setTopology(topology);
+    }
+
+    @Override
+    public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
+        if (envelope.getExecution().hasScoreReply()) {
+            ScoreReply reply = envelope.getExecution().getScoreReply();
+            Recovery recovery = recoveryById.get(reply.getId());
+            if (recovery != null) {
+                recovery.onReply(sender.getId(), reply);
+            }
+        }
+    }
+}

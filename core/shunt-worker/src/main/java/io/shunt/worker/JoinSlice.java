@@ -1,0 +1,86 @@
+package io.shunt.worker;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.shunt.api.RuleMatcher;
+import io.shunt.api.Verdict;
+import io.shunt.protocol.Processor;
+import io.shunt.protocol.ScanFields;
+import io.shunt.protocol.ScanParser;
+import io.shunt.protocol.wire.TaskOutput;
+
+/** A few milliseconds of one task's join. It is the unit of preemption. */
+final class JoinSlice implements Runnable {
+    /** Cheaper rows are timed in blocks, because reading CPU time is a system call. */
+    private static final long MIN_BLOCK_CPU_NANOS = MICROSECONDS.toNanos(30);
+
+    private static final int MAX_BLOCK_ROW_COUNT = 32;
+
+    private final ActiveTask task;
+    private final Processor processor;
+    private final long joinCostNanos;
+    private final long targetCpuNanos;
+    private final ScanParser parser = new ScanParser();
+    private long cpuNanos;
+    private int rowCount;
+
+    JoinSlice(ActiveTask task, Processor processor, long joinCostNanos, long targetCpuNanos) {
+        this.task = task;
+        this.processor = processor;
+        this.joinCostNanos = joinCostNanos;
+        this.targetCpuNanos = targetCpuNanos;
+    }
+
+    @Override
+    public void run() {
+        TaskOutput.Builder output = task.output;
+        long startCpuNanos = processor.getCpuTimeNanos();
+        long rowCpuNanos = task.request.getRowJoinWorkNanos();
+        try {
+            while (task.getUnjoinedRowCount() > 0 && cpuNanos < targetCpuNanos) {
+                int blockRowCount = Math.min(
+                        task.getUnjoinedRowCount(),
+                        Math.clamp(MIN_BLOCK_CPU_NANOS / (rowCpuNanos + 1), 1, MAX_BLOCK_ROW_COUNT));
+                for (int index = 0; index < blockRowCount; index++) {
+                    joinRow(output.getJoinedRowCount() + index);
+                }
+                long blockCpuNanos = processor.getCpuTimeNanos() - startCpuNanos - cpuNanos;
+                rowCpuNanos = blockCpuNanos / blockRowCount;
+                for (int index = 0; index < blockRowCount; index++) {
+                    output.addJoinCpuNanos(rowCpuNanos);
+                }
+                output.setJoinedRowCount(output.getJoinedRowCount() + blockRowCount);
+                cpuNanos += blockCpuNanos;
+                rowCount += blockRowCount;
+            }
+        } catch (RuntimeException e) {
+            output.clear().setRejection(TaskOutput.Rejection.FAILED).setFailureMessage(e.toString());
+        }
+    }
+
+    private void joinRow(int rowIndex) {
+        int[] scores = task.findScores(rowIndex);
+        if (scores == null) {
+            return;
+        }
+        ScanFields scan = parser.locateFields(task.payloads.get(rowIndex));
+        StandInScorer.burnRowCost(processor, joinCostNanos, scan.getCostFactor());
+        RuleMatcher.Match match = requireNonNull(task.matcher).match(scan, scores);
+        if (match.verdict() != Verdict.CLEAR) {
+            task.output.addMatches(TaskOutput.RowMatch.newBuilder()
+                    .setRowIndex(rowIndex)
+                    .setBlocked(match.verdict() == Verdict.BLOCK)
+                    .addAllRuleIds(match.ruleIds()));
+        }
+    }
+
+    long getCpuNanos() {
+        return cpuNanos;
+    }
+
+    /** Returns the CPU time that the slice's rows usually take. */
+    double getWorkNanos() {
+        return (double) rowCount * task.request.getRowJoinWorkNanos();
+    }
+}

@@ -1,0 +1,83 @@
+package io.shunt.baselines;
+
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.query.SchedulingPolicy;
+import io.shunt.query.cost.NodeModel;
+import io.shunt.query.cost.NodeRanking;
+import io.shunt.query.cost.SchedulerConfig;
+import io.shunt.query.cost.Tuning;
+import io.shunt.query.replan.ReplanRule;
+import io.shunt.query.replan.TaskStatus;
+import io.shunt.query.replan.Trigger;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** The policies against which the product is measured. All shed load as it does, and none binds rows late. */
+public final class BaselinePolicies implements SchedulingPolicy.Provider {
+    private static final long UNLIMITED = 1_000_000;
+
+    /** Sends work again that its node has refused or lost, as any RPC client would. */
+    private static final ReplanRule RETRY = (task, _) -> task.getState() == TaskStatus.State.RUNNING
+            ? null
+            : new ReplanRule.Decision.Replace(Trigger.REJECTION, task.getNode() + " did not run the task");
+
+    @Override
+    public Map<String, Function<Tuning, SchedulingPolicy>> getFactoriesByName() {
+        Map<String, Function<Tuning, SchedulingPolicy>> factoryByName = new HashMap<>(Map.of(
+                "static", BaselinePolicies::createStatic,
+                "hedge", BaselinePolicies::createHedge,
+                "greedy", BaselinePolicies::createGreedy,
+                "reroute-only", BaselinePolicies::createRerouteOnly));
+        for (ForcedReplanRule.Checkpoint checkpoint : ForcedReplanRule.Checkpoint.values()) {
+            factoryByName.put("replan-at-" + checkpoint.getLabel(), tuning -> createForced(checkpoint, tuning));
+        }
+        return factoryByName;
+    }
+
+    private static SchedulerConfig createEarlyBindingConfig(Tuning tuning) {
+        tuning.setDefault("window_batches", UNLIMITED);
+        tuning.setDefault("batch_overrun_ms", UNLIMITED);
+        return new SchedulerConfig(tuning);
+    }
+
+    private static SchedulingPolicy createStatic(Tuning tuning) {
+        return new SchedulingPolicy(createEarlyBindingConfig(tuning), NodeRanking.EARLIEST_FINISH, List.of(RETRY));
+    }
+
+    private static SchedulingPolicy createHedge(Tuning tuning) {
+        tuning.setDefault("sample_size", 2);
+        var hedging = new Hedging(
+                tuning.takeNumber("hedge_percentile", 75, 1) / 100, tuning.takeNumber("hedge_budget", 0.4, 0));
+        return new SchedulingPolicy(createEarlyBindingConfig(tuning), hedging, List.of(RETRY, hedging));
+    }
+
+    private static SchedulingPolicy createGreedy(Tuning tuning) {
+        tuning.setDefault("window_batches", UNLIMITED);
+        tuning.setDefault("sample_size", UNLIMITED);
+        tuning.setDefault("duplicate_budget", UNLIMITED);
+        return SchedulingPolicy.createDefault(tuning);
+    }
+
+    private static SchedulingPolicy createRerouteOnly(Tuning tuning) {
+        SchedulingPolicy product = SchedulingPolicy.createDefault(tuning);
+        NodeRanking sameClass =
+                (node, finishNanos, previousNode) -> previousNode != null && isIntake(previousNode) != isIntake(node)
+                        ? Double.POSITIVE_INFINITY
+                        : product.ranking().computeRank(node, finishNanos, previousNode);
+        return new SchedulingPolicy(product.config(), sameClass, product.rules());
+    }
+
+    private static boolean isIntake(NodeModel node) {
+        return node.getMember().getRole() == NodeRole.INTAKE;
+    }
+
+    private static SchedulingPolicy createForced(ForcedReplanRule.Checkpoint checkpoint, Tuning tuning) {
+        SchedulingPolicy product = SchedulingPolicy.createDefault(tuning);
+        List<ReplanRule> rules = new ArrayList<>(product.rules());
+        rules.add(new ForcedReplanRule(checkpoint));
+        return new SchedulingPolicy(product.config(), product.ranking(), rules);
+    }
+}
