@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Announcement;
 import io.shunt.protocol.wire.CatalogMessage;
@@ -21,101 +20,63 @@ import java.util.TreeMap;
 
 /**
  * The second step of a publication, on the leader: announces committed versions to the join workers, and activates a
- * version when enough of them have built its index. A new leader resumes from the replicated state alone.
+ * version as soon as those that have built its index can carry the load. A new leader resumes from the replicated
+ * state alone. See journal/rule-distribution.md.
  */
 final class Activator {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
 
-    /** A worker that has not answered for this long is announced to again, and does not count as healthy. */
-    private static final long ANSWER_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
+    /** While a version awaits activation, a worker is asked for its load this often, and a holder half as often. */
+    private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
 
-    /** While a version awaits activation, a ready worker is asked for its load this often. */
-    private static final long LOAD_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(750);
+    /** A worker that has not answered for this many ticks is ignored. A pause of the leader is one tick. */
+    private static final int MAX_SILENT_TICK_COUNT = 5;
 
-    private static final double READY_SHARE = 0.8;
+    /** If most workers are silent, the cause is more likely the leader's own connections. */
+    private static final int MAX_MAJORITY_SILENT_TICK_COUNT = 100;
 
-    /** The share that suffices after {@link #STRAGGLER_TIMEOUT_NANOS}. */
-    private static final double MIN_READY_SHARE = 0.5;
+    /** The holders of a version need the capacity for the whole load, and this share of the fleet's spare capacity. */
+    private static final double REQUIRED_SPARE_SHARE = 0.25;
 
-    private static final long STRAGGLER_TIMEOUT_NANOS = SECONDS.toNanos(2);
-
-    /** Until the timeout, the ready workers must also be able to take all the work at this utilization. */
-    private static final double MAX_READY_UTILIZATION = 0.65;
-
-    private static final long CAPACITY_TIMEOUT_NANOS = SECONDS.toNanos(8);
-
-    /** Workers that are busier than that already may still lose this share of their capacity. */
+    /** Even a saturated fleet may lose this share of its capacity. */
     private static final double TOLERATED_CAPACITY_LOSS = 0.03;
 
-    /** With fewer ready workers, activation costs misses, so it waits this long, and longer for a large change. */
+    /** A version is activated after this long, and longer for a large change, even if that costs misses. */
     private static final long BASE_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
     private static final long TIMEOUT_PER_RULE_NANOS = MICROSECONDS.toNanos(100);
-
-    /** After the ready share is reached, the other workers get a further quarter of the time so far, within bounds. */
-    private static final long MIN_GRACE_NANOS = MILLISECONDS.toNanos(10);
-
-    private static final long MAX_GRACE_NANOS = MILLISECONDS.toNanos(300);
 
     /** How long after an activation stragglers are still announced to. Later they rely on their subscriptions. */
     private static final long FOLLOW_UP_NANOS = SECONDS.toNanos(1);
 
     private final ReplicaContext replica;
-    private final NavigableMap<Long, PendingVersion> pendingVersions = new TreeMap<>();
+    private final NavigableMap<Long, Long> deadlineNanosByVersion = new TreeMap<>();
     private Map<String, JoinWorker> workerById = new LinkedHashMap<>();
     private List<String> replicaIds = List.of();
     private long announceUntilNanos;
+    private long tickCount;
     private boolean wasFollower;
     private boolean isActivating;
-    private Cancellable tick = () -> {};
+    private boolean isTickScheduled;
 
     private static final class JoinWorker {
         boolean isDraining;
         long readyVersion;
-        long readyNanos;
         double capacityCores;
         double busyCores;
         long announcedVersion;
         long announcedNanos;
-        long silentSinceNanos = Long.MAX_VALUE;
+
+        /** The tick of the oldest unanswered announcement. */
+        long silentSinceTick = Long.MAX_VALUE;
+
+        boolean hasReported;
 
         boolean needsAnnouncement(CatalogState state, long now) {
             long head = state.headVersion();
             return readyVersion < head
-                    ? announcedVersion != head || now - announcedNanos >= ANSWER_TIMEOUT_NANOS
-                    : state.activeVersion() < head
-                            && now - Math.max(readyNanos, announcedNanos) >= LOAD_POLL_INTERVAL_NANOS;
-        }
-
-        boolean isHealthy(long version, long now) {
-            return readyVersion >= version || silentSinceNanos > now - ANSWER_TIMEOUT_NANOS;
-        }
-    }
-
-    private static final class PendingVersion {
-        final long startNanos;
-        long activationNanos;
-
-        PendingVersion(long startNanos, VersionInfo info) {
-            this.startNanos = startNanos;
-            activationNanos = startNanos
-                    + BASE_TIMEOUT_NANOS
-                    + TIMEOUT_PER_RULE_NANOS * (info.getAddedCount() + info.getModifiedCount());
-        }
-    }
-
-    /** Sums over the healthy workers. */
-    private record Capacity(double busyCores, double healthyCores, double readyCores) {
-        boolean isEnough() {
-            return readyCores >= busyCores / MAX_READY_UTILIZATION || isNearlyComplete();
-        }
-
-        boolean isNearlyComplete() {
-            return exceedsShare(1 - TOLERATED_CAPACITY_LOSS);
-        }
-
-        boolean exceedsShare(double share) {
-            return readyCores > share * healthyCores;
+                    ? announcedVersion != head || now - announcedNanos >= POLL_INTERVAL_NANOS
+                    : state.activeVersion() < head && now - announcedNanos >= 2 * POLL_INTERVAL_NANOS;
         }
     }
 
@@ -143,9 +104,9 @@ final class Activator {
             worker.readyVersion = readiness.getNewestVersion();
             worker.capacityCores = readiness.getCapacityCores();
             worker.busyCores = readiness.getBusyCores();
-            worker.silentSinceNanos = Long.MAX_VALUE;
+            worker.silentSinceTick = Long.MAX_VALUE;
+            worker.hasReported = true;
             if (hasAdvanced) {
-                worker.readyNanos = replica.getLoop().nanoTime();
                 update();
             }
         }
@@ -165,30 +126,31 @@ final class Activator {
         }
         wasFollower = !isLeader && replica.isCurrent();
         if (!isLeader || now >= announceUntilNanos) {
-            pendingVersions.clear();
+            deadlineNanosByVersion.clear();
             return;
         }
-        pendingVersions.headMap(state.activeVersion(), true).clear();
+        deadlineNanosByVersion.headMap(state.activeVersion(), true).clear();
         for (StoredVersion stored : state.listVersions(state.activeVersion(), state.headVersion())) {
-            pendingVersions.computeIfAbsent(
-                    stored.getInfo().getVersion(), _ -> new PendingVersion(now, stored.getInfo()));
+            VersionInfo info = stored.getInfo();
+            deadlineNanosByVersion.putIfAbsent(
+                    info.getVersion(),
+                    now
+                            + BASE_TIMEOUT_NANOS
+                            + TIMEOUT_PER_RULE_NANOS * (info.getAddedCount() + info.getModifiedCount()));
         }
         announce(state, now);
-        for (Map.Entry<Long, PendingVersion> entry :
-                pendingVersions.descendingMap().entrySet()) {
-            if (!isActivating && isDue(entry.getKey(), entry.getValue(), now)) {
-                activate(entry.getKey());
+        deadlineNanosByVersion.descendingMap().forEach((version, deadlineNanos) -> {
+            if (!isActivating && (now >= deadlineNanos || canHoldersCarryLoad(version))) {
+                activate(version);
             }
-        }
-        boolean hasStraggler =
-                workerById.values().stream().anyMatch(worker -> worker.readyVersion < state.headVersion());
-        tick.cancel();
-        if (hasStraggler || !pendingVersions.isEmpty()) {
-            long delayNanos = pendingVersions.values().stream()
-                    .mapToLong(pending -> pending.activationNanos - now)
-                    .filter(remainingNanos -> remainingNanos > 0)
-                    .reduce(TICK_NANOS, Math::min);
-            tick = replica.getLoop().schedule(delayNanos, this::update);
+        });
+        if (!isTickScheduled) {
+            isTickScheduled = true;
+            replica.getLoop().schedule(TICK_NANOS, () -> {
+                isTickScheduled = false;
+                tickCount++;
+                update();
+            });
         }
     }
 
@@ -218,7 +180,7 @@ final class Activator {
             }
             worker.announcedVersion = head;
             worker.announcedNanos = now;
-            worker.silentSinceNanos = Math.min(worker.silentSinceNanos, now);
+            worker.silentSinceTick = Math.min(worker.silentSinceTick, tickCount);
             String sourceId = isLarge
                     ? replicaIds.get(replica.getLoop().random().nextInt(replicaIds.size()))
                     : replica.node().nodeId();
@@ -226,47 +188,40 @@ final class Activator {
         });
     }
 
-    private boolean isDue(long version, PendingVersion pending, long now) {
-        int workerCount = 0;
-        int healthyCount = 0;
-        int readyCount = 0;
-        for (JoinWorker worker : workerById.values()) {
-            if (!worker.isDraining) {
-                boolean isReady = worker.readyVersion >= version;
-                workerCount++;
-                healthyCount += worker.isHealthy(version, now) ? 1 : 0;
-                readyCount += isReady ? 1 : 0;
-            }
+    private boolean canHoldersCarryLoad(long version) {
+        List<JoinWorker> workers = workerById.values().stream()
+                .filter(worker -> !worker.isDraining)
+                .toList();
+        List<JoinWorker> responsiveWorkers = listResponsive(workers, version, MAX_SILENT_TICK_COUNT);
+        if (2 * responsiveWorkers.size() < workers.size()) {
+            responsiveWorkers = listResponsive(workers, version, MAX_MAJORITY_SILENT_TICK_COUNT);
         }
-        long elapsedNanos = now - pending.startNanos;
-        Capacity capacity = sumCapacity(version, now);
-        boolean hasReadyShare = readyCount >= READY_SHARE * healthyCount || capacity.exceedsShare(READY_SHARE);
-        // Until the straggler timeout, silence of most workers is more likely a pause of this replica than their
-        // failure.
-        boolean hasEnoughWorkers = elapsedNanos < STRAGGLER_TIMEOUT_NANOS
-                ? hasReadyShare && readyCount >= MIN_READY_SHARE * workerCount
-                : readyCount >= MIN_READY_SHARE * healthyCount && readyCount > 0;
-        if (hasEnoughWorkers && (elapsedNanos >= CAPACITY_TIMEOUT_NANOS || capacity.isEnough())) {
-            long graceNanos = readyCount == healthyCount || capacity.isNearlyComplete()
-                    ? 0
-                    : Math.clamp(elapsedNanos / 4, MIN_GRACE_NANOS, MAX_GRACE_NANOS);
-            pending.activationNanos = Math.min(pending.activationNanos, now + graceNanos);
+        // A worker that this leader has not heard from is assumed to be an average one, and saturated.
+        double meanCores = workers.stream()
+                .filter(worker -> worker.hasReported)
+                .mapToDouble(worker -> worker.capacityCores)
+                .average()
+                .orElse(0);
+        double totalCores = 0;
+        double busyCores = 0;
+        double holderCores = 0;
+        for (JoinWorker worker : responsiveWorkers) {
+            totalCores += worker.hasReported ? worker.capacityCores : meanCores;
+            busyCores += worker.hasReported ? worker.busyCores : meanCores;
+            holderCores += worker.readyVersion >= version ? worker.capacityCores : 0;
         }
-        return now >= pending.activationNanos;
+        double requiredCores = Math.min(
+                busyCores + REQUIRED_SPARE_SHARE * (totalCores - busyCores),
+                (1 - TOLERATED_CAPACITY_LOSS) * totalCores);
+        return holderCores > requiredCores
+                || responsiveWorkers.stream().allMatch(worker -> worker.readyVersion >= version);
     }
 
-    private Capacity sumCapacity(long version, long now) {
-        double busyCores = 0;
-        double healthyCores = 0;
-        double readyCores = 0;
-        for (JoinWorker worker : workerById.values()) {
-            if (!worker.isDraining && worker.isHealthy(version, now)) {
-                busyCores += worker.busyCores;
-                healthyCores += worker.capacityCores;
-                readyCores += worker.readyVersion >= version ? worker.capacityCores : 0;
-            }
-        }
-        return new Capacity(busyCores, healthyCores, readyCores);
+    private List<JoinWorker> listResponsive(List<JoinWorker> workers, long version, int maxSilentTickCount) {
+        return workers.stream()
+                .filter(worker ->
+                        worker.readyVersion >= version || worker.silentSinceTick > tickCount - maxSilentTickCount)
+                .toList();
     }
 
     private void activate(long version) {

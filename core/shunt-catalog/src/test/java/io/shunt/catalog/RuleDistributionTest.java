@@ -56,32 +56,27 @@ class RuleDistributionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 0, 50", "5, 2000, 2400", "6, 10000, 10100", "10, 10000, 10100"})
-    void activationWaitsLongerAsFewerWorkersAreReady(int stragglerCount, long minMillis, long maxMillis) {
+    @CsvSource({
+        "0, 7, 1, true",
+        "0, 8, 1, false",
+        "0, 10, 1, false",
+        "0.3, 5, 1, true",
+        "0.3, 6, 1, false",
+        "0.3, 8, 0.05, true",
+        "0.3, 1, 20, false",
+        "0.7, 2, 1, true",
+        "0.7, 3, 1, false",
+        "1, 1, 0.2, true",
+        "1, 1, 1, false"
+    })
+    void activatesAtOnceIfTheHoldersOfOneCoreEachCanCarryTheLoad(
+            float utilization, int stragglerCount, float stragglerCores, boolean canCarryLoad) {
+        setWorkerLoads(utilization, stragglerCount, stragglerCores);
         cluster.network.drop(withholdFrom(stragglerCount));
 
-        assertThat(cluster.measure(() -> cluster.upsert("first")).toMillis()).isBetween(minMillis, maxMillis);
-    }
-
-    /** Each worker has one core, and the straggler {@code stragglerCores}. */
-    @ParameterizedTest
-    @CsvSource({"0.55, 1, 0, 50", "0.62, 1, 8000, 8400", "0.95, 0.2, 0, 50", "0.3, 20, 8000, 8400"})
-    void activationWaitsForCapacityThatCarriesTheLoadUntilItsTimeout(
-            float utilization, float stragglerCores, long minMillis, long maxMillis) {
-        setWorkerLoads(utilization, 1, stragglerCores);
-        cluster.network.drop(withholdFrom(1));
-
-        assertThat(cluster.measure(() -> cluster.upsert("first")).toMillis()).isBetween(minMillis, maxMillis);
-    }
-
-    /** Three of ten workers lack the version, and have {@code stragglerCores} each. */
-    @ParameterizedTest
-    @CsvSource({"0.05, 0, 9", "0.3, 10, 19", "1, 2000, 2400"})
-    void slowStragglersDelayActivationLess(float stragglerCores, long minMillis, long maxMillis) {
-        setWorkerLoads(0.3f, 3, stragglerCores);
-        cluster.network.drop(withholdFrom(3));
-
-        assertThat(cluster.measure(() -> cluster.upsert("first")).toMillis()).isBetween(minMillis, maxMillis);
+        long expectedMillis = canCarryLoad ? 0 : 10_000;
+        assertThat(cluster.measure(() -> cluster.upsert("first")).toMillis())
+                .isBetween(expectedMillis, expectedMillis + (canCarryLoad ? 9 : 100));
     }
 
     @Test
@@ -89,14 +84,14 @@ class RuleDistributionTest {
         cluster.network.drop((_, receiver, envelope) ->
                 receiver.equals("rule-0") && envelope.getCatalog().hasChunk());
         cluster.change(createRules("rule", 1_000), List.of());
-        setWorkerLoads(0.8f, 1, 1);
+        setWorkerLoads(0.9f, 1, 1);
 
         assertThat(cluster.measure(() -> cluster.upsert("ivory"))).isLessThan(Duration.ofMillis(10));
     }
 
     @Test
     void activatesAsSoonAsEnoughCapacityIsReady() {
-        setWorkerLoads(0.8f, 1, 1);
+        setWorkerLoads(0.9f, 1, 1);
         Cancellable fault = cluster.network.hold(withholdFrom(1));
         CompletableFuture<CatalogResponse> response = cluster.startCall(createUpsert("first"));
         cluster.scheduler.runFor(Duration.ofSeconds(3));
@@ -109,7 +104,7 @@ class RuleDistributionTest {
 
     @Test
     void activatesWhenTheLoadOfTheReadyWorkersFalls() {
-        setWorkerLoads(0.8f, 1, 1);
+        setWorkerLoads(0.9f, 1, 1);
         cluster.network.drop(withholdFrom(1));
         CompletableFuture<CatalogResponse> response = cluster.startCall(createUpsert("first"));
         cluster.scheduler.runFor(Duration.ofSeconds(1));
@@ -117,7 +112,7 @@ class RuleDistributionTest {
 
         setWorkerLoads(0.3f, 1, 1);
 
-        assertThat(cluster.measure(() -> cluster.await(response))).isLessThan(Duration.ofSeconds(1));
+        assertThat(cluster.measure(() -> cluster.await(response))).isLessThan(Duration.ofMillis(350));
     }
 
     @Test
