@@ -8,6 +8,7 @@ import io.shunt.api.Limits;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.CatalogGateway;
 import io.shunt.protocol.Component;
+import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Pin;
@@ -35,8 +36,8 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     /** An idle coordinator pins this often, to learn of topology changes and of its own isolation. */
     private static final long REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
-    /** With exponential backoff, this many retries take over 200 ms. */
-    private static final int CUT_OFF_RETRY_COUNT = 5;
+    /** A refresh that is unanswered after two of these timeouts, of which a pause can cause one, means isolation. */
+    private static final long REFRESH_TIMEOUT_NANOS = MILLISECONDS.toNanos(120);
 
     /** The limit of a request without its rules, which travel as a blob. */
     private static final int MAX_HEADER_BYTES = 64 << 10;
@@ -47,11 +48,14 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     private final Consumer<Topology> onNewTopology;
     private final BlobTransfers blobs;
     private final TokenLease tokenLease;
+    private final PinRelay relay;
     private @Nullable QuorumPinner pinner;
+    private @Nullable RelayedPinner relayedPinner;
     private @Nullable RequestForwarder forwarder;
-    private QuorumPinner.@Nullable Round refreshRound;
     private LongPredicate hasSweepBefore = _ -> true;
-    private boolean hasPinned;
+    private boolean isRefreshing;
+    private boolean reachesCatalog;
+    private Cancellable refreshTimeout = () -> {};
     private boolean hasPinnedSinceRefresh;
 
     public CatalogClient(NodeContext context, Consumer<Topology> onNewTopology) {
@@ -59,6 +63,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         this.onNewTopology = onNewTopology;
         blobs = new BlobTransfers(context.loop());
         tokenLease = new TokenLease(context.loop());
+        relay = new PinRelay(context, onPinned -> requireNonNull(relayedPinner).startRound(onPinned));
     }
 
     public TokenLease getTokenLease() {
@@ -75,7 +80,9 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         if (pinner == null) {
             pinner = new QuorumPinner(context, topology, onNewTopology);
             forwarder = new RequestForwarder(context, pinner, blobs, CatalogMessages.getReplicaIds(topology));
+            relayedPinner = new RelayedPinner(context, pinner);
         }
+        requireNonNull(relayedPinner).onTopology(topology);
     }
 
     @Override
@@ -124,7 +131,8 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
         switch (message.getKindCase()) {
-            case PIN_REPLY -> requireNonNull(pinner).onReply(sender, message.getPinReply());
+            case PIN_REQUEST -> relay.onRequest(sender, message.getPinRequest());
+            case PIN_REPLY -> requireNonNull(relayedPinner).onReply(sender, message.getPinReply());
             case HANDOVER_NOTICE -> onHandoverNotice(sender, message.getHandoverNotice());
             case FORWARDED_REPLY -> requireNonNull(forwarder).onReply(sender, message.getForwardedReply());
             default -> blobs.onMessage(sender, message);
@@ -134,11 +142,12 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     @Override
     public void onDisconnect(Peer peer) {
         requireNonNull(pinner).onDisconnect(peer);
+        relay.onDisconnect(peer);
     }
 
     @Override
     public @Nullable String getUnreadyReason() {
-        if (hasPinned && (refreshRound == null || refreshRound.getRetryCount() < CUT_OFF_RETRY_COUNT)) {
+        if (reachesCatalog) {
             return null;
         }
         return pinner != null && pinner.hasSeenOtherCatalog()
@@ -166,20 +175,26 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     }
 
     private void refresh() {
-        if (refreshRound == null && !hasPinnedSinceRefresh) {
+        if (!isRefreshing && !hasPinnedSinceRefresh) {
             requireNonNull(pinner).setHandoverNanos(0);
-            refreshRound = startRound(_ -> {
-                refreshRound = null;
-                hasPinned = true;
+            isRefreshing = true;
+            EventLoop loop = context.loop();
+            refreshTimeout = loop.schedule(
+                    REFRESH_TIMEOUT_NANOS,
+                    () -> refreshTimeout = loop.schedule(REFRESH_TIMEOUT_NANOS, () -> reachesCatalog = false));
+            startRound(_ -> {
+                refreshTimeout.cancel();
+                isRefreshing = false;
+                reachesCatalog = true;
             });
         }
         hasPinnedSinceRefresh = false;
         context.loop().schedule(REFRESH_INTERVAL_NANOS, this::refresh);
     }
 
-    private QuorumPinner.Round startRound(Consumer<Pin> onPinned) {
+    private Cancellable startRound(Consumer<Pin> onPinned) {
         long startNanos = context.loop().nanoTime();
-        return requireNonNull(pinner).startRound(pin -> {
+        return relay.startRound(pin -> {
             tokenLease.renew(pin.topology(), startNanos);
             onPinned.accept(pin);
         });

@@ -44,6 +44,13 @@ final class Positions {
         return merged;
     }
 
+    static Pin merge(Pin pin, Pin other) {
+        Pin merged = other.ruleVersion() > pin.ruleVersion() ? withTopology(other, pin.topology()) : pin;
+        return other.topology().getEpoch() > pin.topology().getEpoch()
+                ? withTopology(merged, other.topology())
+                : merged;
+    }
+
     static Pin withTopology(Pin pin, Topology topology) {
         return new Pin(pin.ruleVersion(), pin.contentHash(), topology);
     }
@@ -56,9 +63,5 @@ final class Positions {
 
     static boolean covers(long version, long epoch, Pin pin) {
         return version >= pin.ruleVersion() && epoch >= pin.topology().getEpoch();
-    }
-
-    static boolean covers(Pin pin, Pin other) {
-        return covers(pin.ruleVersion(), pin.topology().getEpoch(), other);
     }
 }

@@ -29,14 +29,9 @@ import org.jspecify.annotations.Nullable;
  * A replica that reports less is told the maximum, which is safe because it is committed. See models/pin.pml.
  */
 final class QuorumPinner {
-    private static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(8);
-    private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
     private static final long HANDOVER_BROADCAST_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
     /** In a larger fleet each coordinator broadcasts less often, because a replica hears the others too. */
     private static final int MAX_BROADCASTING_COORDINATOR_COUNT = 32;
-
-    private static final int HEDGE_DELAY_IN_ROUND_TRIPS = 3;
-    private static final int SMOOTHING_DIVISOR = 16;
 
     private final NodeContext context;
     private final EventLoop loop;
@@ -49,8 +44,8 @@ final class QuorumPinner {
     private final List<Replica> replicas = new ArrayList<>();
 
     private final Deque<Round> rounds = new ArrayDeque<>();
+    private final HedgeDelay hedgeDelay = new HedgeDelay();
     private long sequence;
-    private long smoothedRoundTripNanos;
 
     /** The maximum that any replica reported. */
     private Pin highest;
@@ -78,7 +73,7 @@ final class QuorumPinner {
         }
     }
 
-    final class Round implements Cancellable {
+    private final class Round implements Cancellable {
         private final long roundSequence = ++sequence;
         private final long startNanos = loop.nanoTime();
         private final Consumer<Pin> onPinned;
@@ -90,10 +85,6 @@ final class QuorumPinner {
 
         private Round(Consumer<Pin> onPinned) {
             this.onPinned = onPinned;
-        }
-
-        int getRetryCount() {
-            return retryCount;
         }
 
         @Override
@@ -129,7 +120,7 @@ final class QuorumPinner {
         handoverNanos = durationNanos;
     }
 
-    Round startRound(Consumer<Pin> onPinned) {
+    Cancellable startRound(Consumer<Pin> onPinned) {
         return startRound(majority, onPinned);
     }
 
@@ -152,12 +143,12 @@ final class QuorumPinner {
                             * Math.ceilDiv(coordinatorCount, MAX_BROADCASTING_COORDINATOR_COUNT);
         }
         replicas.stream().limit(asksAll ? replicas.size() : minReplicaCount).forEach(this::ask);
-        scheduleRetry(round, getHedgeDelayNanos());
+        scheduleRetry(round, hedgeDelay.getDelayNanos());
         return round;
     }
 
     /** Establishes {@code position} on a majority. It asks every replica, so that each learns that a handover has ended. */
-    Round startWriteBack(CatalogPosition position, Consumer<Pin> onPinned) {
+    Cancellable startWriteBack(CatalogPosition position, Consumer<Pin> onPinned) {
         raise(position);
         return startRound(replicas.size(), onPinned);
     }
@@ -169,6 +160,20 @@ final class QuorumPinner {
         if (highest.topology().getEpoch() > previousEpoch) {
             updateAddresses();
         }
+    }
+
+    Pin getStablePin() {
+        return stable;
+    }
+
+    /** Takes over what another coordinator has pinned. Returns false if that is a position of another catalog. */
+    boolean adoptPinned(CatalogPosition position) {
+        hasSeenOtherCatalog = !Positions.isSameCatalog(highest.topology(), position);
+        if (!hasSeenOtherCatalog) {
+            raise(position);
+            raiseStable(Positions.merge(stable, position));
+        }
+        return !hasSeenOtherCatalog;
     }
 
     boolean hasSeenOtherCatalog() {
@@ -220,14 +225,7 @@ final class QuorumPinner {
                 round != null && round.target != null && hasMajority(round);
                 round = rounds.peek()) {
             round.cancel();
-            if (!Positions.covers(stable, round.target)) {
-                boolean isNewTopology =
-                        round.target.topology().getEpoch() > stable.topology().getEpoch();
-                stable = round.target;
-                if (isNewTopology) {
-                    onNewTopology.accept(stable.topology());
-                }
-            }
+            raiseStable(round.target);
             boolean hasSuccessor = successor != null && successor.ruleVersion() > stable.ruleVersion();
             round.onPinned.accept(
                     hasSuccessor
@@ -236,9 +234,16 @@ final class QuorumPinner {
         }
     }
 
+    private void raiseStable(Pin pin) {
+        Pin previous = stable;
+        stable = Positions.merge(previous, pin);
+        if (stable.topology().getEpoch() > previous.topology().getEpoch()) {
+            onNewTopology.accept(stable.topology());
+        }
+    }
+
     private void setTarget(Round round) {
-        long sampleNanos = Math.min(loop.nanoTime() - round.startNanos, getHedgeDelayNanos());
-        smoothedRoundTripNanos += (sampleNanos - smoothedRoundTripNanos) / SMOOTHING_DIVISOR;
+        hedgeDelay.recordLatency(loop.nanoTime() - round.startNanos);
         if (round.retryCount > 0) {
             replicas.sort(Comparator.comparing(replica -> !round.isSatisfiedBy(replica)));
         }
@@ -264,20 +269,17 @@ final class QuorumPinner {
             }
             for (Replica replica : replicas) {
                 // A replica that is only slow would get slower with each repeated request.
-                long waitNanos = replica.answeredSequence < replica.askedSequence ? MAX_RETRY_DELAY_NANOS : delayNanos;
+                long waitNanos = replica.answeredSequence < replica.askedSequence
+                        ? HedgeDelay.MAX_RETRY_DELAY_NANOS
+                        : delayNanos;
                 boolean wasJustAsked = replica.askedSequence >= round.roundSequence
                         && loop.nanoTime() - replica.askedNanos < waitNanos;
                 if (!round.isSatisfiedBy(replica) && !wasJustAsked) {
                     ask(replica);
                 }
             }
-            scheduleRetry(round, Math.min(2 * delayNanos, MAX_RETRY_DELAY_NANOS));
+            scheduleRetry(round, Math.min(2 * delayNanos, HedgeDelay.MAX_RETRY_DELAY_NANOS));
         });
-    }
-
-    private long getHedgeDelayNanos() {
-        return Math.clamp(
-                HEDGE_DELAY_IN_ROUND_TRIPS * smoothedRoundTripNanos, MIN_HEDGE_DELAY_NANOS, MAX_RETRY_DELAY_NANOS / 2);
     }
 
     /** The newest sequence number lets the reply serve every round so far. */

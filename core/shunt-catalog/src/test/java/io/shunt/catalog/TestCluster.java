@@ -47,7 +47,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Catalog replicas, two coordinators, four intake nodes and rule workers on a virtual clock. */
+/** Catalog replicas, coordinators, four intake nodes and rule workers on a virtual clock. */
 final class TestCluster {
     static final Duration TIMEOUT = Duration.ofSeconds(30);
     static final TokenGrant ADMIN = createGrant("admin", TokenRole.ANALYST, TokenRole.OPERATOR);
@@ -75,10 +75,14 @@ final class TestCluster {
     }
 
     TestCluster(int replicaCount, int workerCount, long seed) {
+        this(replicaCount, workerCount, 2, seed);
+    }
+
+    TestCluster(int replicaCount, int workerCount, int coordinatorCount, long seed) {
         scheduler = new VirtualScheduler(seed);
         network = new SimulatedNetwork(scheduler);
         addMembers("catalog", NodeRole.CATALOG, replicaCount);
-        addMembers("coordinator", NodeRole.COORDINATOR, 2);
+        addMembers("coordinator", NodeRole.COORDINATOR, coordinatorCount);
         addMembers("rule", NodeRole.RULE, workerCount);
         addMembers("intake", NodeRole.INTAKE, 4);
         clusterFile.addAllGroups(ReplicaPlacement.createGroups(clusterFile.getMembersList()));
