@@ -46,6 +46,10 @@ record CatalogState(
             versionByRequestKey.put(version.getRequestKey(), version);
         }
 
+        synchronized int size() {
+            return versionByNumber.size();
+        }
+
         synchronized @Nullable StoredVersion get(long version) {
             return versionByNumber.get(version);
         }

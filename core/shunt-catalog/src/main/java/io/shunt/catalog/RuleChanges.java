@@ -22,6 +22,9 @@ import java.util.Set;
 
 /** Checks a rule change against the newest version, and reduces it to the rules that differ. */
 final class RuleChanges {
+    /** Half of what the default heap holds. Replicas that exhaust it could not even serve a backup. */
+    static final int MAX_VERSION_COUNT = 1_000_000;
+
     private static final int MAX_COMMENT_LENGTH = 2_000;
     private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 256;
 
@@ -62,6 +65,12 @@ final class RuleChanges {
         checkLength("idempotency_key", options.getIdempotencyKey(), MAX_IDEMPOTENCY_KEY_LENGTH);
         if (state.restoring()) {
             throw new ShuntException(ErrorCode.CATALOG_UNAVAILABLE, "a restore is incomplete; run it again first");
+        }
+        if (state.history().size() >= MAX_VERSION_COUNT) {
+            throw new ShuntException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the catalog has the limit of %d versions; export the rules and start a new history"
+                            .formatted(MAX_VERSION_COUNT));
         }
         RuleDelta requested = CatalogCodec.parse(RuleDelta.parser(), request.getPayload());
         checkRuleCount(requested.getUpsertsCount());

@@ -6,6 +6,7 @@ import static io.shunt.catalog.TestCluster.createRules;
 import static io.shunt.catalog.TestCluster.createUpsert;
 import static io.shunt.catalog.TestCluster.editOptions;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.Action;
@@ -19,10 +20,12 @@ import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.RuleCodec;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
+import io.shunt.protocol.wire.ForwardedRequest;
 import io.shunt.protocol.wire.GetHistory;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.RuleRecord;
+import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.TokenRole;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.testkit.VirtualScheduler;
@@ -41,6 +44,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RuleChangeTest {
     private final TestCluster cluster = new TestCluster(3, 1);
+
+    @Test
+    void refusesAChangePastTheLimitOfVersions() {
+        CatalogState state = CatalogState.createEmpty();
+        for (int version = 1; version <= RuleChanges.MAX_VERSION_COUNT; version++) {
+            state.history()
+                    .append(StoredVersion.newBuilder()
+                            .setInfo(VersionInfo.newBuilder().setVersion(version))
+                            .build());
+        }
+        CatalogRequest change = createUpsert("ivory");
+        Request request =
+                new Request(ForwardedRequest.newBuilder().setRequest(change).build(), change.getPayload());
+
+        assertThatThrownBy(() -> RuleChanges.createCommand(state, new RuleTable(), request, 0))
+                .hasMessageContaining("limit of 1000000 versions");
+    }
 
     @Test
     void keepsEveryVersionReadableInOrderOfId() {
