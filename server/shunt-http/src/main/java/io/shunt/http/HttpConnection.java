@@ -32,6 +32,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final ServerContext server;
     private final Queue<ReceivedMessage> inbox = new ArrayDeque<>(4);
     private @Nullable Future<?> timer;
+    private long timerDueNanos;
+    private long timeoutDueNanos;
+    private @Nullable Runnable timeoutAction;
     private @Nullable ActiveRequest request;
 
     HttpConnection(Channel channel, ServerContext server) {
@@ -52,7 +55,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        cancelTimer();
+        unscheduleTimer();
         inbox.forEach(received -> ReferenceCountUtil.release(received.message()));
         inbox.clear();
         if (request != null) {
@@ -70,10 +73,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         var _ = channel.close();
     }
 
-    /** Replaces the connection's only timer. */
+    /** Replaces the connection's only timeout. A later one keeps the scheduled timer, because each request sets several. */
     void setTimer(Duration timeout, Runnable onTimeout) {
-        cancelTimer();
-        timer = channel.eventLoop().schedule(onTimeout, timeout.toNanos(), NANOSECONDS);
+        timeoutAction = onTimeout;
+        timeoutDueNanos = System.nanoTime() + timeout.toNanos();
+        if (timer == null || timeoutDueNanos - timerDueNanos < 0) {
+            scheduleTimer();
+        }
     }
 
     /** Replaces the timer with one that closes the connection. */
@@ -84,6 +90,27 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     void cancelTimer() {
+        timeoutAction = null;
+    }
+
+    private void scheduleTimer() {
+        unscheduleTimer();
+        timerDueNanos = timeoutDueNanos;
+        timer = channel.eventLoop().schedule(this::onTimer, timerDueNanos - System.nanoTime(), NANOSECONDS);
+    }
+
+    private void onTimer() {
+        timer = null;
+        Runnable action = timeoutAction;
+        if (action != null && System.nanoTime() - timeoutDueNanos < 0) {
+            scheduleTimer();
+        } else if (action != null) {
+            timeoutAction = null;
+            action.run();
+        }
+    }
+
+    private void unscheduleTimer() {
         if (timer != null) {
             timer.cancel(false);
             timer = null;

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class HttpServer implements AutoCloseable {
     private static final int IO_THREAD_COUNT = 2;
     private static final int BULK_THREAD_COUNT = 2;
+    private static final int MAX_ACCEPTS_PER_POLL = 1_024;
     private static final int MAX_CHUNK_BYTES = 64 << 10;
     private static final long CLOSE_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
@@ -65,6 +67,11 @@ public final class HttpServer implements AutoCloseable {
                 .group(ioThreads)
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                // An overloaded I/O thread polls rarely. With 16 accepts a poll, new connections would wait for
+                // seconds.
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {

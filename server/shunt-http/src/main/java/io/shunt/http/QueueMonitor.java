@@ -17,8 +17,8 @@ final class QueueMonitor {
 
     private static final long OVERLOAD_THRESHOLD_NANOS = MILLISECONDS.toNanos(50);
 
-    /** The time without a probe in the queue offsets a wait at this ratio. */
-    private static final int IDLE_DIVISOR = 4;
+    /** An I/O thread writes replies between two probes, so a gap of up to this many waits does not mean that it was idle. */
+    private static final int MAX_GAP_TO_WAIT_RATIO = 4;
 
     private final Executor executor;
     private final LongSupplier clock;
@@ -27,6 +27,7 @@ final class QueueMonitor {
     /** When the last probe was queued, or when it ran. */
     private long lastEventNanos;
 
+    private long lastWaitNanos;
     private long accumulatedWaitNanos;
 
     QueueMonitor(Executor executor, LongSupplier clock) {
@@ -35,26 +36,30 @@ final class QueueMonitor {
         lastEventNanos = clock.getAsLong() - MIN_PROBE_INTERVAL_NANOS;
     }
 
-    /** Returns a lower bound on the present wait in the queue, or 0 unless waits have been long for some time. */
+    /** Returns the present wait in the queue, or 0 unless waits have been long for some time. */
     synchronized long measureStandingDelayNanos() {
         long nowNanos = clock.getAsLong();
         long elapsedNanos = nowNanos - lastEventNanos;
-        if (isProbeQueued) {
-            return accumulatedWaitNanos > OVERLOAD_THRESHOLD_NANOS ? elapsedNanos : 0;
-        }
-        if (elapsedNanos >= MIN_PROBE_INTERVAL_NANOS) {
-            accumulatedWaitNanos =
-                    Math.clamp(accumulatedWaitNanos - elapsedNanos / IDLE_DIVISOR, 0, 2 * OVERLOAD_THRESHOLD_NANOS);
+        if (!isProbeQueued && elapsedNanos >= MIN_PROBE_INTERVAL_NANOS - lastWaitNanos) {
+            long idleNanos = elapsedNanos - MAX_GAP_TO_WAIT_RATIO * lastWaitNanos;
+            if (idleNanos > 0) {
+                lastWaitNanos = 0;
+                accumulatedWaitNanos = Math.max(0, accumulatedWaitNanos - idleNanos / MAX_GAP_TO_WAIT_RATIO);
+            }
             isProbeQueued = true;
             lastEventNanos = nowNanos;
             executor.execute(this::finishProbe);
         }
-        return 0;
+        return accumulatedWaitNanos > OVERLOAD_THRESHOLD_NANOS
+                ? Math.max(lastWaitNanos, isProbeQueued ? nowNanos - lastEventNanos : 0)
+                : 0;
     }
 
     private synchronized void finishProbe() {
         long nowNanos = clock.getAsLong();
-        accumulatedWaitNanos += Math.min(nowNanos - lastEventNanos, MAX_COUNTED_WAIT_NANOS);
+        lastWaitNanos = nowNanos - lastEventNanos;
+        accumulatedWaitNanos = Math.min(
+                accumulatedWaitNanos + Math.min(lastWaitNanos, MAX_COUNTED_WAIT_NANOS), 2 * OVERLOAD_THRESHOLD_NANOS);
         isProbeQueued = false;
         lastEventNanos = nowNanos;
     }

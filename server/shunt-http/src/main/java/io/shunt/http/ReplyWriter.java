@@ -3,9 +3,12 @@ package io.shunt.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponse;
@@ -53,11 +56,13 @@ final class ReplyWriter {
         HttpUtil.setKeepAlive(head.headers(), requestVersion, keepAlive);
         if (hasMoreParts) {
             HttpUtil.setTransferEncodingChunked(head, supportsChunks);
+            var _ = channel.write(head);
+            writeChunk();
         } else {
             HttpUtil.setContentLength(head, buffer.size());
+            writeMessage(new DefaultFullHttpResponse(
+                    head.protocolVersion(), head.status(), takeContent(), head.headers(), EmptyHttpHeaders.INSTANCE));
         }
-        var _ = channel.write(head);
-        writeChunk();
         return keepAlive;
     }
 
@@ -67,20 +72,26 @@ final class ReplyWriter {
         }
     }
 
-    private void writeChunk() {
-        onProgress.run();
+    private ByteBuf takeContent() {
         ByteBuf content = Unpooled.wrappedBuffer(buffer.toByteArray());
         buffer.reset();
-        var _ = channel.writeAndFlush(
-                        hasMoreParts ? new DefaultHttpContent(content) : new DefaultLastHttpContent(content))
-                .addListener(write -> {
-                    if (!write.isSuccess()) {
-                        var _ = channel.close();
-                    } else {
-                        // A task, so that a fast reader neither deepens the stack nor monopolizes the thread.
-                        channel.eventLoop().execute(hasMoreParts ? this::writeNextChunk : onFinished);
-                    }
-                });
+        return content;
+    }
+
+    private void writeChunk() {
+        writeMessage(hasMoreParts ? new DefaultHttpContent(takeContent()) : new DefaultLastHttpContent(takeContent()));
+    }
+
+    private void writeMessage(HttpContent message) {
+        onProgress.run();
+        var _ = channel.writeAndFlush(message).addListener(write -> {
+            if (!write.isSuccess()) {
+                var _ = channel.close();
+            } else {
+                // A task, so that a fast reader neither deepens the stack nor monopolizes the thread.
+                channel.eventLoop().execute(hasMoreParts ? this::writeNextChunk : onFinished);
+            }
+        });
     }
 
     private void writeNextChunk() {

@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.regex.Pattern;
 import org.apache.poi.ss.usermodel.DataFormatter;
 import org.apache.poi.ss.usermodel.DateUtil;
+import org.apache.poi.ss.usermodel.ExcelNumberFormat;
 import org.apache.poi.ss.util.CellRangeAddress;
 import org.jspecify.annotations.Nullable;
 
@@ -130,14 +131,15 @@ final class RuleWorkbook {
         if (!Double.isFinite(cell.value())) {
             throw ShuntException.invalidArgument("has the number " + cell.value());
         }
-        if (cell.formatIndex() == 0 && cell.value() == (long) cell.value()) {
+        ExcelNumberFormat format = cell.format();
+        if (format.getIdx() == 0 && cell.value() == (long) cell.value()) {
             return Long.toString((long) cell.value());
         }
-        String displayed = formatter.formatRawCellContents(cell.value(), cell.formatIndex(), cell.format());
+        String displayed = formatter.formatRawCellContents(cell.value(), format.getIdx(), format.getFormat());
         if (field == RuleField.NOTE) {
             return displayed;
         }
-        if (DateUtil.isADateFormat(cell.formatIndex(), cell.format())) {
+        if (DateUtil.isADateFormat(format.getIdx(), format.getFormat())) {
             throw ShuntException.invalidArgument(describeDate(displayed));
         }
         String stored = new BigDecimal(cell.value(), DISPLAY_PRECISION)

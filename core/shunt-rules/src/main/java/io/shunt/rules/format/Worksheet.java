@@ -2,6 +2,7 @@ package io.shunt.rules.format;
 
 import java.util.List;
 import java.util.NavigableMap;
+import org.apache.poi.ss.usermodel.ExcelNumberFormat;
 import org.apache.poi.ss.util.CellRangeAddress;
 
 /**
@@ -17,7 +18,7 @@ record Worksheet(
     record TextCell(String text) implements Cell {}
 
     /** Dates and percentages are numbers too; only {@code format} tells them apart. */
-    record NumberCell(double value, int formatIndex, String format) implements Cell {}
+    record NumberCell(double value, ExcelNumberFormat format) implements Cell {}
 
     /** A cell whose value is unknown. {@code problem} completes a sentence that starts with the cell's address. */
     record InvalidCell(String problem) implements Cell {}

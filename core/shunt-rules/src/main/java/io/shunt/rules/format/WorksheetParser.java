@@ -14,8 +14,10 @@ import io.shunt.rules.format.Worksheet.TextCell;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,6 +30,7 @@ import org.apache.poi.openxml4j.opc.OPCPackage;
 import org.apache.poi.openxml4j.util.ZipFileZipEntrySource;
 import org.apache.poi.ss.SpreadsheetVersion;
 import org.apache.poi.ss.usermodel.CellStyle;
+import org.apache.poi.ss.usermodel.ExcelNumberFormat;
 import org.apache.poi.ss.util.CellAddress;
 import org.apache.poi.ss.util.CellRangeAddress;
 import org.apache.poi.util.XMLHelper;
@@ -51,6 +54,7 @@ final class WorksheetParser {
     private final SharedStrings sharedStrings;
     private final @Nullable Styles styles;
     private final Set<String> hiddenSheetNames = new HashSet<>();
+    private final Map<Integer, ExcelNumberFormat> formatByStyleIndex = new HashMap<>();
     private boolean hasOutdatedResults;
 
     private WorksheetParser(SharedStrings sharedStrings, @Nullable Styles styles) {
@@ -169,21 +173,24 @@ final class WorksheetParser {
             // This decodes escapes such as _x000D_.
             case "str", "inlineStr" -> new TextCell(new XSSFRichTextString(value).getString());
             case "b" -> new TextCell(value.equals("0") ? "FALSE" : "TRUE");
-            case "n" -> createNumberCell(Double.parseDouble(value), styleIndex);
+            case "n" ->
+                new NumberCell(
+                        Double.parseDouble(value),
+                        formatByStyleIndex.computeIfAbsent(styleIndex, this::readNumberFormat));
             case "d" -> new InvalidCell(RuleWorkbook.describeDate(value));
             default -> new InvalidCell("has the error " + RuleField.quote(value));
         };
     }
 
-    private Cell createNumberCell(double value, int styleIndex) {
+    private ExcelNumberFormat readNumberFormat(int styleIndex) {
         CellStyle style = styles == null ? null : styles.getStyleAt(styleIndex);
         if (style == null) {
-            return new NumberCell(value, 0, "General");
+            return new ExcelNumberFormat(0, "General");
         }
         // The built-in formats that POI lacks are East Asian dates and times.
         String format = style.getDataFormatString();
         boolean isUnknown = format == null || format.startsWith("reserved-");
-        return new NumberCell(value, style.getDataFormat(), isUnknown ? "yyyy-mm-dd" : format);
+        return new ExcelNumberFormat(style.getDataFormat(), isUnknown ? "yyyy-mm-dd" : format);
     }
 
     private static XMLStreamReader openXml(InputStream input) throws XMLStreamException {
