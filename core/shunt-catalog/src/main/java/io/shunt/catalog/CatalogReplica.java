@@ -161,6 +161,15 @@ public final class CatalogReplica implements Component {
                         log.getUnreadyReason(), replica.recovery().describeProgress());
     }
 
+    /** Runs {@code onIdle} when the node can stop without an election. */
+    public void drain(Runnable onIdle) {
+        if (replica.isLeader()) {
+            log.transferLeadership(onIdle);
+        } else {
+            onIdle.run();
+        }
+    }
+
     private void answerPin(Peer coordinator, PinRequest request) {
         if (!isCurrent) {
             return;

@@ -33,8 +33,10 @@ public interface ReplicatedLog extends Component {
         return false;
     }
 
-    /** Asks the log to elect another leader, because this one is slow. The log may ignore the request. */
-    default void stepDown() {}
+    /** Tries to hand the leadership to another replica, and then runs {@code onFinished} on the loop. */
+    default void transferLeadership(Runnable onFinished) {
+        onFinished.run();
+    }
 
     /** The deterministic state of a replica. The log calls it from any one thread at a time. */
     interface StateMachine {

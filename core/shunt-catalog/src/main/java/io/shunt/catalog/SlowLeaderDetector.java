@@ -4,12 +4,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes a leader step down when its event loop stalls repeatedly. Such a leader still sends enough heartbeats to prevent
  * an election, but takes over a second for each change. See journal/rule-distribution.md.
  */
 final class SlowLeaderDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(SlowLeaderDetector.class);
     private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
 
     /** A tick that is this late counts as a stall. A CPU quota with a period of 10 ms delays it by less. */
@@ -66,7 +69,8 @@ final class SlowLeaderDetector {
             if (stallCount >= MAX_STALL_COUNT && now - leaderSinceNanos >= backoffNanos) {
                 leaderSinceNanos = now;
                 backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
-                replica.log().stepDown();
+                LOG.warn("stepping down as catalog leader, because this replica is slow");
+                replica.log().transferLeadership(() -> {});
             }
         }
         scheduleTick();

@@ -99,8 +99,9 @@ final class ScriptedLog implements ReplicatedLog {
     }
 
     @Override
-    public void stepDown() {
+    public void transferLeadership(Runnable onFinished) {
         stepDownCount++;
+        onFinished.run();
     }
 
     @Override

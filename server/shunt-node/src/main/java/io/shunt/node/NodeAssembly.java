@@ -74,8 +74,8 @@ public final class NodeAssembly implements Component {
     }
 
     private void assembleCatalog() throws IOException {
-        add(new CatalogReplica(
-                context, resources.openLog(context), resources.createExecutor("catalog"), this::onTopology));
+        drainAction = add(new CatalogReplica(
+                context, resources.openLog(context), resources.createExecutor("catalog"), this::onTopology))::drain;
         add(new StatusReporter(context, this::getUnreadyReason));
     }
 

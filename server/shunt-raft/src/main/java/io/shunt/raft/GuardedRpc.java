@@ -13,6 +13,7 @@ import io.shunt.protocol.wire.RaftMessage;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -52,6 +53,9 @@ import org.jspecify.annotations.Nullable;
 final class GuardedRpc implements ServerFactory, RaftServerRpc {
     private static final long FLUSH_POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(250);
 
+    /** Several heartbeat intervals. */
+    private static final long MAX_SUCCESSOR_SILENCE_MILLIS = 500;
+
     private final RaftChannel channel;
     private final RejoinGuard guard;
     private final RatisDirectory directory;
@@ -59,7 +63,6 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
     private final QuorumGate commitGate;
     private final Map<String, FollowerInfo> followerById = new ConcurrentHashMap<>();
     private volatile @Nullable RaftLog leaderLog;
-    private volatile boolean isCandidacySuspended;
 
     /** Ratis instantiates it by name, and passes it the parameters that hold the RPC layer. */
     static final class Type implements RpcType {
@@ -87,8 +90,14 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
         this.commitGate = commitGate;
     }
 
-    void setCandidacySuspended(boolean isSuspended) {
-        isCandidacySuspended = isSuspended;
+    /** Returns the follower with the longest log among those that answer this leader. */
+    @Nullable
+    RaftPeerId findSuccessor() {
+        return followerById.values().stream()
+                .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() < MAX_SUCCESSOR_SILENCE_MILLIS)
+                .max(Comparator.comparingLong(FollowerInfo::getMatchIndex))
+                .map(FollowerInfo::getId)
+                .orElse(null);
     }
 
     void serve(RaftServer server, Peer caller, RaftMessage message) {
@@ -110,6 +119,13 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
                     InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(bytes.toByteArray());
                     return serveSnapshot(server, request);
                 });
+            case START_ELECTION ->
+                channel.serve(
+                        caller,
+                        callId,
+                        message.getStartElection(),
+                        bytes -> encode(server.startLeaderElection(
+                                StartLeaderElectionRequestProto.parseFrom(bytes.toByteArray()))));
             default -> {}
         }
     }
@@ -159,7 +175,7 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        if (isCandidacySuspended || !guard.acceptsCandidate(request)) {
+        if (!guard.acceptsCandidate(request)) {
             return rejectCandidate(request);
         }
         directory.syncLog();
@@ -222,7 +238,8 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
-        throw new IOException("the catalog does not transfer leadership");
+        return StartLeaderElectionReplyProto.parseFrom(
+                call(request.getServerRequest(), RaftMessage.Builder::setStartElection, request));
     }
 
     private byte[] call(

@@ -108,8 +108,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     @Override
-    public void stepDown() {
-        requireNonNull(session).stepDown();
+    public void transferLeadership(Runnable onFinished) {
+        requireNonNull(session).transferLeadership(onFinished);
     }
 
     @Override

@@ -18,6 +18,7 @@ import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** A configured Ratis server with one group, whose members are fixed and are identified by node id. Thread-safe. */
 final class RatisServer implements AutoCloseable {
     private static final long SNAPSHOT_TIMEOUT_MILLIS = 60_000;
-    private static final long STEP_DOWN_TIMEOUT_MILLIS = 3_000;
+    private static final long TRANSFER_TIMEOUT_MILLIS = 1_000;
 
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -174,15 +175,18 @@ final class RatisServer implements AutoCloseable {
         }
     }
 
-    /** Starts the transition to follower, and does not wait for it. */
-    void stepDown() throws IOException {
-        var _ = server.transferLeadershipAsync(new TransferLeadershipRequest(
+    /** Blocks until {@code successorId} leads, and throws if it does not in time. */
+    void transferLeadership(RaftPeerId successorId) throws IOException {
+        RaftClientReply reply = server.transferLeadership(new TransferLeadershipRequest(
                 clientId,
                 server.getId(),
                 GROUP_ID,
                 lastCallId.incrementAndGet(),
-                /* newLeader= */ null,
-                STEP_DOWN_TIMEOUT_MILLIS));
+                successorId,
+                TRANSFER_TIMEOUT_MILLIS));
+        if (!reply.isSuccess()) {
+            throw new IOException(reply.getException());
+        }
     }
 
     void takeSnapshot() throws IOException {

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,9 +36,6 @@ final class RatisSession {
     private static final long WITNESS_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
     private static final long CHECK_TIMEOUT_NANOS = SECONDS.toNanos(5);
-
-    /** After it steps down, a replica requests no votes for over twice the election timeout of the others. */
-    private static final long CANDIDACY_SUSPENSION_NANOS = MILLISECONDS.toNanos(1_500);
 
     private final Environment environment;
     private final EventLoop loop;
@@ -141,19 +139,21 @@ final class RatisSession {
                 .whenComplete((position, _) -> loop.execute(() -> onFinished.accept(position)));
     }
 
-    void stepDown() {
+    void transferLeadership(Runnable onFinished) {
         RatisServer running = getRunningServer();
-        if (running == null || channel.getPeerIds().isEmpty()) {
+        RaftPeerId successorId = rpc.findSuccessor();
+        if (running == null || successorId == null) {
+            onFinished.run();
             return;
         }
-        LOG.warn("stepping down as catalog leader, because this replica is slow");
-        rpc.setCandidacySuspended(true);
-        loop.schedule(CANDIDACY_SUSPENSION_NANOS, () -> rpc.setCandidacySuspended(false));
         Thread.startVirtualThread(() -> {
             try {
-                running.stepDown();
+                running.transferLeadership(successorId);
+                LOG.info("transferred the catalog's leadership to {}", successorId);
             } catch (IOException e) {
-                LOG.warn("cannot step down as catalog leader", e);
+                LOG.warn("cannot transfer the catalog's leadership to {}: {}", successorId, e.toString());
+            } finally {
+                loop.execute(onFinished);
             }
         });
     }

@@ -49,7 +49,7 @@ class RatisLogIT {
         startCatalog(3);
         int leaderIndex = catalog.findLeader();
 
-        catalog.stepDown(leaderIndex);
+        catalog.transferLeadership(leaderIndex);
 
         catalog.waitUntil(() -> catalog.findLeader() != leaderIndex);
         assertThat(catalog.addRules("second", 1)).isEqualTo(2);

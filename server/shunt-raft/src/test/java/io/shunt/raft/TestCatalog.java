@@ -179,8 +179,13 @@ final class TestCatalog implements AutoCloseable {
         }
     }
 
-    void stepDown(int index) {
-        getNode(index).context.loop().execute(replicaByIndex.get(index).log()::stepDown);
+    void transferLeadership(int index) {
+        var finished = new CompletableFuture<Boolean>();
+        getNode(index)
+                .context
+                .loop()
+                .execute(() -> replicaByIndex.get(index).log().transferLeadership(() -> finished.complete(true)));
+        waitUntil(finished::isDone);
     }
 
     TestNode getNode(int index) {

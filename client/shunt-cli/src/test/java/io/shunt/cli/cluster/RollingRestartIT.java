@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.cli.TestCluster;
+import io.shunt.cli.query.StatusCommand;
 import io.shunt.decisionlog.DecisionLog;
 import io.shunt.launcher.ProcessFile;
 import io.shunt.node.config.ClusterSpec;
@@ -21,6 +22,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +36,9 @@ class RollingRestartIT {
     void restartCommandRestartsEveryNodeUnderTrafficAndKeepsOperatorsDrain() throws Exception {
         CheckedTraffic.publishRule(CLUSTER.getClient());
         List<Long> previousPids = listPids();
+        String leaderId = Awaitility.await()
+                .atMost(TestCluster.TIMEOUT)
+                .until(() -> StatusCommand.readStatus(CLUSTER.getClient()).getCatalogLeader(), id -> !id.isEmpty());
         CLUSTER.run("node", "drain", "intake-2");
 
         try (var traffic = new CheckedTraffic(CLUSTER.getClient(), List.of("intake-0", "intake-1", "intake-2"))) {
@@ -47,6 +52,9 @@ class RollingRestartIT {
                     .contains("\"Draining\"", "\"Stopped\"")
                     .doesNotContain("still running", "Cannot write segment");
         }
+        assertThat(CLUSTER.getDirectory().getLogFile(leaderId))
+                .content()
+                .contains("the catalog's leadership to catalog-");
         assertThat(listPids()).doesNotContainAnyElementsOf(previousPids);
         TestCluster.waitUntilAsserted(() -> assertThat(CLUSTER.run("status").output())
                 .containsPattern("intake-2 .* draining")
@@ -94,6 +102,8 @@ class RollingRestartIT {
                     String nodeId = coordinatorIds.get(restartCount % 2);
                     assertThat(CLUSTER.run("cluster", "stop", nodeId).exitCode())
                             .isZero();
+                    // The command can return before this JVM has reaped its child.
+                    CLUSTER.getProcesses().stop(List.of(nodeId));
                     CLUSTER.start(nodeId);
                 }
             } finally {

@@ -356,6 +356,8 @@ class HttpContractIT {
                 assertThat(findMetricNames(Files.readString(Path.of("../..", file))))
                         .as(file)
                         .isNotEmpty()
+                        // It needs TLS, so ProductionClusterIT checks it.
+                        .filteredOn(name -> !name.equals("shunt_certificate_expiry_timestamp_seconds"))
                         .isSubsetOf(exportedNames);
             }
         });

@@ -109,6 +109,7 @@ final class NodeServer implements AutoCloseable {
     /** Directs new work to other nodes, and waits for the accepted work to end. */
     void drain() {
         LOG.info("Draining");
+
         awaitCallback("The drain", onIdle -> loop.execute(() -> assembly.drain(onIdle)));
     }
 
