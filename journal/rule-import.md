@@ -9,7 +9,7 @@ afterwards; the phonetic runs are already joined when the library returns a stri
 | --- | --- |
 | POI's object model | Not tried: it holds every cell as an XML tree, and a catalog has up to 500,000 rows |
 | POI's streaming sheet handler | By its source, it drops a formula that has no value, turns errors into text and ignores merged ranges |
-| POI for the package, strings, styles and number formats, with our own loop over the cell elements | Chosen. The jar grows from 54 to 71 MB. Strict Open XML workbooks are refused |
+| POI for the package, strings, styles and number formats, with our own loop over the cell elements | Chosen. The jar grows from 54 to 71 MB. Strict Open XML workbooks are refused. Comparing two workbooks of 200,000 rules took 18 s instead of 9 s, in one run before number formats were cached |
 
 A formula whose stored result is 0 is always refused. `fullCalcOnLoad` looked like the exact signal for a placeholder, but
 writers also set it when they supply real results.

@@ -15,7 +15,7 @@ final class LoadShedder {
             Reply.ofError(ErrorCode.OVERLOADED, "cause=http: this server's queues are too long for deadline_ms");
 
     /** A query passes each queue several times, and needs time on the workers too. */
-    private static final int TIMEOUT_TO_DELAY_RATIO = 8;
+    private static final int TIMEOUT_TO_DELAY_RATIO = 5;
 
     private final Executor backendExecutor;
     private final LongSupplier clock;

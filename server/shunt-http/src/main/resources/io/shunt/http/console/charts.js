@@ -70,7 +70,7 @@ export function renderSummary(status) {
       `${formatCount(all.replannedCount)} replanned in 1 min`, false],
     ['Nodes ready', `${readyCount} / ${status.nodes.length}`,
       unhealthy.map(([health, nodes]) => `${nodes.length} ${health}`).join(', ') || 'all healthy', unhealthy.length > 0],
-    ['Rule version', status.rule_version || 'none',
+    ['Rule version', status.rule_version || (status.catalog_leader ? 'none' : 'unknown'),
       laggingCount > 0 ? `${laggingCount} lagging` : 'no node lags', laggingCount > 0 || status.rule_version === 0],
     ['Catalog leader', status.catalog_leader || 'none',
       recoveringCount > 0 ? `${recoveringCount} intake in repair` : `topology epoch ${status.topology_epoch}`,
