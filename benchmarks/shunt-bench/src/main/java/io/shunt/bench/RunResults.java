@@ -92,7 +92,7 @@ final class RunResults {
                 .toList();
         return measurements
                 .merge(new Measurements(Map.of(), Map.of(), List.of(), Map.of(), 0, 0, List.of(), List.of(), warnings))
-                .completeReport(checked);
+                .completeReport(plan.parseWorkload(), checked);
     }
 
     /** Checks the histories without the other hosts' results, against the faults that the seed alone determines. */

@@ -196,7 +196,7 @@ final class Activator {
         if (2 * responsiveWorkers.size() < workers.size()) {
             responsiveWorkers = listResponsive(workers, version, MAX_MAJORITY_SILENT_TICK_COUNT);
         }
-        // A worker that this leader has not heard from is assumed to be an average one, and saturated.
+        // A worker counts as saturated until it answers, and as one of average capacity until its first answer.
         double meanCores = workers.stream()
                 .filter(worker -> worker.hasReported)
                 .mapToDouble(worker -> worker.capacityCores)
@@ -206,8 +206,11 @@ final class Activator {
         double busyCores = 0;
         double holderCores = 0;
         for (JoinWorker worker : responsiveWorkers) {
-            totalCores += worker.hasReported ? worker.capacityCores : meanCores;
-            busyCores += worker.hasReported ? worker.busyCores : meanCores;
+            double cores = worker.hasReported ? worker.capacityCores : meanCores;
+            totalCores += cores;
+            busyCores += worker.readyVersion >= version || worker.silentSinceTick == Long.MAX_VALUE
+                    ? worker.busyCores
+                    : cores;
             holderCores += worker.readyVersion >= version ? worker.capacityCores : 0;
         }
         double requiredCores = Math.min(

@@ -54,6 +54,7 @@ public final class WitnessQuorum implements Component {
     private static final class Witness {
         final Peer peer;
         long nextRefreshNanos;
+        boolean isSilent;
 
         /** From the last reply on the current connection. */
         @Nullable
@@ -120,6 +121,7 @@ public final class WitnessQuorum implements Component {
         }
         WitnessReply reply = envelope.getWitness().getReply();
         witness.position = reply.getPosition();
+        witness.isSilent = false;
         witness.nextRefreshNanos = loop.nanoTime();
         Round round = roundById.get(reply.getId());
         // An epoch changes at most one member, so only the majorities of adjacent epochs are sure to intersect.
@@ -152,6 +154,9 @@ public final class WitnessQuorum implements Component {
         loop.schedule(REFRESH_BATCH_INTERVAL_NANOS, this::refreshWitnesses);
         long now = loop.nanoTime();
         LogPosition committed = leaderPosition.get();
+        if (roundById.values().stream().anyMatch(round -> round.request.hasStore())) {
+            return;
+        }
         WitnessRequest.Builder request = WitnessRequest.newBuilder();
         if (committed != null) {
             request.setStore(committed);
@@ -168,6 +173,7 @@ public final class WitnessQuorum implements Component {
 
     private void sendRequest(Witness witness, WitnessRequest.Builder request) {
         if (topology.getCatalogId() != 0 && witness.peer.isWritable()) {
+            witness.isSilent = true;
             request.setCatalogId(topology.getCatalogId()).setHeadVersion(headVersion.getAsLong());
             witness.peer.send(Envelope.newBuilder()
                     .setWitness(WitnessMessage.newBuilder().setRequest(request))
@@ -181,6 +187,7 @@ public final class WitnessQuorum implements Component {
         private final Set<String> grantedIds = new HashSet<>();
         private final Deque<Witness> sendQueue = new ArrayDeque<>();
         private LogPosition highestPosition = LogPositions.LOWEST;
+        private int passCount;
         private Cancellable timer = () -> {};
 
         Round(WitnessRequest.Builder request, Consumer<LogPosition> onGranted) {
@@ -190,8 +197,11 @@ public final class WitnessQuorum implements Component {
 
         void sendBatch() {
             if (sendQueue.isEmpty()) {
+                // The first pass asks little more than a majority, and prefers those that answer.
                 witnessById.values().stream()
                         .filter(witness -> !grantedIds.contains(witness.peer.getId()))
+                        .sorted(Comparator.comparing(witness -> witness.isSilent))
+                        .limit(passCount++ == 0 ? witnessById.size() / 2 + BATCH_SIZE : witnessById.size())
                         .forEach(sendQueue::add);
             }
             for (int count = 0; count < BATCH_SIZE && !sendQueue.isEmpty(); count++) {

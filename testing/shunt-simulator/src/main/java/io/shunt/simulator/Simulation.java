@@ -154,7 +154,7 @@ public final class Simulation {
                         faults,
                         TOLERANCES)
                 .build(scenario.policy(), settings);
-        return sampler.createMeasurements(faults).completeReport(report);
+        return sampler.createMeasurements(faults).completeReport(scenario.workload(), report);
     }
 
     <T extends @Nullable Object> T await(CompletableFuture<T> future) {

@@ -146,6 +146,18 @@ class SimulationTest {
     }
 
     @Test
+    void restartedCatalogMajorityAnswersWhileAReplicaStaysDead() {
+        Report report = simulate("adaptive", Map.of("duration_s", "20", "report_windows", """
+                [{"name": "restarted", "at_s": 12, "for_s": 7}]""", "faults", """
+                [{"kind": "kill", "target": {"role": "catalog", "rack": 0}, "at_s": 0.5, "restart_after_s": 19, "disk": "keep"},
+                 {"kind": "kill", "target": {"role": "catalog", "rack": 1}, "at_s": 3, "restart_after_s": 1, "disk": "keep"}]"""));
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.classes().get("belt").causes()).containsKey("no_catalog_majority");
+        assertThat(report.windows().get("restarted").classes().get("belt").missed())
+                .isZero();
+    }
+
+    @Test
     void rejectsUnknownTuningParameter() {
         Workload workload = WorkloadParser.parse(WORKLOAD, Map.of());
         assertThatThrownBy(() -> new Scenario(workload, "adaptive", Map.of("tick", "1"), false))

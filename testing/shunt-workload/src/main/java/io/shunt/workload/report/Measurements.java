@@ -97,12 +97,13 @@ public record Measurements(
     }
 
     /** Adds these measurements to a report from {@link ReportBuilder#build}. */
-    public Report completeReport(Report report) {
+    public Report completeReport(Workload workload, Report report) {
         Map<String, Double> counters = getCounterIncreases(0, report.durationS());
         double cpuSeconds = cpuSecondsByRole.values().stream()
                 .mapToDouble(Double::doubleValue)
                 .sum();
-        var misses = new MissList(report.misses(), slowRequests, faults);
+        var misses = new MissList(
+                report.misses(), slowRequests, faults, CatalogOutages.find(workload, faults, /* marginNanos= */ 0));
         Map<String, Report.WindowSummary> windows = new LinkedHashMap<>(report.windows());
         windows.replaceAll((_, window) -> new Report.WindowSummary(
                 window.atS(),

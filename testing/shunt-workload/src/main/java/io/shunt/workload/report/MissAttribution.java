@@ -1,6 +1,7 @@
 package io.shunt.workload.report;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.checker.CatalogOutage;
 import io.shunt.node.fault.SlowRequest;
 import io.shunt.workload.Role;
 import io.shunt.workload.fault.FaultMark;
@@ -23,10 +24,12 @@ final class MissAttribution {
     /** A time counts as the end of a span from this share of it, because timers expire a little early. */
     private static final double END_SHARE = 0.9;
 
+    private final List<CatalogOutage> outages;
     private final Map<String, List<SlowRequest>> requestsBySubject;
     private final Map<String, List<FaultMark>> faultsByNode = new TreeMap<>();
 
-    MissAttribution(List<SlowRequest> requests, List<FaultMark> faults) {
+    MissAttribution(List<SlowRequest> requests, List<FaultMark> faults, List<CatalogOutage> outages) {
+        this.outages = outages;
         requestsBySubject = requests.stream().collect(Collectors.groupingBy(SlowRequest::subject));
         faults.forEach(mark -> mark.nodes()
                 .forEach(nodeId -> faultsByNode
@@ -49,12 +52,21 @@ final class MissAttribution {
         timeline.assign(MissCause.CLIENT, 0, miss.sendLagMs());
         SequencedMap<String, Double> millisByCause = timeline.sumMillis();
         return new Report.Attribution(
-                isRefusal(miss)
-                        ? MissCause.REFUSAL.getLabel()
-                        : millisByCause.sequencedKeySet().getFirst(),
+                chooseCause(miss, millisByCause),
                 millisByCause,
                 request == null ? null : request.coordinator(),
                 request == null ? null : request.awaitedNode());
+    }
+
+    private String chooseCause(Report.Miss miss, SequencedMap<String, Double> millisByCause) {
+        double startNanos = miss.atS() * 1e9;
+        double endNanos = startNanos + miss.latencyMs() * 1e6;
+        if (outages.stream().anyMatch(outage -> startNanos < outage.endNanos() && outage.startNanos() < endNanos)) {
+            return MissCause.NO_CATALOG_MAJORITY.getLabel();
+        }
+        return isRefusal(miss)
+                ? MissCause.REFUSAL.getLabel()
+                : millisByCause.sequencedKeySet().getFirst();
     }
 
     /** Another error at the deadline, such as {@code CATALOG_UNAVAILABLE}, ends a wait in some phase. */

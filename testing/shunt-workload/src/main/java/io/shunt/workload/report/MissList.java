@@ -1,5 +1,6 @@
 package io.shunt.workload.report;
 
+import io.shunt.checker.CatalogOutage;
 import io.shunt.node.fault.SlowRequest;
 import io.shunt.workload.fault.FaultMark;
 import java.util.Comparator;
@@ -19,8 +20,9 @@ final class MissList {
     private final List<Report.Miss> misses;
     private final List<FaultMark> faults;
 
-    MissList(List<Report.Miss> misses, List<SlowRequest> requests, List<FaultMark> faults) {
-        var attribution = new MissAttribution(requests, faults);
+    MissList(
+            List<Report.Miss> misses, List<SlowRequest> requests, List<FaultMark> faults, List<CatalogOutage> outages) {
+        var attribution = new MissAttribution(requests, faults, outages);
         this.misses = misses.stream()
                 .map(miss -> miss.withExplanation(attribution.explainMiss(miss), List.of()))
                 .toList();

@@ -64,7 +64,7 @@ class MissAttributionTest {
     void blamesTheClientForItsSendLagAndForHoldingAnAnswer() {
         Report.Miss miss = Report.Miss.createUntraced(10, "belt", 300, 320, 100, "", "LATE", "", "query");
 
-        assertThat(new MissAttribution(List.of(createRequest(true, 200, 110)), List.of())
+        assertThat(new MissAttribution(List.of(createRequest(true, 200, 110)), List.of(), List.of())
                         .explainMiss(miss)
                         .timeMs())
                 .containsEntry("client", 190.0);
@@ -89,7 +89,7 @@ class MissAttributionTest {
     }
 
     private static Report.Attribution explainTimeout(List<SlowRequest> requests, FaultMark... faults) {
-        return new MissAttribution(requests, List.of(faults))
+        return new MissAttribution(requests, List.of(faults), List.of())
                 .explainMiss(Report.Miss.createUntraced(10, "belt", 300, 300, 0, "", "DEADLINE_EXCEEDED", "", "query"));
     }
 }

@@ -91,7 +91,7 @@ class ReportBuilderTest {
                 List.of(fault),
                 List.of());
 
-        Report report = host.merge(host).completeReport(buildReport(List.of()));
+        Report report = host.merge(host).completeReport(generator.getWorkload(), buildReport(List.of()));
 
         assertThat(report.classes().get("sweep").rowsOffered()).isEqualTo(2);
         assertThat(report.workRatio()).isCloseTo(1.5, within(1e-9));
@@ -156,7 +156,7 @@ class ReportBuilderTest {
                 List.of(),
                 List.of());
 
-        Report report = host.completeReport(buildReport(List.of()));
+        Report report = host.completeReport(generator.getWorkload(), buildReport(List.of()));
 
         assertThat(report.violations()).singleElement().asString().startsWith("work");
         assertThat(report.checked().violations()).isEqualTo(1);
