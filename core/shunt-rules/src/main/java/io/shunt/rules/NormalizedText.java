@@ -47,6 +47,9 @@ final class NormalizedText {
 
     private boolean readingsDiffer;
 
+    /** Whether a gap follows a token that may be one code point. */
+    private boolean hasShortToken;
+
     private NormalizedText(String text, boolean isVisual) {
         characters = new char[text.length()];
         for (int index = 0; index < text.length(); index++) {
@@ -62,7 +65,9 @@ final class NormalizedText {
         if (length > 0 && isGap(characters[length - 1])) {
             length--;
         }
-        markInitials();
+        if (hasShortToken) {
+            markInitials();
+        }
     }
 
     /** Returns the plain reading of {@code text} and, if it differs, the visual one. See {@link Folded}. */
@@ -200,6 +205,7 @@ final class NormalizedText {
 
     private void extendGap(char separator) {
         if (!isGap(characters[length - 1])) {
+            hasShortToken |= length < 3 || isGap(characters[length - 2]) || isGap(characters[length - 3]);
             characters[length++] = SOFT_GAP;
         }
         if (separator == HARD_GAP) {

@@ -63,13 +63,14 @@ final class ScanFeatures {
     /** Adds the terms to {@link #keys}, and computes {@link #rootKeys} and {@link #point}. */
     void prepareSearch(KeyFilter filter, int dimensionCount) {
         rootKeys.clear();
-        int phraseKeyCount = keys.size();
-        for (int index = 0; index < terms.size(); index++) {
-            keys.add(Terms.computeKey(terms.get(index)));
-        }
-        for (int index = 0; index < keys.size(); index++) {
-            if (index < phraseKeyCount || filter.hasTerm(keys, index)) {
-                rootKeys.add(keys.get(index));
+        rootKeys.addAll(keys);
+        // The filter pairs a term only with later ones, so one pass from the last computes and tests the keys.
+        int firstTerm = keys.reserve(terms.size());
+        for (int index = terms.size() - 1; index >= 0; index--) {
+            int key = Terms.computeKey(terms.get(index));
+            keys.set(firstTerm + index, key);
+            if (filter.hasTerm(keys, firstTerm + index)) {
+                rootKeys.add(key);
             }
         }
         // A repeated key only repeats work, which matters when a long field repeats one word or number.

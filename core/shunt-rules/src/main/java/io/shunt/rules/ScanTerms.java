@@ -85,7 +85,7 @@ final class ScanTerms {
                         terms)) {
             return 0;
         }
-        var codes = WrittenCodes.findUnNumbers(scan.getText(UN_NUMBER_FIELD_NUMBER));
+        var codes = WrittenCodes.findUnNumbers(WrittenCodes.simplifyField(scan.getText(UN_NUMBER_FIELD_NUMBER)));
         codes.forEach(code -> tryAddUnNumber(code.getBytes(US_ASCII), 0, code.length(), terms));
         return codes.isEmpty() ? 1 << UN_NUMBER_FIELD_NUMBER : 0;
     }
@@ -110,20 +110,30 @@ final class ScanTerms {
         int previousSize = terms.size();
         if (!tryAddHsCode(
                 scan.getBytes(), scan.getStart(HS_CODE_FIELD_NUMBER), scan.getEnd(HS_CODE_FIELD_NUMBER), terms)) {
-            terms.truncate(previousSize);
-            WrittenCodes.findHsCodes(scan.getText(HS_CODE_FIELD_NUMBER))
-                    .forEach(code -> tryAddHsCode(code.getBytes(US_ASCII), 0, code.length(), terms));
+            String text = WrittenCodes.simplifyField(scan.getText(HS_CODE_FIELD_NUMBER));
+            if (!tryAddHsCode(text, terms)) {
+                WrittenCodes.findHsCodes(text).forEach(code -> tryAddHsCode(code, terms));
+            }
         }
         return terms.size() == previousSize ? 1 << HS_CODE_FIELD_NUMBER : 0;
     }
 
-    /** Returns false, possibly after adding terms, unless the text is one code in ASCII. */
+    /** Returns false, and adds nothing, unless the text is one code in ASCII. */
     private static boolean tryAddHsCode(byte[] bytes, int start, int end, LongList terms) {
+        int previousSize = terms.size();
         int digitCount = addEvenPrefixes(/* leadingZeroCount= */ 0, bytes, start, end, terms);
+        if (digitCount < 0 || (digitCount > Terms.MAX_HS_DIGITS && digitCount < end - start)) {
+            terms.truncate(previousSize);
+            return false;
+        }
         if (digitCount % 2 == 1) {
             addEvenPrefixes(/* leadingZeroCount= */ 1, bytes, start, end, terms);
         }
-        return digitCount >= 0 && (digitCount <= Terms.MAX_HS_DIGITS || digitCount == end - start);
+        return true;
+    }
+
+    private static boolean tryAddHsCode(String ascii, LongList terms) {
+        return tryAddHsCode(ascii.getBytes(US_ASCII), 0, ascii.length(), terms);
     }
 
     /** Returns the number of digits, or -1 if the text is not ASCII or may have several codes. */

@@ -15,25 +15,25 @@ final class WrittenCodes {
     private static final int CODE_LENGTH = 4;
 
     // The separators in a simplified field.
-    private static final String LETTER = "x";
-    private static final String LIST_SEPARATOR = ",";
-    private static final String WHITESPACE = " ";
-    private static final String PUNCTUATION = "-";
+    private static final char LETTER = 'x';
+    private static final char LIST_SEPARATOR = ',';
+    private static final char WHITESPACE = ' ';
+    private static final char PUNCTUATION = '-';
 
     private static final String LIST_SEPARATORS = ",;:|/+&\t\n\u000B\f\r\u0085\u2028\u2029";
     private static final Pattern SEPARATORS = Pattern.compile("\\D+");
 
     private WrittenCodes() {}
 
-    /** Returns the ASCII digits of each code. */
-    static Set<String> findHsCodes(String field) {
+    /** Returns the digits of each code in a result of {@link #simplifyField}. */
+    static Set<String> findHsCodes(String simplified) {
         Set<String> codes = new LinkedHashSet<>();
-        for (String text : splitIntoPiecesAndParts(simplifyField(field))) {
+        for (String text : splitIntoPiecesAndParts(simplified)) {
             String digits = removeSeparators(text);
             if (digits.length() >= (codes.isEmpty() ? 1 : CODE_LENGTH)) {
                 codes.add(digits);
             }
-            if (!text.contains(LIST_SEPARATOR)) {
+            if (text.indexOf(LIST_SEPARATOR) < 0) {
                 int minLength = digits.length() > Terms.MAX_HS_DIGITS ? CODE_LENGTH : SUBHEADING_LENGTH;
                 splitText(text, WHITESPACE)
                         .map(WrittenCodes::removeSeparators)
@@ -44,9 +44,8 @@ final class WrittenCodes {
         return codes;
     }
 
-    /** Returns the ASCII digits of each code. */
-    static Set<String> findUnNumbers(String field) {
-        String simplified = simplifyField(field);
+    /** Returns the digits of each code in a result of {@link #simplifyField}. */
+    static Set<String> findUnNumbers(String simplified) {
         Set<String> codes = new LinkedHashSet<>();
         SEPARATORS.splitAsStream(simplified).filter(run -> !run.isEmpty()).forEach(codes::add);
         splitIntoPiecesAndParts(simplified).stream()
@@ -64,8 +63,8 @@ final class WrittenCodes {
                 .toList();
     }
 
-    private static Stream<String> splitText(String text, String separator) {
-        return Stream.of(text.split(separator, -1));
+    private static Stream<String> splitText(String text, char separator) {
+        return Stream.of(text.split(String.valueOf(separator), -1));
     }
 
     private static String removeSeparators(String text) {
@@ -73,25 +72,30 @@ final class WrittenCodes {
     }
 
     /** Returns only ASCII digits and this class's separators. */
-    private static String simplifyField(String field) {
+    static String simplifyField(String field) {
         var simplified = new StringBuilder(field.length());
-        field.codePoints()
-                .filter(codePoint -> !CharacterFolding.isInvisible(codePoint))
-                .forEach(codePoint -> {
-                    // A superscript can be a digit of the code or a footnote mark after it.
-                    String boundary = Character.getType(codePoint) == Character.OTHER_NUMBER ? PUNCTUATION : "";
-                    simplified.append(boundary);
-                    CharacterFolding.decompose(codePoint)
-                            .codePoints()
-                            .forEach(part -> simplified.append(simplifyPart(part)));
-                    simplified.append(boundary);
-                });
+        for (int index = 0, codePoint; index < field.length(); index += Character.charCount(codePoint)) {
+            codePoint = field.codePointAt(index);
+            if (codePoint < 0x80 || Character.isDigit(codePoint)) {
+                simplified.append(simplifyPart(codePoint));
+            } else if (Character.getType(codePoint) == Character.OTHER_NUMBER) {
+                // A superscript can be a digit of the code or a footnote mark after it.
+                appendParts(codePoint, simplified.append(PUNCTUATION));
+                simplified.append(PUNCTUATION);
+            } else if (!CharacterFolding.isInvisible(codePoint)) {
+                appendParts(codePoint, simplified);
+            }
+        }
         return simplified.toString();
     }
 
-    private static String simplifyPart(int codePoint) {
+    private static void appendParts(int codePoint, StringBuilder simplified) {
+        CharacterFolding.decompose(codePoint).codePoints().forEach(part -> simplified.append(simplifyPart(part)));
+    }
+
+    private static char simplifyPart(int codePoint) {
         if (Character.isDigit(codePoint)) {
-            return Integer.toString(Character.digit(codePoint, 10));
+            return Character.forDigit(Character.digit(codePoint, 10), 10);
         }
         // The tatweel and the Japanese prolonged sound mark are modifier letters, and are typed as hyphens.
         if (Character.isLetter(codePoint) && Character.getType(codePoint) != Character.MODIFIER_LETTER) {
