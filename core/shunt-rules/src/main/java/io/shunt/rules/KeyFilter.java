@@ -10,7 +10,19 @@ package io.shunt.rules;
  */
 final class KeyFilter {
     private static final int ENTRIES_PER_WORD = 4;
+    private static final int BITS_PER_ENTRY = 4;
     private static final int MIN_SPARE_ENTRY_COUNT = 1_024;
+
+    /** A key sets one rotation of one pattern, which takes fewer instructions than hashing each of its bits. */
+    private static final long[] BIT_PATTERNS = new long[64];
+
+    static {
+        for (int index = 0, seed = 0; index < BIT_PATTERNS.length; index++) {
+            while (Long.bitCount(BIT_PATTERNS[index]) < BITS_PER_ENTRY) {
+                BIT_PATTERNS[index] |= 1L << Terms.mix(++seed);
+            }
+        }
+    }
 
     private final long[] words;
 
@@ -158,8 +170,8 @@ final class KeyFilter {
     }
 
     private static long getKeyBits(int key) {
-        int hash = key * 0x9E3779B1;
-        return (1L << (hash >>> 26)) | (1L << (hash >>> 20)) | (1L << (hash >>> 14));
+        // The lowest bits are the kind, and the highest select the word.
+        return Long.rotateLeft(BIT_PATTERNS[(key >>> 9) & (BIT_PATTERNS.length - 1)], key >>> 3);
     }
 
     private static long getPrefixBits(int key) {

@@ -325,7 +325,9 @@ final class RuleStore {
             addToNewRecord(PREFIX_COUNT, hash.countPrefixes());
             keysAndIndexes[index] = ((long) hash.getKey(kind) << Integer.SIZE) | index;
         }
-        Arrays.sort(keysAndIndexes);
+        if (keysAndIndexes.length > 1) {
+            Arrays.sort(keysAndIndexes);
+        }
         for (long keyAndIndex : keysAndIndexes) {
             addString(phrases.get((int) keyAndIndex));
             keys.add((int) (keyAndIndex >> Integer.SIZE));
