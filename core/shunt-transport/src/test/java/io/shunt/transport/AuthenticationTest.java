@@ -98,7 +98,8 @@ class AuthenticationTest {
             byte[] hello =
                     Handshake.createMessage().setProtocolVersion(9).build().toByteArray();
             socket.getOutputStream().write(encodeFrame(hello));
-            assertThat(readHandshake(socket).getRefusal().getMessage()).isEqualTo("protocol_version=9, expected 2");
+            assertThat(readHandshake(socket).getRefusal().getMessage())
+                    .isEqualTo("protocol_version=9, expected " + Handshake.PROTOCOL_VERSION);
         }
     }
 

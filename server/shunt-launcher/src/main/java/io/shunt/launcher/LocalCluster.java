@@ -28,6 +28,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration REAP_TIMEOUT = Duration.ofSeconds(1);
     private static final int LAUNCHES_PER_PROCESS_FILE_WRITE = 16;
     /** A session of its own shields a node from the terminal's signals. macOS lacks the program. */
     private static final Path SETSID = Path.of("/usr/bin/setsid");
@@ -184,7 +185,8 @@ public final class LocalCluster implements AutoCloseable {
 
     private boolean isChildAlive(String nodeId) {
         Process child = children.get(nodeId);
-        return child != null && child.isAlive();
+        // Process learns of the end only some time after the child was reaped.
+        return child != null && child.toHandle().isAlive();
     }
 
     private Optional<ProcessHandle> findProcess(String nodeId, Map<String, ProcessFile.Entry> entries) {
@@ -259,13 +261,25 @@ public final class LocalCluster implements AutoCloseable {
             throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         Map<String, ProcessFile.Entry> entries = readEntries();
-        nodeIds.forEach(nodeId -> findProcess(nodeId, entries).ifPresent(signal));
+        List<ProcessHandle> processes = nodeIds.stream()
+                .flatMap(nodeId -> findProcess(nodeId, entries).stream())
+                .toList();
+        processes.forEach(signal);
         List<String> runningIds = new ArrayList<>(nodeIds);
         while (true) {
             runningIds.removeIf(nodeId -> findProcess(nodeId, entries).isEmpty());
             if (runningIds.isEmpty() || System.nanoTime() - deadlineNanos > 0) {
+                awaitReaping(processes);
                 return runningIds;
             }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    /** An exiting JVM loses its arguments before it releases its ports and locks. A zombie may never be reaped. */
+    private static void awaitReaping(List<ProcessHandle> processes) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + REAP_TIMEOUT.toNanos();
+        while (processes.stream().anyMatch(ProcessHandle::isAlive) && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(POLL_INTERVAL);
         }
     }
