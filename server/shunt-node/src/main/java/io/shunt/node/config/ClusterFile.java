@@ -47,6 +47,7 @@ public record ClusterFile(Path path, ClusterConfig config) {
                 throw new IOException(path + ": expected a YAML mapping");
             }
             addDefaults(document);
+            TuningMigration.migrateDocument(document);
             return new ClusterFile(path.toAbsolutePath(), MAPPER.treeToValue(document, ClusterConfig.class));
         } catch (JacksonException e) {
             throw new IOException(path + ": " + describeError(e), e);
