@@ -46,10 +46,16 @@ public final class CostModel {
         return Math.min(Math.max(bestNanos, pool.predictDrainNanos(work)), (double) maxBatchNanos);
     }
 
-    /** Returns whether to ship rows to an intake node for {@code scoring}, instead of fusing it with their join. */
-    public boolean prefersIntake(Work scoring, long slackNanos, long maxBatchNanos) {
+    /**
+     * Returns whether to ship rows to an intake node for {@code scoring}, instead of fusing it with their join. No batch is
+     * smaller than the first row, whose scoring takes {@code rowCpuNanos}.
+     */
+    public boolean prefersIntake(Work scoring, double rowCpuNanos, long slackNanos, long maxBatchNanos) {
         double batchShare = Math.min(
-                1, computeBatchNanos(intakePool, scoring, maxBatchNanos) / intakePool.predictRunNanos(scoring));
+                1,
+                Math.max(
+                        rowCpuNanos / scoring.scoreNanos(),
+                        computeBatchNanos(intakePool, scoring, maxBatchNanos) / intakePool.predictRunNanos(scoring)));
         Work batch = scoring.multiply(batchShare);
         double hopNanos = intakePool.getRoundTripNanos() + config.tickNanos;
         return computeCost(intakePool, batch, hopNanos, slackNanos) + getExchangeCost(intakePool)

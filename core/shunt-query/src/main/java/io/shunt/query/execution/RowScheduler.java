@@ -123,7 +123,10 @@ public final class RowScheduler {
         }
         RowPipeline pipeline = head.pipeline;
         boolean prefersIntake = model.prefersIntake(
-                work.withoutJoin(), pipeline.getDeadlineNanos() - nowNanos, pipeline.getMaxBatchNanos());
+                work.withoutJoin(),
+                head.getRows().getFirst().scoreWorkNanos,
+                pipeline.getDeadlineNanos() - nowNanos,
+                pipeline.getMaxBatchNanos());
         Outcome outcome = dispatchToPool(
                 prefersIntake ? model.getIntakePool() : model.getJoinPool(), queue, head, work, backlogNanos, nowNanos);
         if (outcome == Outcome.SENT

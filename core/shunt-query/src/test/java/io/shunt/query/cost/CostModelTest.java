@@ -1,0 +1,103 @@
+package io.shunt.query.cost;
+
+import static io.shunt.query.Fixtures.CONFIG;
+import static io.shunt.query.Fixtures.JOIN_NANOS;
+import static io.shunt.query.Fixtures.MILLISECOND;
+import static io.shunt.query.Fixtures.SCORE_NANOS;
+import static io.shunt.query.Fixtures.createCostModel;
+import static io.shunt.query.Fixtures.createNode;
+import static io.shunt.query.Fixtures.fillPool;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CostModelTest {
+    private static final long SLACK_NANOS = 300 * MILLISECOND;
+
+    private final CostModel model = createCostModel();
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "0.9, true"})
+    void scoresOnIntakeNodesOnlyWhileJoinWorkersAreBusy(double joinUtilization, boolean expectsIntake) {
+        fillPool(model.getJoinPool(), 6, 1, joinUtilization);
+
+        assertThat(prefersIntake(2)).isEqualTo(expectsIntake);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "100, false"})
+    void scoresACostlyRowOnAFastWorkerHoweverBusyThatIs(int costRatio, boolean expectsIntake) {
+        fillPool(model.getJoinPool(), 6, 1, 0.9);
+        fillPool(model.getIntakePool(), 4, 0.1, 0);
+
+        assertThat(prefersIntake(costRatio)).isEqualTo(expectsIntake);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0.5, true", "0.9, 0.1, false"})
+    void scoresAtTheReplicaUnlessItsCpuIsScarcer(double intakeUtilization, double joinUtilization, boolean expected) {
+        fillPool(model.getIntakePool(), 4, 1, intakeUtilization);
+        fillPool(model.getJoinPool(), 4, 1, joinUtilization);
+
+        assertThat(model.prefersScoringAtReplica(SLACK_NANOS)).isEqualTo(expected);
+    }
+
+    @Test
+    void batchesGrowWithWorkAndUtilizationUpToTheLimit() {
+        double idleNanos = computeBatchNanos(4);
+        assertThat(computeBatchNanos(16)).isGreaterThan(idleNanos);
+        assertThat(computeBatchNanos(100_000)).isEqualTo((double) CONFIG.maxBatchNanos);
+
+        fillPool(model.getJoinPool(), 4, 1, 0.7);
+        assertThat(computeBatchNanos(4)).isGreaterThan(idleNanos);
+    }
+
+    @Test
+    void slowAndSuspectNodesReduceTheCapacityButAreNotTypical() {
+        List<NodeModel> nodes = List.of(createNode(1, 0), createNode(1, 0), createNode(1, 0), createNode(0.05, 0));
+        nodes.getFirst().markSuspect(0);
+        model.getJoinPool().setNodes(nodes, nodes);
+
+        assertThat(model.getJoinPool().predictRunNanos(new Work(0, 1_000))).isBetween(1_000.0, 1_050.0);
+        assertThat(model.getJoinPool().predictDrainNanos(new Work(0, 2_050))).isCloseTo(1_000, within(1.0));
+    }
+
+    @Test
+    void usesAllWorkersWhileMostOfItsShardIsUnusable() {
+        List<NodeModel> nodes = Stream.generate(() -> createNode(1, 0)).limit(8).toList();
+        model.getJoinPool().setNodes(nodes.subList(0, 3), nodes);
+        assertThat(model.getJoinPool().getNodes()).hasSize(3);
+
+        nodes.subList(0, 2).forEach(node -> node.markSuspect(0));
+        model.refresh();
+        assertThat(model.getJoinPool().getNodes()).isEqualTo(nodes);
+    }
+
+    @Test
+    void learnsTheCostOfAHeavyStreamButNotFromOneRow() {
+        RowCostModel costs = model.getJoinCosts();
+        costs.record(7, 20 * JOIN_NANOS);
+        assertThat(costs.estimateCpuNanos(7)).isLessThan(2f * JOIN_NANOS);
+
+        for (int sample = 1; sample < 20; sample++) {
+            costs.record(7, 20 * JOIN_NANOS);
+        }
+        assertThat(costs.estimateCpuNanos(7)).isBetween(7_500_000f, 8_000_000f);
+        assertThat(costs.estimateCpuNanos(0)).isBetween(390_000f, 410_000f);
+    }
+
+    private boolean prefersIntake(int costRatio) {
+        double rowNanos = (double) costRatio * SCORE_NANOS;
+        return model.prefersIntake(new Work(rowNanos, 0), rowNanos, SLACK_NANOS, CONFIG.maxBatchNanos);
+    }
+
+    private double computeBatchNanos(int rowCount) {
+        return model.computeBatchNanos(
+                model.getJoinPool(), new Work(0, (double) rowCount * JOIN_NANOS), CONFIG.maxBatchNanos);
+    }
+}

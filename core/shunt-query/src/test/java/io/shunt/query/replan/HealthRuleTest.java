@@ -1,0 +1,59 @@
+package io.shunt.query.replan;
+
+import static io.shunt.query.Fixtures.CONFIG;
+import static io.shunt.query.Fixtures.createLoad;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.protocol.CoordinatorRouting;
+import io.shunt.query.replan.TaskStatus.State;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HealthRuleTest {
+    private final HealthRule rule = new HealthRule(CONFIG);
+    private final FakeTask task = new FakeTask(State.RUNNING);
+    private final long lateNanos = task.deadlineNanos / 2;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void probesAHealthyNodeOnlyIfTheTaskIsQuiet(boolean quiet) {
+        task.quiet = quiet;
+
+        assertThat(task.applyRule(rule, lateNanos)).isEmpty();
+        assertThat(task.probeCount).isEqualTo(quiet ? 1 : 0);
+    }
+
+    @Test
+    void toleratesSilenceInProportionToTheSlack() {
+        task.node.markSuspect(0);
+        long briefNanos = (long) (CONFIG.silenceSlackShare * task.deadlineNanos / 2);
+        assertThat(task.applyRule(rule, briefNanos)).isEmpty();
+
+        task.deadlineNanos /= 4;
+        assertThat(task.applyRule(rule, briefNanos)).containsExactly(Trigger.HEALTH);
+    }
+
+    @Test
+    void replacesATaskOnANodeThatReportsStalls() {
+        task.node.recordLoad(createLoad(1, 2 * CoordinatorRouting.STALLING_LOAD), 0, 0);
+
+        assertThat(task.applyRule(rule, lateNanos)).containsExactly(Trigger.HEALTH);
+    }
+
+    @Test
+    void keepsATaskOnABusyNodeThatAnswersAgain() {
+        task.node.markSuspect(0);
+        task.node.recordLoad(createLoad(1, 1), 0, 1);
+
+        assertThat(task.applyRule(rule, lateNanos)).isEmpty();
+    }
+
+    @Test
+    void leavesAnEndedTaskToTheOtherRules() {
+        task.node.markSuspect(0);
+        task.state = State.REJECTED;
+
+        assertThat(task.applyRule(rule, lateNanos)).isEmpty();
+    }
+}

@@ -1,0 +1,81 @@
+package io.shunt.query.replan;
+
+import static io.shunt.query.Fixtures.CONFIG;
+import static io.shunt.query.Fixtures.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.shunt.query.cost.Lane;
+import io.shunt.query.plan.Fragment;
+import io.shunt.query.plan.PlanNode;
+import io.shunt.query.replan.TaskStatus.State;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class TimeRuleTest {
+    private static final long LATE_NANOS = 900 * MILLISECOND;
+    private static final int TASK_COUNT = 10_000;
+
+    private final TimeRule rule = new TimeRule(CONFIG);
+
+    @ParameterizedTest
+    @EnumSource
+    void replacesALostOrReturnedTaskEvenWithoutBudget(State state) {
+        countDuplicates(Lane.SCREEN, TASK_COUNT);
+
+        assertThat(new FakeTask(state).applyRule(rule, 0))
+                .isEqualTo(state == State.LOST || state == State.RETURNED ? List.of(Trigger.TIME) : List.of());
+    }
+
+    @Test
+    void duplicatesOnlyAnOverdueTaskThatHasUsedItsShareOfTheTime() {
+        FakeTask task = createOverdueTask(Lane.SCREEN);
+
+        assertThat(new FakeTask(State.RUNNING).applyRule(rule, LATE_NANOS)).isEmpty();
+        assertThat(task.applyRule(rule, MILLISECOND)).isEmpty();
+        assertThat(task.applyRule(rule, LATE_NANOS)).containsExactly(Trigger.TIME);
+    }
+
+    @Test
+    void duplicatesNoPartOfASweep() {
+        FakeTask task = createOverdueTask(Lane.SWEEP);
+        task.fragment = new Fragment(List.of(new PlanNode.Exchange(List.of())));
+
+        assertThat(task.applyRule(rule, LATE_NANOS)).isEmpty();
+    }
+
+    @Test
+    void boundsTheDuplicatesOfABacklogForEachLane() {
+        assertThat(countDuplicates(Lane.SWEEP, TASK_COUNT)).isBetween(1, TASK_COUNT / 100);
+        assertThat(countDuplicates(Lane.SCREEN, TASK_COUNT)).isBetween(1, TASK_COUNT / 100);
+    }
+
+    @Test
+    void earnsBudgetInProportionToCompletedWork() {
+        countDuplicates(Lane.SCREEN, TASK_COUNT);
+
+        int duplicateCount = 0;
+        for (int index = 0; index < TASK_COUNT; index++) {
+            rule.onCompleted(new FakeTask(State.COMPLETED), 0);
+            duplicateCount += countDuplicates(Lane.SCREEN, 1);
+        }
+
+        assertThat((double) duplicateCount).isCloseTo(CONFIG.duplicateBudget * TASK_COUNT, within(2.0));
+    }
+
+    private int countDuplicates(Lane lane, int taskCount) {
+        return IntStream.range(0, taskCount)
+                .map(_ -> createOverdueTask(lane).applyRule(rule, LATE_NANOS).size())
+                .sum();
+    }
+
+    private static FakeTask createOverdueTask(Lane lane) {
+        var task = new FakeTask(State.RUNNING);
+        task.lane = lane;
+        task.overdue = true;
+        return task;
+    }
+}
