@@ -1,5 +1,6 @@
 package io.shunt.protocol;
 
+import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
 import java.util.HashMap;
 import java.util.Locale;
@@ -27,12 +28,18 @@ public final class PacketCounter {
                 .increment();
     }
 
+    private static Enum<?> getClientKind(ClientMessage message) {
+        return switch (message.getKindCase()) {
+            case REQUEST -> message.getRequest().getKindCase();
+            // The reply to a ping has only a status.
+            case KIND_NOT_SET -> ClientMessage.KindCase.PING;
+            default -> message.getKindCase();
+        };
+    }
+
     private static Enum<?> getKind(Envelope envelope) {
         return switch (envelope.getKindCase()) {
-            case CLIENT ->
-                envelope.getClient().hasRequest()
-                        ? envelope.getClient().getRequest().getKindCase()
-                        : envelope.getClient().getKindCase();
+            case CLIENT -> getClientKind(envelope.getClient());
             case EXECUTION -> envelope.getExecution().getKindCase();
             case STORAGE -> envelope.getStorage().getKindCase();
             case CATALOG -> envelope.getCatalog().getKindCase();

@@ -12,15 +12,19 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
-/** A real coordinator that exports its traces to a collector in this process, and two whose settings are unsupported. */
+/** The coordinator that computes the parts of sweeps exports to a collector in this process. Two have unsupported settings. */
 class TraceExportIT {
     private static final BlockingQueue<String> EXPORTS = new LinkedBlockingQueue<>();
     private static final HttpServer COLLECTOR = startCollector();
@@ -35,7 +39,7 @@ class TraceExportIT {
                     "OTEL_TRACES_SAMPLER_ARG=1",
                     "OTEL_PROPAGATORS=tracecontext,b3",
                     "OTEL_METRICS_EXPORTER=prometheus",
-                    "OTEL_EXPORTER_OTLP_PROTOCOL=" + (member.id().equals("coordinator-1") ? "grpc" : "http/protobuf"),
+                    "OTEL_EXPORTER_OTLP_PROTOCOL=" + (member.id().equals("coordinator-0") ? "grpc" : "http/protobuf"),
                     "OTEL_TRACES_SAMPLER=" + (member.id().equals("coordinator-2") ? "xray" : "traceidratio"),
                     "OTEL_BSP_SCHEDULE_DELAY=100")));
 
@@ -44,32 +48,50 @@ class TraceExportIT {
         COLLECTOR.stop(0);
     }
 
-    @Test
-    void exportsAQueryWithASpanForEachAttempt() throws InterruptedException, IOException {
+    @ParameterizedTest
+    @CsvSource({"screen, 1", "sweep, 2"})
+    void exportsOneTraceWithASpanForEachPartAndAttempt(String type, int serverSpanCount)
+            throws InterruptedException, IOException {
         TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
-
-        JsonNode result = ApiCaller.create(CLUSTER, "coordinator-0")
-                .post("/v1/screen", createScreen())
+        JsonNode result = ApiCaller.create(CLUSTER, "coordinator-1")
+                .post("/v1/" + type, type.equals("sweep") ? createSweep() : createScreen())
                 .assertSuccess();
+        String queryId = result.get("query_id").asString();
 
-        // Protobuf holds strings verbatim. The query's span ends after those of its attempts.
+        // Protobuf holds strings verbatim. The span of a query or part ends after those of its attempts.
         StringBuilder exported = new StringBuilder();
-        while (exported.indexOf(result.get("query_id").asString()) < 0) {
+        while (countOccurrences(exported, queryId) < serverSpanCount) {
             exported.append(requireNonNull(
-                    EXPORTS.poll(TestCluster.TIMEOUT.toSeconds(), SECONDS), "no span of the query was exported"));
+                    EXPORTS.poll(TestCluster.TIMEOUT.toSeconds(), SECONDS), "a span of the query was not exported"));
         }
-        assertThat(exported).contains("coordinator-0", "plan revision");
-        assertThat(exported.toString().split("shunt\\.outcome", -1))
-                .hasSize(result.at("/explain/attempts").size() + 1);
+        int attemptCount = result.at("/explain/attempts").size();
+        assertThat(exported).contains("coordinator-1", "plan revision");
+        assertThat(countOccurrences(exported, type)).isOne();
+        assertThat(countOccurrences(exported, "shunt.outcome")).isEqualTo(attemptCount);
+        // Field 1 of a span has the 16 bytes of its trace id, which starts with the query id.
+        String traceIdPrefix = new String(HexFormat.of().parseHex("0a10" + queryId), ISO_8859_1);
+        assertThat(countOccurrences(exported, traceIdPrefix)).isEqualTo(serverSpanCount + attemptCount);
     }
 
     @Test
     void servesDespiteUnsupportedSettings() throws IOException {
         TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
 
-        for (String nodeId : List.of("coordinator-1", "coordinator-2")) {
+        for (String nodeId : List.of("coordinator-0", "coordinator-2")) {
             ApiCaller.create(CLUSTER, nodeId).post("/v1/screen", createScreen()).assertSuccess();
         }
+    }
+
+    private static long countOccurrences(CharSequence text, String substring) {
+        return Pattern.compile(substring, Pattern.LITERAL)
+                .matcher(text)
+                .results()
+                .count();
+    }
+
+    private static String createSweep() {
+        return """
+{"explain": true, "from": "%s", "to": "%s"}""".formatted(Instant.now().minusSeconds(60), Instant.now());
     }
 
     private static String createScreen() {

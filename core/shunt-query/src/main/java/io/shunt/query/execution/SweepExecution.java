@@ -202,7 +202,11 @@ public final class SweepExecution extends QueryExecution {
     @Nullable
     RequestTimeline buildTimeline() {
         RemoteTask task = history.findAwaitedTask();
-        return !isPinned() || (task != null && task.getNode().isSuspect()) ? buildTimeline(task) : null;
+        RequestTimeline timeline = buildTimeline(task);
+        // The timelines of the parts begin at the pin, and a silent coordinator has none.
+        boolean wasPinnedLate =
+                timeline.pinnedNanos() > timeline.sentNanos() + (timeline.endNanos() - timeline.sentNanos()) / 2;
+        return wasPinnedLate || (task != null && task.getNode().isSuspect()) ? timeline : null;
     }
 
     @Override

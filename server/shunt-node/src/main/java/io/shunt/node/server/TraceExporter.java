@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.opentelemetry.api.common.Attributes;
 import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.api.trace.SpanBuilder;
 import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.api.trace.StatusCode;
 import io.opentelemetry.api.trace.Tracer;
@@ -80,6 +81,7 @@ final class TraceExporter implements QueryObserver, AutoCloseable {
                                 .put("service.instance.id", nodeId)
                                 .build(),
                         resource.getSchemaUrl()))
+                .addTracerProviderCustomizer((provider, _) -> provider.setIdGenerator(new QuerySpanIds()))
                 .disableShutdownHook()
                 .build()
                 .getOpenTelemetrySdk();
@@ -97,17 +99,26 @@ final class TraceExporter implements QueryObserver, AutoCloseable {
             return;
         }
         long startEpochNanos = MILLISECONDS.toNanos(context.loop().wallTimeMillis()) - query.getElapsedNanos();
-        Span span = tracer.spanBuilder(query.isSweep() ? "sweep" : "screen")
-                .setNoParent()
-                .setSpanKind(SpanKind.SERVER)
-                .setStartTimestamp(startEpochNanos, NANOSECONDS)
-                .startSpan();
-        if (span.isRecording()) {
+        Span querySpan = QuerySpanIds.startQuerySpan(
+                buildServerSpan(query.isSweep() ? "sweep" : "screen", startEpochNanos)
+                        .setNoParent(),
+                query.getQueryId());
+        if (querySpan.isRecording()) {
+            // Only the root ends, and so exports, the span of the whole sweep.
+            Span span = query.isPart()
+                    ? buildServerSpan("part", startEpochNanos)
+                            .setParent(Context.root().with(querySpan))
+                            .startSpan()
+                    : querySpan;
             pendingCount++;
             QueryTrace trace = query.buildTrace();
             background.submit(
                     () -> finishSpan(span, query, trace, startEpochNanos), _ -> pendingCount--, _ -> pendingCount--);
         }
+    }
+
+    private SpanBuilder buildServerSpan(String name, long startEpochNanos) {
+        return tracer.spanBuilder(name).setSpanKind(SpanKind.SERVER).setStartTimestamp(startEpochNanos, NANOSECONDS);
     }
 
     /** Sends the spans that are still queued. */
@@ -135,6 +146,9 @@ final class TraceExporter implements QueryObserver, AutoCloseable {
             span.addEvent("plan revision", attributes, addMillis(startEpochNanos, revision.atMs()), NANOSECONDS);
         }
         for (Explanation.Attempt attempt : explanation.attempts()) {
+            if (query.isSweep() && !query.isPart() && !attempt.operator().equals("exchange")) {
+                continue; // The coordinator of the part exports it.
+            }
             tracer.spanBuilder(attempt.operator())
                     .setParent(Context.root().with(span))
                     .setSpanKind(SpanKind.CLIENT)
