@@ -8,7 +8,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class RandomFaultRunTest {
     static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, 40);
+        return LongStream.concat(
+                LongStream.rangeClosed(1, 40),
+                LongStream.range(RandomWorkload.FIRST_EXTENDED_SEED, RandomWorkload.FIRST_EXTENDED_SEED + 10));
     }
 
     @ParameterizedTest

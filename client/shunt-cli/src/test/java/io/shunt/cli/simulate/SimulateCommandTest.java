@@ -97,6 +97,15 @@ class SimulateCommandTest {
         assertThat(run("simulate random-faults --seed 5 --count 2").output()).contains("2 of 2 seeds ran, 0 failed");
     }
 
+    @Test
+    void totalsTheMissesOfADrawnWorkloadByClass() {
+        var outcome = run("simulate near-capacity --seed 3");
+        assertThat(outcome.exitCode()).isZero();
+        assertThat(outcome.output())
+                .containsPattern(
+                        "(?s)seed=3 .* belt=(\\d+) sweep=(\\d+).*belt +[1-9]\\d+ +\\1 .*sweep +[1-9]\\d+ +\\2 ");
+    }
+
     private static TestCluster.CommandResult run(String commandLine) {
         return TestCluster.runCommand(commandLine.split(" "));
     }
