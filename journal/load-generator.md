@@ -65,3 +65,15 @@ Outside its traffic, such a run spends 12 s starting 99 nodes, 3 s on the first 
 
 With real-time priority, four runs of a slow rack still had a send lag of 13 to 67 ms at the 99.9th percentile, and one missed 19 screens in a single stall. The heap grew to 3.3 GiB before its second
 collection. With a pre-touched heap and a minor collection every 2 s, none of the next 20 runs exceeded 10 ms. The two flags were not separated, and the runs did not alternate.
+
+## Hundreds of clients, and HTTP callers
+
+Two threads and a queue for each client do not fit 400 clients on a host, and rule out real-time priority. Clients now share an event loop for each 100 of them
+or 12,000 scans/s. Each keeps its own engine, connections and history. At 7,150 scans/s on commit 104ecf8, the generator used 0.9 cores with 2 clients and 3.1 with 320,
+at a send lag of 1.6 and 2.5 ms at p99.9.
+
+- HTTP callers use Netty on the same loops, so that they have the same priority and clock as Java clients.
+- One poller on each host reads `/health/ready` for all of them. 320 callers that each polled 24 coordinators would send more requests than the load does.
+- Each `gateway` caller has the gateway's server and client to itself, but inside the generator's JVM. 320 more JVMs would not fit.
+- P4's order of overlapping results is a promise of the Java client only, so the checker does not require it over HTTP.
+- The simulator used to send the `per_rule_change` sweeps once for each client, which went unnoticed with two.

@@ -114,3 +114,22 @@ SHUNT_NODE_JAVA_OPTS='-Xmn160m -Xms480m' SHUNT_PEER_TUNING=coordinator_batch_ms=
 ```
 
 [docs/performance.md](../docs/performance.md) has the comparison with Shunt.
+
+## Shedding at the coordinators, and scorers that block
+
+With hundreds of clients, each sends a sweep every few seconds, so its throttle hardly acts. Workers now report how long their oldest sweep chunk has waited, and
+a coordinator refuses sweeps while the mean is above a limit. Each row is two runs on its own 8-vCPU guest, with and without the clients' throttle: 10 workers of
+a quarter core, 80 clients, 1,050 scans/s, chunks of 4 ms, and one rack of five slow for 20 of 28 s.
+
+| `shed_wait_ms` | Screens missed, of 14,850 | Sweeps missed, of 1,141 |
+| --- | --- | --- |
+| 30 | 242, 205 | 660, 666 |
+| **60** | 334, 272 | 677, 644 |
+| 100 | 541, 644 | 728, 861 |
+| 160 | 331, 368 | 645, 675 |
+| None | 478, 416 | 857, 817 |
+
+The guests differed as much as the limits did; the one with 100 used 10% more CPU time. 60 was chosen over 30 because it leaves more room for short bursts.
+
+A stand-in with `score_wait_us` runs on 32 threads, which were not tuned. Any other runs on the event loop, where a poison row stalls the worker. A scorer's
+exception is `UNAVAILABLE`, which the hedging policy retries at once. There is no quarantine, so a poison row fails its whole batch of screens.

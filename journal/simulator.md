@@ -140,3 +140,32 @@ Changes to the catalog and the scheduler shifted the timing of every seed, and t
   missed sweeps lack, and the scoring that forced replans put on the join worker. The reruns themselves were the defect; see [the handover](version-pin.md#a-follower-cut-the-next-handover-short).
   Since that fix all 10,000 seeds pass the unchanged check, and no miss is excused.
 - Tried and dropped: pings that carry the client's delivered version, so that a coordinator ends older sweeps without a cancellation. It fixed neither seed.
+
+## A cgroup quota for each process
+
+The simulator limited only the stages, so packets were free, and `overload` answered 90% of the join capacity where real processes answered 81%.
+`CpuQuota` now charges every thread of a process to one quota, with the benchmark's period and burst. It keeps one virtual time instead of a
+token count, so threads can charge it out of order.
+
+Seven runs of commit d38593a, each alone on an 8-vCPU guest, with 10 intake nodes, 6 join workers of half a core, 2 clients and 35 s. Cells are real / simulated.
+
+| Scans/s | Load | Steal, s | Sweeps missed | `sweep` p50 | Join CPU, s | Intake | Coordinator | Thousand packets |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1,400 | Slow rack | 0.3 | 18 / 19 of 859 | 138 / 123 | 77 / 75 | 38 / 33 | 19 / 23 | 175 / 187 |
+| 1,550 | Slow rack | 11.3 | 294 / 101 of 905 | 309 / 217 | 83 / 82 | 56 / 36 | 37 / 25 | 182 / 203 |
+| 1,300 | Slow rack, smaller sweeps | 1.8 | 0 / 0 | 63 / 49 | 72 / 69 | 42 / 31 | 25 / 24 | 183 / 196 |
+| 4,500 | Slow rack, a fifth of the cost | 4.5 | 0 / 0 | 61 / 70 | 63 / 64 | 36 / 31 | 29 / 36 | 194 / 209 |
+| 500 | | 1.8 | 0 / 0 | 22 / 17 | 36 / 32 | 31 / 15 | 21 / 15 | 116 / 116 |
+| 1,400 | | 1.9 | 0 / 0 | 95 / 77 | 82 / 78 | 45 / 32 | 22 / 22 | 169 / 169 |
+| 3,000 | | 5.1 | 524 / 497 of 854 | 345 / 338 | 98 / 96 | 50 / 39 | 18 / 22 | 160 / 164 |
+
+The constants were left unchanged. They fit the quietest host, and the workers' CPU time beyond the stand-ins differed by a factor of 2 between the hosts
+of the first two rows, which is more than a fit would gain. Idle processes cost more than the model says.
+
+**Wrong guess: that this error carries over.** At full size on commit 104ecf8 the simulator was far too optimistic; see
+[docs/simulator.md](../docs/simulator.md#error-against-real-processes). In `overload`'s burst it missed 71 screens and 804 sweeps, against 13,230 and 927.
+That commit runs scorers on threads of their own. We suspect that those hand-offs cost more than the modelled 80 µs, and that the kernel throttles a process early
+when its threads hold quota on several processors. Neither was isolated.
+
+Six of random-fault seeds 1 to 10,000 fail on 104ecf8. In 5129, 6317, 6841, 7371 and 7809 a worker does not become idle, and 8029 misses a `lookback` sweep.
+The check, seeds and deadlines were not changed. The causes were not traced.
