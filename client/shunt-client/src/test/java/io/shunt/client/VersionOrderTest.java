@@ -2,6 +2,7 @@ package io.shunt.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ScreenRequest;
 import io.shunt.protocol.wire.SweepQuery;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +76,46 @@ class VersionOrderTest {
                 .hasSize(1);
         cluster.waitFor(sweep);
         assertThat(deliveredVersions).containsExactly(2L, 2L);
+    }
+
+    @Test
+    void answersSweepWhoseRerunIsRefusedWhileItsFirstAttemptRuns() {
+        var isRefused = new AtomicBoolean();
+        cluster.setHandler(exchange -> {
+            if (exchange.request.hasSweep() && exchange.ruleVersion == 2 && !isRefused.getAndSet(true)) {
+                exchange.fail(ErrorCode.OVERLOADED);
+            } else {
+                exchange.answerAfter(exchange.ruleVersion == 2 ? 8 : 270);
+            }
+        });
+        var sweep = recordDelivery(cluster.sweep());
+        cluster.runFor(100);
+        cluster.ruleVersion = 2;
+
+        cluster.waitFor(recordDelivery(screen()));
+        cluster.waitFor(sweep);
+        assertThat(deliveredVersions).containsExactly(2L, 2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsOrderWhenSweepFailsOverDuringARuleChange(boolean closesConnection) {
+        cluster.setHandler(exchange -> exchange.answerAfter(exchange.request.hasSweep() ? 60 : 8));
+        var sweep = recordDelivery(cluster.sweep());
+        cluster.runFor(2);
+        int exchangeCount = cluster.exchanges.size();
+        var node = cluster.exchanges.getLast().getCoordinator().node;
+        if (closesConnection) {
+            node.crash();
+        } else {
+            node.powerOff();
+        }
+        cluster.scheduler.runUntil(() -> cluster.exchanges.size() > exchangeCount, Duration.ofSeconds(1));
+        cluster.ruleVersion = 2;
+
+        cluster.waitFor(recordDelivery(screen()));
+        cluster.waitFor(sweep);
+        assertThat(deliveredVersions).hasSize(2).isSorted();
     }
 
     @Test

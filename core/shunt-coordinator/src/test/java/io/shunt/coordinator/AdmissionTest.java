@@ -3,6 +3,7 @@ package io.shunt.coordinator;
 import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Task;
 import java.time.Duration;
@@ -62,6 +63,39 @@ class AdmissionTest {
 
         runSweeps(10, 100);
         assertThat(runSweeps(5, 0)).allMatch(id -> cluster.await(id).hasResult());
+    }
+
+    @Test
+    void keepsAShareForSweepsWhileScreensSaturateTheWorkers() {
+        List<EncodedScan> scans = createScans(15);
+        List<Long> screenIds = new ArrayList<>();
+        List<Long> sweepIds = new ArrayList<>();
+        // The screens need 150% of the join workers, and the sweeps 5%.
+        for (int millis = 0; millis < 3_000; millis++) {
+            screenIds.add(cluster.screen(scans, 150));
+            if (millis % 500 == 499 && millis < 2_500) {
+                sweepIds.add(cluster.sweep(500));
+            }
+            cluster.scheduler.runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(screenIds.subList(2_000, 2_300))
+                .extracting(id -> getFailure(id).getCode())
+                .containsOnly("", "OVERLOADED");
+        assertThat(sweepIds).extracting(id -> getFailure(id).getMessage()).containsOnly("");
+    }
+
+    @Test
+    void shedsARequestThatWaitedForMostOfItsTimeout() {
+        long burnedNanos = cluster.getBurnedNanos();
+        cluster.coordinatorNode.getLoop().pause();
+        long requestId = cluster.screen(createScans(2), 1_000);
+        cluster.scheduler.runFor(Duration.ofMillis(950));
+        cluster.coordinatorNode.getLoop().resume();
+
+        assertThat(getFailure(requestId).getMessage()).startsWith("cause=coordinator");
+        assertThat(cluster.getBurnedNanos()).isEqualTo(burnedNanos);
+        assertThat(cluster.writtenScans).isEmpty();
     }
 
     private List<Long> runSweeps(int count, long intervalMillis) {

@@ -19,15 +19,13 @@ final class PartAggregation implements Aggregation {
     private final List<ResultSummary> summaries = new ArrayList<>();
     private final Deque<List<ByteString>> pages = new ArrayDeque<>();
 
-    /** Throws {@link ShuntException} if the parts together exceed a limit. */
+    /** Throws {@link ShuntException} if the parts together have too many failed rows to list. */
     PartAggregation(List<ResultPages> results) {
-        long rowCount = 0;
         long failedRowBytes = 0;
         for (ResultPages result : results) {
             ResultSummary summary = requireNonNull(result.findCompleteSummary());
             summaries.add(summary);
             pages.addAll(result.listPages());
-            rowCount += summary.getRowCount();
             for (FailedRowRecord row : summary.getFailedRowsList()) {
                 failedRowBytes += row.getSerializedSize();
                 if (failedRowBytes > ScoreFailures.MAX_LISTED_BYTES) {
@@ -35,7 +33,6 @@ final class PartAggregation implements Aggregation {
                 }
             }
         }
-        SweepExecution.checkRowCount(rowCount);
     }
 
     @Override

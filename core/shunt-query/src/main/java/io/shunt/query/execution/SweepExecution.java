@@ -129,6 +129,7 @@ public final class SweepExecution extends QueryExecution {
     void onPartResult() {
         Snapshot snapshot = requireNonNull(plan).getSnapshot();
         List<ResultPages> results = new ArrayList<>(sources.size());
+        long rowCount = 0;
         for (ExchangeSource source : sources) {
             ResultPages result = source.findResult();
             if (result == null) {
@@ -142,6 +143,8 @@ public final class SweepExecution extends QueryExecution {
                 return;
             }
             results.add(result);
+            rowCount += summary.getRowCount();
+            checkRowCount(rowCount);
         }
         if (results.size() == sources.size()) {
             respond(ResultSummary.newBuilder(), new PartAggregation(results));

@@ -20,7 +20,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-class SharedScreenTest {
+class SharedBatchTest {
     private static final List<EncodedScan> FIRST_SCANS = createScans(2);
     private static final List<EncodedScan> SECOND_SCANS = createScans(4).subList(1, 4);
 
@@ -118,6 +118,17 @@ class SharedScreenTest {
     }
 
     @Test
+    void answersAQueryWhoseBatchOutlastsTheDeadlineOfAnother() {
+        cluster.beforeScoring = (_, processor) -> processor.burn(5_000_000);
+        long urgentId = screen(FIRST_SCANS, 8);
+        long laterId = screen(SECOND_SCANS, 150);
+
+        assertExactResult(cluster.await(laterId), SECOND_SCANS, 1);
+        assertThat(cluster.await(urgentId).getFailure().getCode()).isEqualTo("DEADLINE_EXCEEDED");
+        assertThat(tasks.getFirst().getPayloadsCount()).isEqualTo(5);
+    }
+
+    @Test
     void continuesAfterACancellation() {
         long cancelledId = screen(FIRST_SCANS, 150);
         long otherId = screen(SECOND_SCANS, 150);
@@ -149,7 +160,7 @@ class SharedScreenTest {
     }
 
     @Test
-    void separatesTheRequestsOfAQueryThatKeepsMoving() {
+    void separatesTheQueriesOfABatchThatKeepsMoving() {
         cluster.network.drop((_, _, envelope) -> envelope.getExecution()
                 .getTask()
                 .getPayloadsList()

@@ -1,0 +1,88 @@
+package io.shunt.coordinator;
+
+import static io.shunt.coordinator.TestCluster.assertExactResult;
+import static io.shunt.coordinator.TestCluster.createScans;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.protocol.EncodedScan;
+import io.shunt.query.cost.SchedulerConfig;
+import io.shunt.query.cost.Tuning;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Which workers get batches, and how many at a time. */
+class PlacementTest {
+    private static final SchedulerConfig CONFIG = new SchedulerConfig(new Tuning(Map.of()));
+
+    private final TestCluster cluster = TestCluster.createWarm("adaptive", Map.of());
+    private final List<String> joinWorkerIds = new ArrayList<>();
+
+    @BeforeEach
+    void observeJoins() {
+        cluster.network.observe((_, receiverId, envelope) -> {
+            if (envelope.getExecution().getTask().getRuleVersion() != 0) {
+                joinWorkerIds.add(receiverId);
+            }
+        });
+    }
+
+    @Test
+    void keepsABacklogOnTheCoordinator() {
+        List<EncodedScan> scans = createScans(3_000);
+        cluster.storeEverywhere(scans);
+        long requestId = cluster.sweep(5_000);
+
+        int maxTaskCount = 0;
+        while (cluster.findResponse(requestId).isEmpty()) {
+            cluster.scheduler.runFor(Duration.ofMillis(1));
+            maxTaskCount = Math.max(maxTaskCount, cluster.workers.get("rule-0").getTaskCount());
+        }
+
+        assertExactResult(cluster.await(requestId), scans, 1);
+        assertThat(maxTaskCount).isBetween(1, 2 + (int) CONFIG.windowBatchCount);
+    }
+
+    @Test
+    void spreadsALargeJoinOverTheWorkersThatCanRunIt() {
+        cluster.workers.get("rule-0").node.crash();
+        cluster.workers.get("rule-1").versions.add(2L);
+        cluster.workers.get("rule-1").versions.remove(1L);
+        runScreens(1, 600);
+
+        assertThat(runScreens(1, 600)).containsOnly("rule-2", "mixed-0");
+    }
+
+    @Test
+    void givesAFarSlowerWorkerOnlyRowsThatWouldWaitAnyway() {
+        cluster.workers.get("rule-0").cores = 0.05;
+        assertThat(runScreens(2, 8_000)).contains("rule-0");
+        assertThat(runScreens(1, 8_000)).contains("rule-0");
+
+        assertThat(runScreens(3, 150)).doesNotContain("rule-0");
+    }
+
+    /** With stale views, many coordinators that all chose the best worker would overload it. */
+    @Test
+    void prefersTheBestWorkerWithoutAlwaysChoosingIt() {
+        cluster.network.setLinkModel((sender, receiver, _) ->
+                sender.getId().equals("rule-0") || receiver.getId().equals("rule-0") ? 50_000 : 300_000);
+        runScreens(5, 600);
+
+        assertThat(Collections.frequency(runScreens(200, 1), "rule-0")).isBetween(80, 180);
+    }
+
+    /** Runs the screens one at a time, and returns the worker of each of their joins. */
+    private List<String> runScreens(int screenCount, int scanCount) {
+        joinWorkerIds.clear();
+        List<EncodedScan> scans = createScans(scanCount);
+        for (int index = 0; index < screenCount; index++) {
+            assertExactResult(cluster.await(cluster.screen(scans, 5_000)), scans, 1);
+        }
+        return List.copyOf(joinWorkerIds);
+    }
+}

@@ -1,0 +1,234 @@
+package io.shunt.coordinator;
+
+import static io.shunt.coordinator.TestCluster.createScans;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
+import io.shunt.protocol.Component;
+import io.shunt.protocol.Failures;
+import io.shunt.protocol.Peer;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.ExecutionMessage;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.ProbeReply;
+import io.shunt.protocol.wire.Request;
+import io.shunt.protocol.wire.Response;
+import io.shunt.protocol.wire.ResultSummary;
+import io.shunt.protocol.wire.RowVerdict;
+import io.shunt.testkit.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A real coordinator is the root of sweeps whose three parts run on scripted coordinators. */
+class SweepRootTest {
+    private final TestCluster cluster = new TestCluster(1, "adaptive", Map.of("groups_per_shard", "1"));
+    private final List<Part> parts = new ArrayList<>();
+    private final Set<Long> cancelledIds = new HashSet<>();
+    private long requestId;
+
+    private record Part(SimulatedNode node, Peer root, Request request) {
+        void sendResponse(Response.Builder response) {
+            sendMessage(ClientMessage.newBuilder().setResponse(response.setRequestId(request.getId())));
+        }
+
+        void sendMessage(ClientMessage.Builder message) {
+            node.getLoop()
+                    .execute(() ->
+                            root.send(Envelope.newBuilder().setClient(message).build()));
+        }
+
+        void sendResult(ResultSummary.Builder result) {
+            sendResponse(Response.newBuilder().setResult(result));
+        }
+
+        void sendResult() {
+            sendResult(createResult());
+        }
+
+        ResultSummary.Builder createResult() {
+            return ResultSummary.newBuilder()
+                    .setRuleVersion(request.getPart().getRuleVersion())
+                    .setRowCount(5)
+                    .setBlockCount(1)
+                    .setReplanCount(2)
+                    .putRuleCounts("ivory", 1)
+                    .addRows(RowVerdict.newBuilder()
+                            .setStation(request.getSweep().getStations(0))
+                            .build()
+                            .toByteString());
+        }
+    }
+
+    @BeforeEach
+    void startSweep() {
+        ClusterState.Builder state = cluster.topology.getState().toBuilder().setEpoch(1);
+        for (int groupId = 1; groupId < 3; groupId++) {
+            state.addGroups(state.getGroups(0).toBuilder()
+                    .setId(groupId)
+                    .clearStations()
+                    .addStations("station-" + groupId));
+        }
+        // With nine coordinators, the root is no shard's first or second choice.
+        for (int index = 1; index < 9; index++) {
+            state.addMembers(Member.newBuilder()
+                    .setId("coordinator-" + index)
+                    .setRole(NodeRole.COORDINATOR)
+                    .setRack(index));
+            startCoordinator(cluster.network.addNode("coordinator-" + index));
+        }
+        cluster.topology = new Topology(state.build());
+        cluster.await(cluster.screen(createScans(1), 300));
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+        requestId = cluster.sweep(2_000);
+        runMillis(5);
+        assertThat(parts).map(Part::node).hasSize(3).doesNotHaveDuplicates();
+    }
+
+    private void startCoordinator(SimulatedNode node) {
+        node.start(cluster.topology, new Component() {
+            @Override
+            public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
+                if (envelope.getClient().hasRequest()) {
+                    parts.add(new Part(node, sender, envelope.getClient().getRequest()));
+                } else if (envelope.getClient().hasCancelRequestId()) {
+                    cancelledIds.add(envelope.getClient().getCancelRequestId());
+                } else {
+                    ProbeReply.Builder reply = ProbeReply.newBuilder()
+                            .setProbe(envelope.getExecution().getProbe());
+                    parts.forEach(part -> reply.addTaskIds(part.request().getId()));
+                    sender.send(Envelope.newBuilder()
+                            .setExecution(ExecutionMessage.newBuilder().setProbeReply(reply))
+                            .build());
+                }
+            }
+        });
+    }
+
+    @Test
+    void mergesRowsAndCountsOnlyOnceEveryPartHasAnswered() {
+        parts.subList(0, 2).forEach(Part::sendResult);
+        runMillis(1_500);
+        assertThat(cluster.findResponse(requestId)).isEmpty();
+        parts.getLast().sendResult();
+
+        ResultSummary result = awaitWholeResult();
+        assertThat(result.getReplanCount()).isEqualTo(6);
+        assertThat(parts)
+                .map(part -> part.request().getSweep().getQueryId())
+                .hasSize(3)
+                .containsOnly(result.getQueryId());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatsOnlyThePartOfAFailedCoordinator(boolean crashes) {
+        parts.subList(1, 3).forEach(Part::sendResult);
+        if (crashes) {
+            parts.getFirst().node().crash();
+        } else {
+            parts.getFirst().node().getLoop().pause();
+        }
+        runMillis(700);
+        assertThat(parts)
+                .map(part -> part.request().getSweep())
+                .hasSize(4)
+                .endsWith(parts.getFirst().request().getSweep());
+        parts.getLast().sendResult();
+
+        awaitWholeResult();
+    }
+
+    @Test
+    void countsAPartOnceWhenBothItsCopiesAnswer() {
+        parts.getFirst().node().getLoop().pause();
+        runMillis(700);
+        parts.getFirst().node().getLoop().resume();
+        List.of(parts.get(0), parts.get(3)).forEach(Part::sendResult);
+        runMillis(5);
+        parts.subList(1, 3).forEach(Part::sendResult);
+
+        awaitWholeResult();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 0", "1, 9"})
+    void mergesNoPartWithAnotherVersionOrOtherScorers(long ruleVersion, long scorerDigest) {
+        cluster.activeVersion = ruleVersion;
+        parts.subList(0, 2).forEach(Part::sendResult);
+        parts.getLast()
+                .sendResult(parts.getLast()
+                        .createResult()
+                        .setRuleVersion(ruleVersion)
+                        .setScorerDigest(scorerDigest));
+        runMillis(100);
+
+        assertThat(cluster.findResponse(requestId)).isEmpty();
+        assertThat(parts.subList(3, parts.size()))
+                .hasSize(3)
+                .allMatch(part -> part.request().getPart().getResumes());
+        parts.subList(3, 6).forEach(Part::sendResult);
+        assertThat(awaitWholeResult().getRuleVersion()).isEqualTo(ruleVersion);
+    }
+
+    @Test
+    void failsAndCancelsTheOtherPartsWhenOneIsRefused() {
+        parts.getLast().sendResponse(Response.newBuilder().setFailure(Failures.create(ErrorCode.OVERLOADED, "")));
+
+        assertPromptFailure(ErrorCode.OVERLOADED, parts.subList(0, 2));
+    }
+
+    @Test
+    void cancelsEveryPartWithTheCall() {
+        cluster.send(ClientMessage.newBuilder().setCancelRequestId(requestId));
+        runMillis(10);
+
+        assertThat(parts).allMatch(part -> cancelledIds.contains(part.request().getId()));
+    }
+
+    @Test
+    void appliesTheRowLimitToTheWholeSweepWithoutWaitingForTheLastPart() {
+        parts.subList(0, 2)
+                .forEach(part -> part.sendResult(part.createResult().setRowCount(Limits.MAX_ROWS_PER_SWEEP / 2 + 1)));
+
+        assertPromptFailure(ErrorCode.LIMIT_EXCEEDED, parts);
+    }
+
+    private void assertPromptFailure(ErrorCode expectedCode, List<Part> cancelledParts) {
+        runMillis(10);
+        assertThat(cluster.findResponse(requestId)
+                        .map(response -> response.getFailure().getCode()))
+                .contains(expectedCode.name());
+        assertThat(cancelledParts)
+                .allMatch(part -> cancelledIds.contains(part.request().getId()));
+    }
+
+    private ResultSummary awaitWholeResult() {
+        ResultSummary result = cluster.await(requestId).getResult();
+        assertThat(result.getRowCount()).isEqualTo(15);
+        assertThat(result.getBlockCount()).isEqualTo(3);
+        assertThat(result.getRuleCountsMap()).isEqualTo(Map.of("ivory", 3L));
+        assertThat(TestCluster.decodeRows(result))
+                .map(RowVerdict::getStation)
+                .containsExactly("intake-0", "station-1", "station-2");
+        return result;
+    }
+
+    private void runMillis(long millis) {
+        cluster.scheduler.runFor(Duration.ofMillis(millis));
+    }
+}
