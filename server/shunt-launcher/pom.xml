@@ -17,9 +17,5 @@
       <groupId>io.shunt</groupId>
       <artifactId>shunt-node</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-    </dependency>
   </dependencies>
 </project>

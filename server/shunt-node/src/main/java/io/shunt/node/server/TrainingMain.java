@@ -25,8 +25,9 @@ public final class TrainingMain {
         try {
             LogConfigurator.configureNode("training", directory.resolve("log"));
             var nextPort = new AtomicInteger();
-            ClusterConfig config =
-                    new ClusterSpec().createConfig("", _ -> new Address("localhost", nextPort.incrementAndGet()));
+            ClusterConfig config = new ClusterSpec()
+                    .setTls(true)
+                    .createConfig("", _ -> new Address("localhost", nextPort.incrementAndGet()));
             Path clusterFile = Files.writeString(directory.resolve("cluster.yaml"), ClusterFile.formatYaml(config));
             var faultChannel = new FaultChannel(directory.resolve("faults"));
             faultChannel.sendSettings(FaultSettings.NONE);

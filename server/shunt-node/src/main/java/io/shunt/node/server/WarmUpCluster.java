@@ -10,6 +10,7 @@ import io.shunt.node.config.Address;
 import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.ClusterSpec;
+import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.config.MemberConfig;
 import io.shunt.node.fault.FaultDecorators;
 import io.shunt.protocol.EventLoop;
@@ -20,12 +21,15 @@ import io.shunt.protocol.Tokens;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.storage.Disk;
 import io.shunt.storage.MemoryDisk;
+import io.shunt.transport.CertificateAuthority;
 import io.shunt.transport.NettyEventLoop;
 import io.shunt.transport.NettyNetwork;
 import io.shunt.transport.NodeCredentials;
+import io.shunt.transport.TlsFiles;
 import io.shunt.transport.TransportFaults;
 import io.shunt.worker.ThreadProcessor;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,6 +48,7 @@ final class WarmUpCluster implements AutoCloseable {
     private static final String ANY_PORT = "127.0.0.1:0";
     private static final double STAND_IN_COST_US = 1;
 
+    private final Path directory = Files.createTempDirectory("shunt-warm-up-");
     private final String secret = Tokens.generateToken();
     private final NettyEventLoop loop = new NettyEventLoop("warm-up", new Metrics());
     private final Resources resources = new Resources(loop);
@@ -51,7 +56,9 @@ final class WarmUpCluster implements AutoCloseable {
     private final Map<String, NettyNetwork> networkByNodeId = new HashMap<>();
     private final List<NodeAssembly> nodes = new ArrayList<>();
 
-    /** Starts a cluster with the policy of {@code realConfig}, and returns its client. */
+    WarmUpCluster() throws IOException {}
+
+    /** Starts a cluster with the policy and the TLS setting of {@code realConfig}, and returns its client. */
     ShuntClient start(ClusterConfig realConfig) throws IOException {
         var placeholderPort = new AtomicInteger();
         ClusterConfig layout = new ClusterSpec()
@@ -59,9 +66,12 @@ final class WarmUpCluster implements AutoCloseable {
                 .setStandInCosts(STAND_IN_COST_US, STAND_IN_COST_US)
                 .setPolicy(realConfig.policy(), realConfig.tuning())
                 .createConfig(secret, _ -> new Address("localhost", placeholderPort.incrementAndGet()));
-        var file = new ClusterFile(
-                Path.of("warm-up"),
-                layout.withMembers(layout.members().stream().map(this::listen).toList()));
+        CertificateAuthority authority = realConfig.tls() ? CertificateAuthority.openOrCreate(directory) : null;
+        List<MemberConfig> members = new ArrayList<>();
+        for (MemberConfig member : layout.members()) {
+            members.add(listen(member, authority == null ? null : authority.issue(member.id(), List.of("127.0.0.1"))));
+        }
+        var file = new ClusterFile(directory.resolve("cluster.yaml"), layout.withMembers(members));
         EventLoops.call(loop, () -> {
             for (MemberConfig member : file.config().members()) {
                 NettyNetwork network = requireNonNull(networkByNodeId.get(member.id()));
@@ -78,13 +88,16 @@ final class WarmUpCluster implements AutoCloseable {
         });
         String seedAddress = String.valueOf(
                 file.config().getMembers(NodeRole.COORDINATOR).getFirst().clientAddress());
-        return resources.register(ShuntClient.connect(List.of(seedAddress), secret));
+        return resources.register(ShuntClient.connect(
+                List.of(seedAddress),
+                secret,
+                authority == null ? null : directory.resolve(TlsFiles.CA_CERTIFICATE_NAME)));
     }
 
     /** Opens the member's listeners, and returns it with their addresses. */
-    private MemberConfig listen(MemberConfig member) {
+    private MemberConfig listen(MemberConfig member, @Nullable TlsFiles tls) {
         boolean isCoordinator = member.role() == NodeRole.COORDINATOR;
-        var credentials = new NodeCredentials(member.id(), secret, null);
+        var credentials = new NodeCredentials(member.id(), secret, tls);
         NettyNetwork network = resources.register(
                 NettyNetwork.createForNode(loop, new Metrics(), credentials, isCoordinator ? faults : null));
         networkByNodeId.put(member.id(), network);
@@ -110,9 +123,10 @@ final class WarmUpCluster implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
         resources.close();
         loop.close();
+        DirectoryTrees.delete(directory);
     }
 
     private static final class Resources extends ThreadResources {
