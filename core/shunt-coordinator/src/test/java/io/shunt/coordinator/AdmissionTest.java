@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each sweep has 250 rows, whose join takes the four workers 25 ms. */
 class AdmissionTest {
@@ -65,8 +67,9 @@ class AdmissionTest {
         assertThat(runSweeps(5, 0)).allMatch(id -> cluster.await(id).hasResult());
     }
 
-    @Test
-    void keepsAShareForSweepsWhileScreensSaturateTheWorkers() {
+    @ParameterizedTest
+    @ValueSource(longs = {500, 30_000})
+    void keepsAShareForSweepsWhileScreensSaturateTheWorkers(long sweepTimeoutMillis) {
         List<EncodedScan> scans = createScans(15);
         List<Long> screenIds = new ArrayList<>();
         List<Long> sweepIds = new ArrayList<>();
@@ -74,11 +77,12 @@ class AdmissionTest {
         for (int millis = 0; millis < 3_000; millis++) {
             screenIds.add(cluster.screen(scans, 150));
             if (millis % 500 == 499 && millis < 2_500) {
-                sweepIds.add(cluster.sweep(500));
+                sweepIds.add(cluster.sweep(sweepTimeoutMillis));
             }
             cluster.scheduler.runFor(Duration.ofMillis(1));
         }
 
+        assertThat(sweepIds).allMatch(id -> cluster.findResponse(id).isPresent());
         assertThat(screenIds.subList(2_000, 2_300))
                 .extracting(id -> getFailure(id).getCode())
                 .containsOnly("", "OVERLOADED");

@@ -5,6 +5,7 @@ import static io.shunt.coordinator.TestCluster.createScans;
 import static io.shunt.coordinator.TestCluster.getTriggers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.Task;
@@ -268,6 +269,34 @@ class ReplanTest {
         hedging.removeMember("rule-0");
 
         assertThat(hedging.await(requestId).getFailure().getCode()).isEqualTo("DEADLINE_EXCEEDED");
+    }
+
+    /** Each duplicate needs budget, which only the completed tasks in between can have earned. */
+    @Test
+    void keepsDuplicatingLateTasksOfWorkersThatAnswerProbes() {
+        TestCluster budgeted = TestCluster.createWarm("adaptive", Map.of("duplicate_budget", "1"));
+        for (int count = 0; count < 200; count++) {
+            long requestId = budgeted.screen(createScans(1), 150);
+            TestCluster.TestWorker slow = budgeted.runUntilTask(JOINS);
+            slow.cores = 0.002;
+
+            assertExactResult(budgeted.await(requestId), createScans(1), 1);
+            slow.cores = 1;
+            budgeted.scheduler.runFor(Duration.ofSeconds(10));
+        }
+    }
+
+    @Test
+    void usesAWorkerAgainThatHasLostAReplacedTask() {
+        TestCluster forced = TestCluster.createWarm("replan-at-joined", Map.of());
+        List.of("rule-1", "rule-2", "mixed-0").forEach(forced::removeMember);
+        long requestId = forced.screen(createScans(1), 10_000);
+        Cancellable loss = forced.network.drop(
+                (_, _, envelope) -> JOINS.test(envelope.getExecution().getTask()));
+        forced.scheduler.runFor(Duration.ofMillis(10));
+        loss.cancel();
+
+        assertExactResult(forced.await(requestId), createScans(1), 1);
     }
 
     @Provide

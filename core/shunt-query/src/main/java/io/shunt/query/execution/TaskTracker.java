@@ -110,7 +110,7 @@ public final class TaskTracker {
             }
             if (task.isObsolete()) {
                 cancelTask(task, nowNanos);
-            } else if (!task.isReplaced()) {
+            } else {
                 reoptimizer.review(task, nowNanos);
             }
         }

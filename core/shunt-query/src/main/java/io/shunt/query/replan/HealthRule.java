@@ -12,13 +12,21 @@ public final class HealthRule implements ReplanRule {
         this.config = config;
     }
 
+    /** A replaced task keeps its node from getting another, so a probe has to find out if it was lost. */
+    @Override
+    public boolean appliesToReplacedTasks() {
+        return true;
+    }
+
     @Override
     public @Nullable Decision apply(TaskStatus task, long nowNanos) {
         if (task.getState() != TaskStatus.State.RUNNING) {
             return null;
         }
         NodeModel node = task.getNode();
-        if (node.getFailedNanos(nowNanos) > config.silenceSlackShare * Math.max(0, task.getSlackNanos(nowNanos))) {
+        if (!task.isReplaced()
+                && node.getFailedNanos(nowNanos)
+                        > config.silenceSlackShare * Math.max(0, task.getSlackNanos(nowNanos))) {
             return new Decision.Replace(
                     Trigger.HEALTH,
                     "%s was %s for %d ms"

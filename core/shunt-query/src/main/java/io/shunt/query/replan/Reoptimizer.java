@@ -21,7 +21,11 @@ public final class Reoptimizer {
 
     public void review(Target task, long nowNanos) {
         for (int index = 0; index < rules.size(); index++) {
-            switch (rules.get(index).apply(task, nowNanos)) {
+            ReplanRule rule = rules.get(index);
+            if (task.isReplaced() && !rule.appliesToReplacedTasks()) {
+                continue;
+            }
+            switch (rule.apply(task, nowNanos)) {
                 case null -> {}
                 case ReplanRule.Decision.Probe _ -> task.probeNode(nowNanos);
                 case ReplanRule.Decision.Replace(Trigger trigger, String reason) -> {

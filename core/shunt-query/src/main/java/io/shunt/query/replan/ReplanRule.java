@@ -16,6 +16,11 @@ public interface ReplanRule {
     @Nullable
     Decision apply(TaskStatus task, long nowNanos);
 
+    /** Returns whether the rule also sees a running task that was replaced, for which it may only ask for a probe. */
+    default boolean appliesToReplacedTasks() {
+        return false;
+    }
+
     /** Called for each task that its node completes. */
     default void onCompleted(TaskStatus task, long nowNanos) {}
 }

@@ -50,6 +50,16 @@ class HealthRuleTest {
     }
 
     @Test
+    void keepsProbingForAReplacedTaskButReplacesItOnce() {
+        task.node.recordLoad(createLoad(1, 2 * CoordinatorRouting.STALLING_LOAD), 0, 0);
+        task.quiet = true;
+        task.applyRule(rule, lateNanos);
+
+        assertThat(task.applyRule(rule, lateNanos)).hasSize(1);
+        assertThat(task.probeCount).isOne();
+    }
+
+    @Test
     void leavesAnEndedTaskToTheOtherRules() {
         task.node.markSuspect(0);
         task.state = State.REJECTED;
