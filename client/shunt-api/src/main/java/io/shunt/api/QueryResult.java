@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A complete answer, computed against exactly {@code ruleVersion}. The counts cover all rows, listed or not.
+ * A recall has no {@code verdictCounts} or {@code ruleCounts}, because it evaluates only the rows that may have changed.
  *
  * @param rowCount the sum of {@code verdictCounts} and the number of {@code failedRows}
  * @param explanation present if the request asked for it

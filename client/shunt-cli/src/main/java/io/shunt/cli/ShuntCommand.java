@@ -12,6 +12,7 @@ import io.shunt.cli.cluster.NodeCommand;
 import io.shunt.cli.cluster.TokenCommand;
 import io.shunt.cli.demo.DemoCommand;
 import io.shunt.cli.query.GatewayCommand;
+import io.shunt.cli.query.RecallCommand;
 import io.shunt.cli.query.ScreenCommand;
 import io.shunt.cli.query.StatusCommand;
 import io.shunt.cli.query.SweepCommand;
@@ -50,6 +51,7 @@ public final class ShuntCommand {
             StatusCommand.class,
             ScreenCommand.class,
             SweepCommand.class,
+            RecallCommand.class,
             GatewayCommand.class,
             NodeCommand.class,
             TokenCommand.class,

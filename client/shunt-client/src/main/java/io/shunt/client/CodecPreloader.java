@@ -5,6 +5,7 @@ import io.shunt.api.Limits;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ResultSummary;
 import java.time.Instant;
 import java.util.List;
@@ -25,7 +26,7 @@ final class CodecPreloader {
                 .build();
         ByteString encoded = summary.toByteString();
         var _ = new ResultAssembler()
-                .buildResult(CatalogCodec.parse(ResultSummary.parser(), encoded), 0)
+                .buildResult(CatalogCodec.parse(ResultSummary.parser(), encoded), Request.getDefaultInstance())
                 .rows()
                 .getFirst();
         Scan scan = Scan.builder("station", "id", Instant.EPOCH, "parcel").build();

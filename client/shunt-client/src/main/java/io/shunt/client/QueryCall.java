@@ -71,12 +71,7 @@ abstract class QueryCall<T> extends RoutedCall<T> {
             onStaleResult(attempt, summary.getRuleVersion(), sequencer.getDeliveredVersion());
             return;
         }
-        Request request = getRequest();
-        result = assembler.buildResult(
-                summary,
-                request.hasSweep()
-                        ? request.getSweep().getQueryId()
-                        : request.getScreen().getQueryId());
+        result = assembler.buildResult(summary, getRequest());
         if (sequencer != null) {
             sequencer.setLowestVersion(this, summary.getRuleVersion());
         }

@@ -1,22 +1,27 @@
 package io.shunt.client;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.OnScoreError;
+import io.shunt.api.RecallRequest;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.ShuntException;
 import io.shunt.api.SweepRequest;
+import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.RuleCodec;
 import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.wire.RecallQuery;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ScreenQuery;
 import io.shunt.protocol.wire.StoreRequest;
 import io.shunt.protocol.wire.SweepQuery;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +62,30 @@ final class Requests {
             sweep.setWhere(RuleCodec.encode(request.where()));
         }
         return build(Request.newBuilder().setSweep(sweep));
+    }
+
+    static Request encodeRecall(RecallRequest request, long queryId) {
+        var sweep = new SweepRequest(
+                requireNonNullElse(request.from(), Instant.MIN),
+                requireNonNullElse(request.to(), Instant.MAX),
+                request.stations(),
+                /* where= */ null,
+                /* includeAll= */ false,
+                request.deadline(),
+                request.explain(),
+                request.includeScans(),
+                request.onScoreError());
+        RecallQuery.Builder recall = RecallQuery.newBuilder()
+                .setSinceVersion(request.sinceVersion())
+                .setSkipsExpiredRows(request.from() == null);
+        if (request.proposal() != null) {
+            if (request.proposal().replaceAll()) {
+                throw ShuntException.invalidArgument("proposal has replaceAll=true, expected upserts and deletions");
+            }
+            recall.setProposal(CatalogCodec.encodeChange(request.proposal()).getPayload());
+        }
+        return build(Request.newBuilder()
+                .setSweep(encodeSweep(sweep, queryId).getSweep().toBuilder().setRecall(recall)));
     }
 
     static Request encodeStore(List<Scan> scans) {

@@ -7,6 +7,7 @@ import io.shunt.protocol.FailedRows;
 import io.shunt.protocol.ResultPages;
 import io.shunt.protocol.TraceCodec;
 import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.StoreOutcome;
 import java.util.ArrayList;
@@ -40,8 +41,10 @@ final class ResultAssembler {
         return storeOutcome;
     }
 
-    /** {@code requestedQueryId} is the id that the request named, or 0. */
-    QueryResult buildResult(ResultSummary complete, long requestedQueryId) {
+    QueryResult buildResult(ResultSummary complete, Request request) {
+        long requestedQueryId = request.hasSweep()
+                ? request.getSweep().getQueryId()
+                : request.getScreen().getQueryId();
         List<ByteString> rows = complete.getRowsList();
         if (complete.getPageCount() > 0) {
             rows = new ArrayList<>();
@@ -61,7 +64,7 @@ final class ResultAssembler {
                 complete.getRuleVersion(),
                 complete.getRowCount(),
                 complete.getReplanCount(),
-                Collections.unmodifiableMap(verdictCounts),
+                request.getSweep().hasRecall() ? Map.of() : Collections.unmodifiableMap(verdictCounts),
                 complete.getRuleCountsMap(),
                 new ResultRows(rows, complete.getScorerNamesList()),
                 complete.hasTrace() ? TraceCodec.decode(complete.getTrace()) : null,

@@ -52,7 +52,8 @@ final class ResultRows extends AbstractList<ResultRow> implements RandomAccess, 
                 row.getBlocked() ? Verdict.BLOCK : unblockedVerdict,
                 row.getRuleIdsCount() == 0 ? List.of() : List.copyOf(row.getRuleIdsList()),
                 decodeScores(row),
-                row.getScan().isEmpty() ? null : ScanCodec.decode(row.getScan()));
+                row.getScan().isEmpty() ? null : ScanCodec.decode(row.getScan()),
+                row.getPreviousVerdict().isEmpty() ? null : Verdict.valueOf(row.getPreviousVerdict()));
     }
 
     private Map<String, Integer> decodeScores(RowVerdict row) {

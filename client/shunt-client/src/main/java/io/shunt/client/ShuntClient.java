@@ -2,6 +2,7 @@ package io.shunt.client;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
+import io.shunt.api.RecallRequest;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
 import io.shunt.api.Scan;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +125,21 @@ public final class ShuntClient implements AutoCloseable {
     /** Sweeps under an id, as {@link #screen(ScreenRequest, long, long)} does. */
     public CompletableFuture<QueryResult> sweep(SweepRequest request, long startNanos, long queryId) {
         return submitSweep(request, toLoopTime.applyAsLong(startNanos), queryId);
+    }
+
+    /** Lists the stored scans whose outcome a rule change has altered. */
+    public CompletableFuture<QueryResult> recall(RecallRequest request) {
+        return recall(request, _ -> {});
+    }
+
+    /** Recalls, and reports the number of scans read so far to {@code progressListener}, which must not block. */
+    public CompletableFuture<QueryResult> recall(RecallRequest request, LongConsumer progressListener) {
+        return submitRecall(request, engine.nanoTime(), 0, progressListener);
+    }
+
+    /** Recalls under an id, as {@link #screen(ScreenRequest, long, long)} does. */
+    public CompletableFuture<QueryResult> recall(RecallRequest request, long startNanos, long queryId) {
+        return submitRecall(request, toLoopTime.applyAsLong(startNanos), queryId, _ -> {});
     }
 
     /** Stores scans without screening them, and resends them until the write is confirmed or {@code timeout} ends. */
@@ -238,7 +255,19 @@ public final class ShuntClient implements AutoCloseable {
 
     private CompletableFuture<QueryResult> submitSweep(SweepRequest request, long startNanos, long queryId) {
         return engine.submit(context -> new SweepCall(
-                context, Requests.encodeSweep(request, queryId), Deadline.after(startNanos, request.deadline())));
+                context,
+                Requests.encodeSweep(request, queryId),
+                Deadline.after(startNanos, request.deadline()),
+                _ -> {}));
+    }
+
+    private CompletableFuture<QueryResult> submitRecall(
+            RecallRequest request, long startNanos, long queryId, LongConsumer progressListener) {
+        return engine.submit(context -> new SweepCall(
+                context,
+                Requests.encodeRecall(request, queryId),
+                Deadline.after(startNanos, request.deadline()),
+                progressListener));
     }
 
     private CompletableFuture<CatalogResponse> submitCatalogCall(CatalogRequest request, Deadline deadline) {

@@ -5,6 +5,7 @@ import io.shunt.protocol.wire.Progress;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ResultSummary;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * A sweep. All its attempts have the same query id, so a further one attaches to the parts that are running instead of
@@ -14,11 +15,13 @@ final class SweepCall extends QueryCall<QueryResult> {
     /** A sweep may wait in a queue for most of its time, so only its progress reports tell that its coordinator lives. */
     private static final int HEDGE_DELAYS_PER_TIMEOUT = 8;
 
+    private final LongConsumer progressListener;
     private long queryId;
     private List<String> partCoordinators = List.of();
 
-    SweepCall(CallContext context, Request request, Deadline deadline) {
+    SweepCall(CallContext context, Request request, Deadline deadline, LongConsumer progressListener) {
         super(context, request, deadline, null);
+        this.progressListener = progressListener;
         queryId = request.getSweep().getQueryId();
     }
 
@@ -36,6 +39,9 @@ final class SweepCall extends QueryCall<QueryResult> {
     void onProgress(Attempt attempt, Progress progress) {
         partCoordinators = progress.getPartCoordinatorsList();
         super.onProgress(attempt, progress);
+        if (progress.getReadRowCount() > 0) {
+            context.getLoop().execute(() -> progressListener.accept(progress.getReadRowCount()));
+        }
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.shunt.api.Limits;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.CatalogGateway;
 import io.shunt.protocol.Component;
+import io.shunt.protocol.DeltaSource;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * A coordinator's access to the catalog. It is also the coordinator's source of topologies, and delivers only those that
  * a majority of replicas has, so no other coordinator can later pin an older one.
  */
-public final class CatalogClient implements Component, VersionPinner, CatalogGateway {
+public final class CatalogClient implements Component, VersionPinner, CatalogGateway, DeltaSource {
     /** An idle coordinator pins this often, to learn of topology changes and of its own isolation. */
     private static final long REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
@@ -125,6 +126,11 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         } else {
             requireNonNull(forwarder).forward(request, grant, timeoutNanos, onResponse);
         }
+    }
+
+    @Override
+    public void readDelta(CatalogRequest request, long timeoutNanos, Consumer<CatalogResponse> onResponse) {
+        requireNonNull(forwarder).forward(request, null, timeoutNanos, onResponse);
     }
 
     @Override

@@ -50,6 +50,12 @@ final class RequestEvaluator {
                 case GET_RULES -> respond(getRules(state, header.getGetRules(), request.getPinnedVersion()));
                 case GET_HISTORY ->
                     respond(getHistory(state, header.getGetHistory(), request.getPinnedVersion(), request.getAuthor()));
+                case GET_DELTA ->
+                    respond(CatalogResponse.newBuilder()
+                            .setVersion(header.getGetDelta().getToVersion())
+                            .setPayload(VersionDeltaBuilder.buildDelta(
+                                            state, table, header.getGetDelta(), request.getPayload())
+                                    .toByteString()));
                 case GET_TOPOLOGY -> respond(getTopology(state));
                 case GET_BACKUP_PAGE -> respond(getBackupPage(state, request));
                 case RESTORE_BACKUP_PAGE -> restoreBackupPage(state, request);

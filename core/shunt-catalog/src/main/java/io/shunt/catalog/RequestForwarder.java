@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a request through three steps: a pin, which a read obeys and without which nothing is sent; the exchange with a
@@ -59,7 +60,12 @@ final class RequestForwarder {
         preferredReplicaId = replicaIds.get(loop.random().nextInt(replicaIds.size()));
     }
 
-    void forward(CatalogRequest request, TokenGrant grant, long timeoutNanos, Consumer<CatalogResponse> onResponse) {
+    /** {@code grant} is null for the coordinator's own request. */
+    void forward(
+            CatalogRequest request,
+            @Nullable TokenGrant grant,
+            long timeoutNanos,
+            Consumer<CatalogResponse> onResponse) {
         if (callById.size() >= MAX_CALL_COUNT
                 || (payloadBytes > 0 && payloadBytes + request.getPayload().size() > Limits.MAX_REQUEST_BYTES)) {
             String message =
@@ -118,8 +124,8 @@ final class RequestForwarder {
             deadlineNanos = loop.nanoTime() + timeoutNanos;
         }
 
-        void start(TokenGrant grant, Pin pin) {
-            if (pin.topology().findGrant(grant.getTokenHash()) == null) {
+        void start(@Nullable TokenGrant grant, Pin pin) {
+            if (grant != null && pin.topology().findGrant(grant.getTokenHash()) == null) {
                 finish(CatalogResponse.newBuilder()
                         .setFailure(Failures.fromException(Tokens.createUnknownTokenError()))
                         .build());
@@ -134,10 +140,11 @@ final class RequestForwarder {
             forwarded
                     .setId(id)
                     .setRequest(request.toBuilder().clearPayload())
-                    .setAuthor(grant.getName())
-                    .setTokenHash(grant.getTokenHash())
                     .setPinnedVersion(pin.ruleVersion())
                     .setPinnedEpoch(pin.topology().getEpoch());
+            if (grant != null) {
+                forwarded.setAuthor(grant.getName()).setTokenHash(grant.getTokenHash());
+            }
             isSent = true;
             recordProgress();
             poll();

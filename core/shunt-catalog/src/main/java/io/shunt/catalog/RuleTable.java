@@ -24,6 +24,7 @@ final class RuleTable {
     private final NavigableMap<String, ByteString> overlay = new TreeMap<>();
 
     private SortedRules base = SortedRules.EMPTY;
+    private long baseVersion;
     private long version;
     private long byteCount;
     private @Nullable Encoded encoded;
@@ -39,7 +40,7 @@ final class RuleTable {
         advanceTo(state, state.activeVersion());
     }
 
-    /** Returns this table for the active version, a copy for a later one, and for most earlier ones a replay of the history. */
+    /** Returns this table for the active version, a copy for a later one, and for an earlier one a replay from its base or from the start. */
     RuleTable getTable(CatalogState state, long requestedVersion) {
         advanceTo(state, Math.min(requestedVersion, state.activeVersion()));
         if (requestedVersion == version) {
@@ -48,7 +49,8 @@ final class RuleTable {
         if (predecessor != null && predecessor.version == requestedVersion) {
             return predecessor;
         }
-        RuleTable table = requestedVersion > version ? copy() : new RuleTable();
+        RuleTable table =
+                requestedVersion > version ? copy() : requestedVersion >= baseVersion ? copyBase() : new RuleTable();
         table.advance(state, requestedVersion, /* isReplay= */ requestedVersion < version);
         return table;
     }
@@ -82,10 +84,18 @@ final class RuleTable {
         return encoded;
     }
 
+    private RuleTable copyBase() {
+        RuleTable table = new RuleTable();
+        table.version = baseVersion;
+        table.setBase(base);
+        return table;
+    }
+
     private RuleTable copy() {
         RuleTable table = new RuleTable();
         table.overlay.putAll(overlay);
         table.base = base;
+        table.baseVersion = baseVersion;
         table.version = version;
         table.byteCount = byteCount;
         return table;
@@ -137,7 +147,12 @@ final class RuleTable {
     }
 
     private void merge(SortedRules upserts, Collection<String> deletedIds) {
-        base = base.merge(upserts, deletedIds);
+        setBase(base.merge(upserts, deletedIds));
+    }
+
+    private void setBase(SortedRules rules) {
+        base = rules;
+        baseVersion = version;
         byteCount = base.countRuleBytes();
     }
 }

@@ -29,6 +29,7 @@ import io.shunt.protocol.wire.TokenRole;
 import io.shunt.query.QueryEngine;
 import io.shunt.query.SchedulingPolicy;
 import io.shunt.query.execution.ClientRequest;
+import io.shunt.query.execution.DeltaService;
 import io.shunt.query.execution.QueryObserver;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,12 +56,13 @@ public final class Coordinator implements Component {
             SchedulingPolicy policy,
             long maxHeapBytes,
             VersionPinner pinner,
+            DeltaService deltas,
             CatalogGateway catalog,
             ScanWriter scanWriter,
             AdminHandler admin,
             List<QueryObserver> observers) {
         this.loop = context.loop();
-        this.engine = new QueryEngine(context, policy, maxHeapBytes, pinner, scanWriter, observers);
+        this.engine = new QueryEngine(context, policy, maxHeapBytes, pinner, deltas, scanWriter, observers);
         this.catalog = catalog;
         this.admin = admin;
     }

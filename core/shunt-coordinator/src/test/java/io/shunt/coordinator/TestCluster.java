@@ -17,17 +17,21 @@ import io.shunt.protocol.Pin;
 import io.shunt.protocol.Processor;
 import io.shunt.protocol.RowMatcher;
 import io.shunt.protocol.RowVerdictCodec;
+import io.shunt.protocol.RuleCodec;
 import io.shunt.protocol.RuleVersions;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.ScanWriter;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.VersionPinner;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.GetDelta;
 import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
@@ -37,6 +41,7 @@ import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.RowVerdict;
+import io.shunt.protocol.wire.RuleForm;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.ScreenQuery;
@@ -44,7 +49,9 @@ import io.shunt.protocol.wire.SweepQuery;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
+import io.shunt.protocol.wire.VersionDelta;
 import io.shunt.query.SchedulingPolicy;
+import io.shunt.query.execution.DeltaService;
 import io.shunt.rules.RuleIndex;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
@@ -94,6 +101,12 @@ final class TestCluster {
 
     boolean catalogAvailable = true;
     boolean confirmsWrites = true;
+
+    /** The catalog size that deltas report. With 1, joining again is cheaper than any delta. */
+    int ruleCount = 1;
+
+    long deltaDelayNanos = 1_000_000;
+    String deltaHashPrefix = "hash-";
     BiConsumer<Scan, Processor> beforeScoring = (_, _) -> {};
     /** The catalog's topology, which the coordinator learns with its next pin. */
     Topology topology = createTopology();
@@ -145,12 +158,8 @@ final class TestCluster {
 
         @Override
         public RowMatcher findMatcher(long version, ByteString contentHash) {
-            Rule rule = new Rule(
-                    "heavy-" + version,
-                    Action.BLOCK,
-                    "",
-                    Conditions.builder().minWeightG(version * 1_000).build());
-            return versions.contains(version) ? RuleIndex.build(List.of(rule), List.of("risk")) : null;
+
+            return versions.contains(version) ? RuleIndex.build(List.of(createRule(version)), List.of("risk")) : null;
         }
 
         @Override
@@ -208,6 +217,11 @@ final class TestCluster {
                 SchedulingPolicy.create(policy, tuning),
                 Runtime.getRuntime().maxMemory(),
                 pinner,
+                new DeltaService(
+                        loop,
+                        this::readDelta,
+                        new TimerProcessor(scheduler, coordinatorNode.getLoop()),
+                        2 * scoreCostNanos),
                 null,
                 createWriter(loop),
                 null,
@@ -222,6 +236,36 @@ final class TestCluster {
             }
         });
         scheduler.runFor(Duration.ofMillis(200));
+    }
+
+    private static Rule createRule(long version) {
+        return new Rule(
+                "heavy-" + version,
+                Action.BLOCK,
+                "",
+                Conditions.builder().minWeightG(version * 1_000).build());
+    }
+
+    private void readDelta(CatalogRequest request, long timeoutNanos, Consumer<CatalogResponse> onResponse) {
+        GetDelta range = request.getGetDelta();
+        VersionDelta.Builder delta = VersionDelta.newBuilder()
+                .setFromVersion(range.getFromVersion())
+                .setToVersion(range.getToVersion())
+                .setContentHash(ByteString.copyFromUtf8(deltaHashPrefix + range.getToVersion()))
+                .setRuleCount(ruleCount);
+        for (long version = range.getFromVersion(); version <= range.getToVersion(); version++) {
+            delta.addForms(RuleForm.newBuilder()
+                    .setRule(RuleCodec.encode(createRule(version)).toByteString())
+                    .setFirstVersion(version)
+                    .setLastVersion(version));
+        }
+        coordinatorNode
+                .getLoop()
+                .schedule(
+                        Math.min(timeoutNanos, deltaDelayNanos),
+                        () -> onResponse.accept(CatalogResponse.newBuilder()
+                                .setPayload(delta.build().toByteString())
+                                .build()));
     }
 
     /** Returns a cluster whose coordinator has learned the cost of rows. */

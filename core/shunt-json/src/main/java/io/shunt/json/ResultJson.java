@@ -22,15 +22,17 @@ public final class ResultJson {
         if (stored != null) {
             json.writeBooleanProperty("stored", stored);
         }
-        json.writeObjectPropertyStart("verdict_counts");
-        for (Verdict verdict : Verdict.values()) {
-            json.writeNumberProperty(
-                    formatVerdict(verdict), result.verdictCounts().getOrDefault(verdict, 0L));
+        if (!result.verdictCounts().isEmpty()) {
+            json.writeObjectPropertyStart("verdict_counts");
+            for (Verdict verdict : Verdict.values()) {
+                json.writeNumberProperty(
+                        formatVerdict(verdict), result.verdictCounts().getOrDefault(verdict, 0L));
+            }
+            json.writeEndObject();
+            json.writeObjectPropertyStart("rule_counts");
+            result.ruleCounts().forEach((ruleId, count) -> json.writeNumberProperty(ruleId, count.longValue()));
+            json.writeEndObject();
         }
-        json.writeEndObject();
-        json.writeObjectPropertyStart("rule_counts");
-        result.ruleCounts().forEach((ruleId, count) -> json.writeNumberProperty(ruleId, count.longValue()));
-        json.writeEndObject();
         JsonOutput.writeArray(json, "failed_rows", result.failedRows(), ResultJson::writeFailedRow);
         if (result.explanation() != null) {
             json.writeName("explain");
@@ -49,6 +51,9 @@ public final class ResultJson {
         json.writeObjectPropertyStart("scores");
         row.scores().forEach((scorer, score) -> json.writeNumberProperty(scorer, score.intValue()));
         json.writeEndObject();
+        if (row.previousVerdict() != null) {
+            json.writeStringProperty("previous_verdict", formatVerdict(row.previousVerdict()));
+        }
         if (row.scan() != null) {
             json.writeName("scan");
             ScanJson.write(json, row.scan());

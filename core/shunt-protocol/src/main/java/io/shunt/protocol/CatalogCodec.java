@@ -41,6 +41,7 @@ public final class CatalogCodec {
                     GET_HISTORY,
                     GET_TOPOLOGY,
                     GET_BACKUP_PAGE,
+                    GET_DELTA,
                     GET_ACTIVE_VERSION,
                     KIND_NOT_SET -> false;
         };

@@ -2,6 +2,7 @@ package io.shunt.protocol;
 
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Scan;
+import java.util.List;
 
 /** A {@link RuleMatcher} that reads a scan's encoding directly, so that a join decodes no row. */
 public interface RowMatcher extends RuleMatcher {
@@ -9,6 +10,9 @@ public interface RowMatcher extends RuleMatcher {
     int MATCHING_VERSION = 2;
 
     Match match(ScanFields scan, int[] scores);
+
+    /** Returns how many of the rules with these distinct ids block. */
+    int countBlockingRules(List<String> ruleIds);
 
     @Override
     default Match match(Scan scan, int[] scores) {

@@ -60,6 +60,13 @@ public final class RowVerdictCodec {
         return ByteString.copyFrom(buffer, 0, output.getTotalBytesWritten());
     }
 
+    public static ByteString addPreviousVerdict(ByteString row, Verdict verdict) {
+        return row.concat(RowVerdict.newBuilder()
+                .setPreviousVerdict(verdict.name())
+                .build()
+                .toByteString());
+    }
+
     public static RowVerdict decode(ByteString row) {
         try {
             return RowVerdict.parseFrom(row);

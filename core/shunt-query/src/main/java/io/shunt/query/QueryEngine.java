@@ -28,6 +28,7 @@ import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.execution.ClientRequest;
+import io.shunt.query.execution.DeltaService;
 import io.shunt.query.execution.HealthMonitor;
 import io.shunt.query.execution.NodeSelector;
 import io.shunt.query.execution.PartRegistry;
@@ -90,6 +91,7 @@ public final class QueryEngine implements Component {
             SchedulingPolicy policy,
             long maxHeapBytes,
             VersionPinner pinner,
+            DeltaService deltas,
             ScanWriter writer,
             List<QueryObserver> observers) {
         this.context = context;
@@ -104,9 +106,9 @@ public final class QueryEngine implements Component {
         memory = new MemoryBudget(maxHeapBytes / 2);
         var selector = new NodeSelector(config, model, policy.ranking(), health, loop.random());
         screens = new PipelineFactory(
-                new RowScheduler(Lane.SCREEN, config, model, selector, tasks), memory, scoreRecovery);
+                new RowScheduler(Lane.SCREEN, config, model, selector, tasks), memory, scoreRecovery, deltas);
         sweeps = new PipelineFactory(
-                new RowScheduler(Lane.SWEEP, config, model, selector, tasks), memory, scoreRecovery);
+                new RowScheduler(Lane.SWEEP, config, model, selector, tasks), memory, scoreRecovery, deltas);
         router = new PartRouter(tasks);
         parts = new PartRegistry(sweeps, router, loop);
         pins = new PinRounds(pinner, loop, pin -> onTopology(pin.topology()));

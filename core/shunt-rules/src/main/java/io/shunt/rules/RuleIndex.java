@@ -135,6 +135,17 @@ public final class RuleIndex implements RowMatcher {
         return addMatches(delta, NO_ORDINALS, features, addMatches(base, deletedBaseOrdinals, features, Match.CLEAR));
     }
 
+    @Override
+    public int countBlockingRules(List<String> ruleIds) {
+        int count = 0;
+        for (String id : ruleIds) {
+            int hash = RuleStore.hashId(id);
+            Segment segment = delta.findOrdinal(id, hash) >= 0 ? delta : base;
+            count += segment.rules.isBlocking(segment.findOrdinal(id, hash)) ? 1 : 0;
+        }
+        return count;
+    }
+
     /** Returns how many rules of the base segment {@link #match} evaluates. */
     int countBaseCandidates(ScanFields scan, int[] scores) {
         return base.findCandidates(loadFeatures(scan, scores)).size();

@@ -35,13 +35,21 @@ final class Segment {
 
     /** Sets the ordinal of the rule with {@code id} and its {@code hash}, if there is one, in {@code ordinals}. */
     void markRule(String id, int hash, BitSet ordinals) {
+        int ordinal = findOrdinal(id, hash);
+        if (ordinal >= 0) {
+            ordinals.set(ordinal);
+        }
+    }
+
+    /** Returns -1 if no rule has {@code id}. */
+    int findOrdinal(String id, int hash) {
         for (int slot = hash & (idSlots.length - 1); idSlots[slot] != 0; slot = (slot + 1) & (idSlots.length - 1)) {
             if (rules.getIdHash(idSlots[slot] - 1) == hash
                     && rules.getId(idSlots[slot] - 1).equals(id)) {
-                ordinals.set(idSlots[slot] - 1);
-                return;
+                return idSlots[slot] - 1;
             }
         }
+        return -1;
     }
 
     /** Appends to {@code target} the rules that are not in {@code excludedOrdinals}. */

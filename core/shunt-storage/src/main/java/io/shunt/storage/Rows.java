@@ -1,9 +1,8 @@
 package io.shunt.storage;
 
-import com.google.protobuf.UnsafeByteOperations;
 import io.shunt.api.RowKey;
 import io.shunt.protocol.EncodedScan;
-import io.shunt.protocol.wire.KeyedScan;
+import io.shunt.protocol.SliceSource;
 import java.time.Instant;
 
 /**
@@ -40,14 +39,17 @@ final class Rows {
         scan.payload().copyTo(rows, offset + HEADER_BYTES);
     }
 
-    /** Returns a scan whose payload shares {@code rows}. */
-    static KeyedScan decode(byte[] rows, int offset) {
-        return KeyedScan.newBuilder()
-                .setKeyHigh(getKeyHigh(rows, offset))
-                .setKeyLow(getKeyLow(rows, offset))
-                .setPayload(UnsafeByteOperations.unsafeWrap(
-                        rows, offset + HEADER_BYTES, getLength(rows, offset) - HEADER_BYTES))
-                .build();
+    static void visitRows(byte[] rows, SliceSource.RowVisitor visitor) {
+        for (int offset = 0; offset < rows.length; ) {
+            int length = getLength(rows, offset);
+            visitor.visitRow(
+                    getKeyHigh(rows, offset),
+                    getKeyLow(rows, offset),
+                    rows,
+                    offset + HEADER_BYTES,
+                    length - HEADER_BYTES);
+            offset += length;
+        }
     }
 
     /** Returns whether {@code buffer} is a sequence of complete rows of {@code groupId}. */

@@ -3,7 +3,9 @@ package io.shunt.storage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.Component;
 import io.shunt.protocol.Metrics;
@@ -11,16 +13,18 @@ import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.ScanSource;
+import io.shunt.protocol.SliceSource;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.RowCursor;
-import io.shunt.protocol.wire.RowPage;
 import io.shunt.protocol.wire.RowQuery;
 import io.shunt.protocol.wire.ScanDigest;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
+import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.StorageMessage;
 import io.shunt.protocol.wire.TimeRange;
 import io.shunt.protocol.wire.WriteAck;
@@ -40,7 +44,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The scan storage of an intake node, for every replica group that it belongs to. */
-public final class ScanReplica implements Component, ScanSource {
+public final class ScanReplica implements Component, ScanSource, SliceSource {
     private static final Logger LOG = LoggerFactory.getLogger(ScanReplica.class);
 
     /** A batch whose rows are appended, and the incarnation that appended them. */
@@ -154,26 +158,48 @@ public final class ScanReplica implements Component, ScanSource {
 
     @Override
     public void read(ScanRange range, Consumer<ScanPage> onPage) {
-        GroupReplica replica = replicaByGroupId.get(range.getGroupId());
-        RowQuery query = replica == null || !replica.isReady() ? null : createQuery(range, replica);
+        readPage(
+                ScanSlice.newBuilder().setRange(range).build(),
+                page -> onPage.accept(convertPage(page, range.getDigestOnly())));
+    }
+
+    @Override
+    public void readPage(ScanSlice slice, Consumer<Page> onPage) {
+        GroupReplica replica = replicaByGroupId.get(slice.getRange().getGroupId());
+        RowQuery.Builder query = replica == null || !replica.isReady() ? null : createQuery(slice.getRange(), replica);
         if (replica == null || query == null) {
             onPage.accept(createEmptyPage(ScanPage.Status.UNAVAILABLE));
             return;
         }
-        long fromNanos = query.getRange().getFromNanos();
-        if (fromNanos < getAcceptedRange().getFromNanos() - MILLISECONDS.toNanos(store.window.getReadGraceMillis())) {
+        long retainedFromNanos = getAcceptedRange().getFromNanos();
+        long fromNanos = Math.max(
+                query.getRange().getFromNanos(), slice.getSkipsExpiredRows() ? retainedFromNanos : Long.MIN_VALUE);
+        if (fromNanos < retainedFromNanos - MILLISECONDS.toNanos(store.window.getReadGraceMillis())) {
             onPage.accept(createEmptyPage(ScanPage.Status.OUTSIDE_RETENTION));
             return;
         }
-        replica.readPage(query, page -> {
+        query.setPartitionMask(slice.getPartitionMask())
+                .setPartitionIndex(slice.getPartitionIndex())
+                .getRangeBuilder()
+                .setFromNanos(fromNanos);
+        replica.readPage(query.build(), page -> {
             if (Rows.toEpochSecond(fromNanos) < store.state.getWatermarkSecond()) {
                 onPage.accept(createEmptyPage(ScanPage.Status.OUTSIDE_RETENTION));
             } else if (page == null || !replica.isReady()) {
                 onPage.accept(createEmptyPage(ScanPage.Status.UNAVAILABLE));
             } else {
-                onPage.accept(convertPage(page, range.getDigestOnly()));
+                onPage.accept(new Page(
+                        page.hasNextCursor() ? ScanPage.Status.PARTIAL : ScanPage.Status.COMPLETE,
+                        page.getNextCursor().toByteString(),
+                        visitor -> Rows.visitRows(page.getRows().toByteArray(), visitor)));
             }
         });
+    }
+
+    @Override
+    public List<ScanSlice> splitSlice(ScanSlice slice, int maxRowCount) {
+        return SliceSplitter.splitSlice(
+                slice, store.index.getBuckets(slice.getRange().getGroupId()), maxRowCount);
     }
 
     private void onReplicaReady() {
@@ -242,7 +268,7 @@ public final class ScanReplica implements Component, ScanSource {
     }
 
     /** Returns null if the range names a station of another group, or if its cursor is malformed. */
-    private static @Nullable RowQuery createQuery(ScanRange range, GroupReplica replica) {
+    private static RowQuery.@Nullable Builder createQuery(ScanRange range, GroupReplica replica) {
         RowQuery.Builder query = RowQuery.newBuilder()
                 .setRange(TimeRange.newBuilder()
                         .setFromNanos(Rows.toEpochNanos(ScanCodec.decodeTime(range.getFrom())))
@@ -255,41 +281,33 @@ public final class ScanReplica implements Component, ScanSource {
             query.addStationIndexes(stationIndex);
         }
         if (range.getCursor().isEmpty()) {
-            return query.build();
+            return query;
         }
         try {
-            return query.setCursor(RowCursor.parseFrom(range.getCursor())).build();
+            return query.setCursor(RowCursor.parseFrom(range.getCursor()));
         } catch (InvalidProtocolBufferException _) {
             return null;
         }
     }
 
-    private static ScanPage convertPage(RowPage page, boolean digestOnly) {
-        ScanPage.Builder result = ScanPage.newBuilder().setStatus(ScanPage.Status.COMPLETE);
-        byte[] rows = page.getRows().toByteArray();
-        long rowCount = 0;
-        long keyHighSum = 0;
-        long keyLowSum = 0;
-        for (int offset = 0; offset < rows.length; offset += Rows.getLength(rows, offset)) {
-            rowCount++;
-            keyHighSum += Rows.getKeyHigh(rows, offset);
-            keyLowSum += Rows.getKeyLow(rows, offset);
+    private static ScanPage convertPage(Page page, boolean digestOnly) {
+        ScanPage.Builder result = ScanPage.newBuilder().setStatus(page.status()).setNextCursor(page.nextCursor());
+        ScanDigest.Builder digest = ScanDigest.newBuilder();
+        page.rows().accept((keyHigh, keyLow, bytes, payloadOffset, payloadLength) -> {
+            digest.setRowCount(digest.getRowCount() + 1)
+                    .setKeyHighSum(digest.getKeyHighSum() + keyHigh)
+                    .setKeyLowSum(digest.getKeyLowSum() + keyLow);
             if (!digestOnly) {
-                result.addRows(Rows.decode(rows, offset));
+                result.addRows(KeyedScan.newBuilder()
+                        .setKeyHigh(keyHigh)
+                        .setKeyLow(keyLow)
+                        .setPayload(UnsafeByteOperations.unsafeWrap(bytes, payloadOffset, payloadLength)));
             }
-        }
-        result.setDigest(ScanDigest.newBuilder()
-                .setRowCount(rowCount)
-                .setKeyHighSum(keyHighSum)
-                .setKeyLowSum(keyLowSum));
-        if (page.hasNextCursor()) {
-            result.setStatus(ScanPage.Status.PARTIAL)
-                    .setNextCursor(page.getNextCursor().toByteString());
-        }
-        return result.build();
+        });
+        return result.setDigest(digest).build();
     }
 
-    private static ScanPage createEmptyPage(ScanPage.Status status) {
-        return ScanPage.newBuilder().setStatus(status).build();
+    private static Page createEmptyPage(ScanPage.Status status) {
+        return new Page(status, ByteString.EMPTY, _ -> {});
     }
 }

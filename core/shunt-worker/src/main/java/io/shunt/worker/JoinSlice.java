@@ -71,6 +71,8 @@ final class JoinSlice implements Runnable {
             task.output.addMatches(TaskOutput.RowMatch.newBuilder()
                     .setRowIndex(rowIndex)
                     .setBlocked(match.verdict() == Verdict.BLOCK)
+                    .setBlockingRuleCount(
+                            match.verdict() == Verdict.BLOCK ? task.matcher.countBlockingRules(match.ruleIds()) : 0)
                     .addAllRuleIds(match.ruleIds()));
         }
     }

@@ -53,6 +53,7 @@ public final class Worker implements Component {
     private final Map<ActiveTask.Key, ActiveTask> taskByKey = new LinkedHashMap<>();
     private final LongAdder receivedTaskCount;
     private final LongAdder expiredTaskCount;
+    private @Nullable SliceReader sliceReader;
     private long heldBytes;
     private long nextSequence;
     private boolean draining;
@@ -84,6 +85,11 @@ public final class Worker implements Component {
                         ? describeLoad().getScoreSpeed()
                         : describeLoad().getSpeed());
         metrics.registerGauge("worker_utilization", () -> estimator.getUtilization(loop.nanoTime()));
+    }
+
+    /** Lets an intake worker serve recalls. The reader paces itself by this worker's load, so it is created later. */
+    public void setSliceReader(SliceReader reader) {
+        sliceReader = reader;
     }
 
     public WorkerLoad describeLoad() {
@@ -149,6 +155,11 @@ public final class Worker implements Component {
             reject(task, Rejection.BUSY);
         } else if (request.getRuleVersion() != 0 && task.matcher == null) {
             reject(task, Rejection.VERSION_MISSING);
+        } else if (request.hasSlice() && sliceReader != null) {
+            sliceReader.readSlice(request.getSlice(), () -> !isActive(task), reply -> {
+                task.output.setSlice(reply);
+                sendOutput(task);
+            });
         } else if (!request.hasRange()) {
             scoreRows(task);
         } else if (scanSource == null) {

@@ -3,6 +3,7 @@ package io.shunt.http;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.FailedRow;
 import io.shunt.api.QueryResult;
+import io.shunt.api.RecallRequest;
 import io.shunt.api.ResultRow;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.ShuntException;
@@ -14,10 +15,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Screening, sweeping and storing scans. */
+/** Screening, sweeping, recalling and storing scans. */
 final class QueryRoutes {
     static final String SCREEN_PATH = "/v1/screen";
     static final String SWEEP_PATH = "/v1/sweep";
+    static final String RECALL_PATH = "/v1/recall";
 
     private static final int MAX_SAMPLED_ROW_COUNT = 32;
     private static final int RULE_ID_OVERHEAD_BYTES = 48;
@@ -28,6 +30,7 @@ final class QueryRoutes {
         return List.of(
                 Route.createPost(SCREEN_PATH, TokenRole.CONTROLLER, QueryRoutes::screenScans),
                 Route.createPost(SWEEP_PATH, TokenRole.CONTROLLER, QueryRoutes::sweepScans),
+                Route.createPost(RECALL_PATH, TokenRole.CONTROLLER, QueryRoutes::recallScans),
                 Route.createPost("/v1/scans", TokenRole.CONTROLLER, QueryRoutes::storeScans));
     }
 
@@ -42,6 +45,13 @@ final class QueryRoutes {
         SweepRequest request = exchange.readBody(RequestJson::readSweep);
         long deadlineNanos = exchange.getArrivalNanos() + request.deadline().toNanos();
         return exchange.call(client -> client.sweep(request, exchange.getArrivalNanos(), exchange.getQueryId()))
+                .thenApply(result -> createReply(result, null, deadlineNanos));
+    }
+
+    private static CompletableFuture<Reply> recallScans(Exchange exchange) {
+        RecallRequest request = exchange.readBody(RequestJson::readRecall);
+        long deadlineNanos = exchange.getArrivalNanos() + request.deadline().toNanos();
+        return exchange.call(client -> client.recall(request, exchange.getArrivalNanos(), exchange.getQueryId()))
                 .thenApply(result -> createReply(result, null, deadlineNanos));
     }
 

@@ -3,6 +3,7 @@ package io.shunt.http;
 import io.shunt.api.Conditions;
 import io.shunt.api.Limits;
 import io.shunt.api.OnScoreError;
+import io.shunt.api.RecallRequest;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
@@ -83,6 +84,41 @@ final class RequestJson {
                 explain,
                 includeScans,
                 onScoreError);
+    }
+
+    static RecallRequest readRecall(JsonInput input) {
+        Long sinceVersion = null;
+        Instant from = null;
+        Instant to = null;
+        List<String> stations = null;
+        boolean includeScans = false;
+        OnScoreError onScoreError = OnScoreError.FAIL;
+        Duration deadline = DEFAULT_DEADLINE;
+        boolean explain = false;
+        input.beginObject();
+        for (String field = input.nextField(); field != null; field = input.nextField()) {
+            switch (field) {
+                case "since_version" -> sinceVersion = input.readLong();
+                case "from" -> from = input.readTime();
+                case "to" -> to = input.readTime();
+                case "stations" -> stations = input.readList(MAX_STATION_COUNT, JsonInput::readRequiredString);
+                case "include_scans" -> includeScans = input.readBoolean();
+                case "deadline_ms" -> deadline = readDeadline(input);
+                case "explain" -> explain = input.readBoolean();
+                case "on_score_error" -> onScoreError = readOnScoreError(input);
+                default -> throw input.createUnknownFieldError();
+            }
+        }
+        return new RecallRequest(
+                input.requireField("since_version", sinceVersion),
+                from,
+                to,
+                stations,
+                deadline,
+                explain,
+                includeScans,
+                onScoreError,
+                /* proposal= */ null);
     }
 
     static RuleChange readRuleChange(JsonInput input) {

@@ -21,11 +21,13 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.query.SchedulingPolicy;
+import io.shunt.query.execution.DeltaService;
 import io.shunt.query.execution.QueryObserver;
 import io.shunt.storage.Disk;
 import io.shunt.storage.QuorumWriter;
 import io.shunt.storage.ScanReplica;
 import io.shunt.worker.FilteredScanSource;
+import io.shunt.worker.SliceReader;
 import io.shunt.worker.Worker;
 import io.shunt.worker.WorkerSettings;
 import java.io.IOException;
@@ -63,7 +65,7 @@ public final class NodeAssembly implements Component {
         switch (member.role()) {
             case CATALOG -> assembleCatalog();
             case COORDINATOR -> assembleCoordinator();
-            case INTAKE -> assembleWorker(member, createScanSource(), null);
+            case INTAKE -> assembleIntake(member);
             case RULE, MIXED -> assembleWorker(member, null, createRuleSubscription(member));
             case NODE_ROLE_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("role=" + member.role());
         }
@@ -85,17 +87,30 @@ public final class NodeAssembly implements Component {
         var admin = add(new CoordinatorAdmin(context, this::getUnreadyReason, resources.createExecutor("admin")));
         List<QueryObserver> observers = new ArrayList<>(List.of(admin));
         observers.addAll(resources.createQueryObservers(context));
+        var deltas = new DeltaService(
+                context.loop(),
+                catalog,
+                resources.createProcessor(1),
+                Math.round(clusterFile.config().joinCostUs() * 1_000));
         var policy = SchedulingPolicy.create(
                 clusterFile.config().policy(), clusterFile.config().tuning());
         drainAction = add(new Coordinator(
-                context, policy, resources.getMaxHeapBytes(), catalog, catalog, writer, admin, observers))::drain;
+                context, policy, resources.getMaxHeapBytes(), catalog, deltas, catalog, writer, admin, observers))
+                ::drain;
     }
 
-    private FilteredScanSource createScanSource() throws IOException {
+    private void assembleIntake(MemberConfig member) throws IOException {
         Disk disk = resources.openDisk();
         var replica = add(new ScanReplica(
                 context, disk, resources.createExecutor("scan-write"), resources.createExecutor("scan-read")));
-        return new FilteredScanSource(replica, resources.createExecutor("scan-filter"));
+        Worker worker =
+                assembleWorker(member, new FilteredScanSource(replica, resources.createExecutor("scan-filter")), null);
+        worker.setSliceReader(new SliceReader(
+                context.loop(),
+                replica,
+                resources.createExecutor("scan-recall"),
+                getCores(member),
+                () -> worker.describeLoad().getUtilization()));
     }
 
     private RuleSubscription createRuleSubscription(MemberConfig member) {
@@ -109,7 +124,7 @@ public final class NodeAssembly implements Component {
         return member.cores() == null ? resources.getProcessorCount() : member.cores();
     }
 
-    private void assembleWorker(
+    private Worker assembleWorker(
             MemberConfig member, @Nullable FilteredScanSource scans, @Nullable RuleSubscription rules)
             throws IOException {
         ClusterConfig config = clusterFile.config();
@@ -129,6 +144,7 @@ public final class NodeAssembly implements Component {
         }
         add(new TopologySubscription(context, this::onTopology));
         add(new StatusReporter(context, this::getUnreadyReason));
+        return worker;
     }
 
     /** Adds a component, before {@link #start}. */

@@ -1,12 +1,16 @@
 package io.shunt.checker;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
+import io.shunt.api.RecallRequest;
 import io.shunt.api.ResultRow;
 import io.shunt.api.RuleSet;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.SweepRequest;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -59,6 +63,23 @@ public final class HistoryChecker {
         Timestamp start = clocks.createTimestamp(clientId, timeNanos);
         return addPending(new PendingQuery(
                 this, clientId, start, request.deadline(), List.of(), request, request.onScoreError()));
+    }
+
+    /** {@code request} must have no proposal, and must not reach past the lookback. */
+    public PendingQuery startRecall(int clientId, long timeNanos, RecallRequest request) {
+        var sweep = new SweepRequest(
+                requireNonNullElse(request.from(), Instant.MIN),
+                requireNonNullElse(request.to(), Instant.MAX),
+                request.stations(),
+                /* where= */ null,
+                /* includeAll= */ false,
+                request.deadline(),
+                request.explain(),
+                request.includeScans(),
+                request.onScoreError());
+        PendingQuery query = startSweep(clientId, timeNanos, sweep);
+        query.setSinceVersion(request.sinceVersion());
+        return query;
     }
 
     public PendingStore startStore(int clientId, long timeNanos, List<Scan> scans) {

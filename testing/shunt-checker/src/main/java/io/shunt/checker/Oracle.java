@@ -42,6 +42,13 @@ final class Oracle {
                 rules.stream().map(Rule::id).toList());
     }
 
+    /** Evaluates {@code row} wholly under {@code content} and each of its {@code count} predecessors, newest first. */
+    List<RuleMatcher.Match> listMatches(Row row, VersionContents.Content content, long count) {
+        return versions.listLineage(content, count).stream()
+                .map(earlier -> getMatch(row, earlier))
+                .toList();
+    }
+
     private Row.Evaluation evaluate(Row row) {
         Row.Evaluation evaluation = row.evaluation;
         if (evaluation == null) {

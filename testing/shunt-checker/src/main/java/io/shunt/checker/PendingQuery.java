@@ -18,6 +18,7 @@ public final class PendingQuery {
     private final @Nullable SweepRequest sweep;
     private final OnScoreError onScoreError;
     private long endNanos;
+    private long sinceVersion;
 
     PendingQuery(
             HistoryChecker checker,
@@ -52,6 +53,15 @@ public final class PendingQuery {
         new PendingStore(start.hostIndex(), screenedRows).confirm(timeNanos);
     }
 
+    void setSinceVersion(long version) {
+        sinceVersion = version;
+    }
+
+    /** Returns 0 unless the query is a recall. */
+    long getSinceVersion() {
+        return sinceVersion;
+    }
+
     int getClientId() {
         return clientId;
     }
@@ -84,6 +94,9 @@ public final class PendingQuery {
     @Override
     public String toString() {
         return "the %s of client=%d sent at %s"
-                .formatted(sweep == null ? "screen" : "sweep", clientId, Times.format(start.nanos()));
+                .formatted(
+                        sweep == null ? "screen" : sinceVersion == 0 ? "sweep" : "recall",
+                        clientId,
+                        Times.format(start.nanos()));
     }
 }

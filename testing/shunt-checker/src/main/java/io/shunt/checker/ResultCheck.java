@@ -102,7 +102,7 @@ final class ResultCheck {
         long minUnlistedCount = 0;
         long maxUnlistedCount = 0;
         for (Row row : selectedRows) {
-            if (sweep.includeAll() || oracle.getMatch(row, content).verdict() != Verdict.CLEAR) {
+            if (sweep.includeAll() || isListed(row)) {
                 candidatesByLabel
                         .computeIfAbsent(row.getLabel(), _ -> new ArrayList<>(1))
                         .add(row);
@@ -126,6 +126,20 @@ final class ResultCheck {
             }
         }
         checkUnlistedCount(minUnlistedCount, maxUnlistedCount);
+    }
+
+    private boolean isListed(Row row) {
+        RuleMatcher.Match match = oracle.getMatch(row, content);
+        if (query.getSinceVersion() == 0) {
+            return match.verdict() != Verdict.CLEAR;
+        }
+        List<RuleMatcher.Match> matches = listRecalledMatches(row);
+        return !match.equals(matches.getLast())
+                || matches.stream().anyMatch(earlier -> earlier.verdict().compareTo(match.verdict()) < 0);
+    }
+
+    private List<RuleMatcher.Match> listRecalledMatches(Row row) {
+        return oracle.listMatches(row, content, result.ruleVersion() - query.getSinceVersion());
     }
 
     /** Removes from {@code candidates} the row that {@code listed} stands for, and compares the two. */
@@ -170,7 +184,9 @@ final class ResultCheck {
                     () -> "has row_count=%d and lists %d rows, expected %d to %d unlisted rows"
                             .formatted(result.rowCount(), result.rows().size(), min, max));
         }
-        checkCounts(count);
+        if (query.getSinceVersion() == 0) {
+            checkCounts(count);
+        }
     }
 
     private void checkRow(ResultRow listed, Row row) {
@@ -179,6 +195,15 @@ final class ResultCheck {
                     Promise.P5,
                     () -> "gives %s row_key=%s, expected its earlier row_key=%s"
                             .formatted(row.getLabel(), listed.rowKey(), row.key));
+        }
+        Verdict previousVerdict = query.getSinceVersion() == 0
+                ? null
+                : listRecalledMatches(row).getLast().verdict();
+        if (listed.previousVerdict() != previousVerdict) {
+            report(
+                    Promise.P1,
+                    () -> "gives %s previous_verdict=%s, expected %s"
+                            .formatted(row.getLabel(), listed.previousVerdict(), previousVerdict));
         }
         if (!hasExpectedOutput(listed, row)) {
             report(

@@ -10,7 +10,10 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The possible rules of each version. A version has one possible content, unless changes with unknown outcomes could
@@ -23,6 +26,7 @@ final class VersionContents {
     // Equal rules are one instance, so that membership is tested by reference.
     private final Map<Rule, Rule> internedRules = new LinkedHashMap<>();
     private final IdentityHashMap<Rule, BitSet> contentIndexesByRule = new IdentityHashMap<>();
+    private final Map<Content, Content> predecessorByContent = new HashMap<>();
     private int contentCount;
 
     VersionContents(List<ChangeRecord> changes) {
@@ -34,13 +38,16 @@ final class VersionContents {
                 changes.stream().filter(change -> !change.isAcknowledged()).toList();
         long lastVersion = (acknowledged.isEmpty() ? 0 : acknowledged.lastKey()) + unknown.size();
 
-        List<Branch> branches = List.of(new Branch(Map.of(), unknown, Long.MIN_VALUE));
+        List<Branch> branches = List.of(new Branch(Map.of(), unknown, Long.MIN_VALUE, null));
         for (long version = 1; version <= lastVersion; version++) {
             List<Branch> successors = new ArrayList<>();
             ChangeRecord known = acknowledged.get(version);
-            for (Branch branch : branches) {
+            List<Content> previousContents = getContents(version - 1);
+            for (int index = 0; index < branches.size(); index++) {
+                Branch branch = branches.get(index);
                 for (ChangeRecord change : known != null ? List.of(known) : branch.unappliedChanges()) {
-                    successors.add(apply(branch, change));
+                    successors.add(
+                            apply(branch, change, previousContents.isEmpty() ? null : previousContents.get(index)));
                 }
             }
             if (successors.size() > MAX_CONTENTS_PER_VERSION) {
@@ -56,14 +63,15 @@ final class VersionContents {
         }
     }
 
-    private Branch apply(Branch branch, ChangeRecord record) {
+    private Branch apply(Branch branch, ChangeRecord record, @Nullable Content predecessor) {
         RuleChange change = record.change();
         Map<String, Rule> ruleById = new HashMap<>(change.replaceAll() ? Map.of() : branch.ruleById());
         change.delete().forEach(ruleById::remove);
         change.upsert().forEach(rule -> ruleById.put(rule.id(), internedRules.computeIfAbsent(rule, _ -> rule)));
         List<ChangeRecord> unappliedChanges = new ArrayList<>(branch.unappliedChanges());
         unappliedChanges.remove(record);
-        return new Branch(ruleById, unappliedChanges, Math.max(branch.earliestNanos(), record.startNanos()));
+        return new Branch(
+                ruleById, unappliedChanges, Math.max(branch.earliestNanos(), record.startNanos()), predecessor);
     }
 
     private Content register(Branch branch) {
@@ -71,7 +79,18 @@ final class VersionContents {
         for (Rule rule : branch.ruleById().values()) {
             contentIndexesByRule.computeIfAbsent(rule, _ -> new BitSet()).set(index);
         }
-        return new Content(index, branch.ruleById().size(), branch.earliestNanos());
+        var content = new Content(index, branch.ruleById().size(), branch.earliestNanos());
+        if (branch.predecessor() != null) {
+            predecessorByContent.put(content, branch.predecessor());
+        }
+        return content;
+    }
+
+    /** Returns {@code content} and up to {@code count} of its predecessors, newest first. */
+    List<Content> listLineage(Content content, long count) {
+        return Stream.iterate(content, Objects::nonNull, predecessorByContent::get)
+                .limit(count + 1)
+                .toList();
     }
 
     /** Returns every rule of every version. */
@@ -111,5 +130,9 @@ final class VersionContents {
     /** One possible set of rules, which cannot have existed before {@code earliestNanos}. */
     record Content(int index, int ruleCount, long earliestNanos) {}
 
-    private record Branch(Map<String, Rule> ruleById, List<ChangeRecord> unappliedChanges, long earliestNanos) {}
+    private record Branch(
+            Map<String, Rule> ruleById,
+            List<ChangeRecord> unappliedChanges,
+            long earliestNanos,
+            @Nullable Content predecessor) {}
 }

@@ -16,6 +16,7 @@ final class MemoryHistory implements Consumer<Event> {
     private final RowPredictor predictor;
     private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     private final HistoryWriter writer;
+    private boolean closed;
 
     MemoryHistory(RowPredictor predictor) {
         this.predictor = predictor;
@@ -34,7 +35,10 @@ final class MemoryHistory implements Consumer<Event> {
     /** Ends the history, and returns its events. */
     Iterator<Event> closeAndRead() {
         try {
-            writer.close();
+            if (!closed) {
+                closed = true;
+                writer.close();
+            }
             return new HistoryReader(new ByteArrayInputStream(buffer.toByteArray()), "simulated history", predictor);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -46,6 +46,9 @@ public record RandomFaultRun(
             RandomGenerator random = scenario.workload().createRandom("membership", 0);
             Cancellable churn =
                     random.nextInt(3) == 0 ? MembershipChurn.start(simulation.getCluster(), random) : () -> {};
+            RecallDriver recalls = seed >= RandomWorkload.FIRST_RECALL_SEED
+                    ? RecallDriver.start(simulation, scenario.workload().createRandom("recalls", 0))
+                    : null;
             List<FaultMark> faults = simulation.runFaults(cluster, SECONDS.toNanos(RandomWorkload.FAULT_PHASE_SECONDS));
             cluster.repairNetwork();
             churn.cancel();
@@ -60,6 +63,9 @@ public record RandomFaultRun(
                     new ArrayList<>(findBusyNodes(simulation, cluster.getIdleTimeout(maxDeadline), "load"));
             Report report = simulation.createReport(faults, Map.of());
             failures.addAll(report.violations());
+            if (recalls != null) {
+                failures.addAll(simulation.checkRecalls(recalls));
+            }
             LivenessVerdict verdict = LivenessVerdict.judgeReport(report, ledger);
             failures.addAll(verdict.failures());
             failures.addAll(findBusyNodes(simulation, cluster.getIdleTimeout(ControlDriver.AUDIT_DEADLINE), "audit"));

@@ -19,6 +19,9 @@ final class RandomWorkload {
     /** Lower seeds keep their workloads, which have two clients and fewer kinds of fault, as regression tests. */
     static final long FIRST_EXTENDED_SEED = 10_001;
 
+    /** From this seed on, a further client sends recalls while the faults last. */
+    static final long FIRST_RECALL_SEED = 1_000_001;
+
     private static final int RECOVERY_SECONDS = 6;
     private static final int LIVENESS_SECONDS = 2;
     private static final String ALL_ROLES = "[\"intake\", \"rule\", \"mixed\", \"coordinator\", \"catalog\"]";

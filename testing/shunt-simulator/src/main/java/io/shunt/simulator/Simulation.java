@@ -101,6 +101,14 @@ public final class Simulation {
         return new Outcome(report, simulation.cluster.getTraceHash());
     }
 
+    /** Returns the violations of the recalls that {@code driver} has sent. It must follow {@link #createReport}. */
+    List<String> checkRecalls(RecallDriver driver) {
+        return driver.findViolations(
+                generator,
+                controlHistory.closeAndRead(),
+                loadHistories.stream().map(MemoryHistory::closeAndRead).toList());
+    }
+
     SimulatedCluster getCluster() {
         return cluster;
     }

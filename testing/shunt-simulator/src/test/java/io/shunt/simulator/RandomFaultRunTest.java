@@ -3,14 +3,17 @@ package io.shunt.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class RandomFaultRunTest {
     static LongStream listSeeds() {
-        return LongStream.concat(
-                LongStream.rangeClosed(1, 40),
-                LongStream.range(RandomWorkload.FIRST_EXTENDED_SEED, RandomWorkload.FIRST_EXTENDED_SEED + 10));
+        return Stream.of(
+                        LongStream.rangeClosed(1, 40),
+                        LongStream.range(RandomWorkload.FIRST_EXTENDED_SEED, RandomWorkload.FIRST_EXTENDED_SEED + 10),
+                        LongStream.range(RandomWorkload.FIRST_RECALL_SEED, RandomWorkload.FIRST_RECALL_SEED + 10))
+                .flatMapToLong(seeds -> seeds);
     }
 
     @ParameterizedTest

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JsonGenerator;
 
-/** The options that {@code screen} and {@code sweep} share, and the output that they select. */
+/** The options that {@code screen}, {@code sweep} and {@code recall} share, and the output that they select. */
 final class QueryOptions {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
 
@@ -89,7 +89,8 @@ final class QueryOptions {
         TextTable table = new TextTable("VERDICT", "PARCEL", "STATION", "ID", "SCORES", "RULES");
         for (ResultRow row : rows) {
             table.addRow(
-                    ResultJson.formatVerdict(row.verdict()),
+                    (row.previousVerdict() == null ? "" : ResultJson.formatVerdict(row.previousVerdict()) + " -> ")
+                            + ResultJson.formatVerdict(row.verdict()),
                     row.parcel(),
                     row.station(),
                     row.id(),
@@ -108,10 +109,12 @@ final class QueryOptions {
     }
 
     private static String formatSummary(QueryResult result) {
-        String counts = Arrays.stream(Verdict.values())
-                .map(verdict ->
-                        result.verdictCounts().getOrDefault(verdict, 0L) + " " + ResultJson.formatVerdict(verdict))
-                .collect(Collectors.joining(", "));
+        String counts = result.verdictCounts().isEmpty()
+                ? result.rows().size() + " changed"
+                : Arrays.stream(Verdict.values())
+                        .map(verdict -> result.verdictCounts().getOrDefault(verdict, 0L) + " "
+                                + ResultJson.formatVerdict(verdict))
+                        .collect(Collectors.joining(", "));
         if (!result.failedRows().isEmpty()) {
             counts += ", " + result.failedRows().size() + " without a verdict";
         }

@@ -2,10 +2,10 @@ package io.shunt.cli.rules;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
+import io.shunt.api.RecallRequest;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
 import io.shunt.api.ShuntException;
-import io.shunt.api.SweepRequest;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ShuntClient;
 import io.shunt.protocol.wire.CatalogRequest;
@@ -88,8 +88,8 @@ final class Catalog implements AutoCloseable {
         return await(client.changeRules(change, TIMEOUT));
     }
 
-    QueryResult sweep(SweepRequest request) {
-        return await(client.sweep(request));
+    QueryResult recall(RecallRequest request) {
+        return await(client.recall(request));
     }
 
     private static <T> T await(CompletableFuture<T> future) {

@@ -75,7 +75,12 @@ final class Publisher {
                 UUID.randomUUID().toString(),
                 allowsMassDelete));
         DiffPrinter.print(diff, MAX_PUBLISHED_DIFF_COUNT, output);
-        output.printf("Published version %d with %d %s%n", version, ruleCount, ruleCount == 1 ? "rule" : "rules")
-                .flush();
+        output.printf("Published version %d with %d %s%n", version, ruleCount, ruleCount == 1 ? "rule" : "rules");
+        if (active.version() > 0 && !diff.isEmpty()) {
+            output.printf(
+                    "To list the stored scans that this change affects, run: shunt recall --since-version %d%n",
+                    active.version());
+        }
+        output.flush();
     }
 }

@@ -23,7 +23,7 @@ final class PartExecution implements RowPipeline.Listener {
     private final ClientRequest firstRequest;
     private final Topology topology;
     private final RowPipeline pipeline;
-    private final ScanExecution scan;
+    private final PartInput scan;
     private final List<PartSubscription> subscriptions = new ArrayList<>(1);
 
     PartExecution(
@@ -37,7 +37,14 @@ final class PartExecution implements RowPipeline.Listener {
         this.firstRequest = request;
         this.topology = topology;
         this.pipeline = pipelines.createPipeline(createPlan(request), request, history, this);
-        this.scan = new ScanExecution(pipelines.getScheduler(), tasks, pipeline, topology);
+        this.scan = request.message().getSweep().hasRecall()
+                ? new RecallScan(
+                        pipelines,
+                        tasks,
+                        pipeline,
+                        topology,
+                        request.message().getSweep().getRecall())
+                : new ScanExecution(pipelines.getScheduler(), tasks, pipeline, topology);
     }
 
     private Plan createPlan(ClientRequest request) {
@@ -55,12 +62,14 @@ final class PartExecution implements RowPipeline.Listener {
     /**
      * Returns whether {@code request} repeats the call that started this part, whose reads then began after that call.
      * An id that is reused after its call has ended must not get the old rows, so a finished part needs {@code resumes}.
+     * A recall has discarded rows that a newer version may match, so it must read them again.
      */
     boolean canServe(ClientRequest request) {
         PartQuery first = firstRequest.message().getPart();
         PartQuery part = request.message().getPart();
         return (!pipeline.isFinished() || part.getResumes())
                 && request.message().getSweep().equals(firstRequest.message().getSweep())
+                && (!getQuery().hasRecall() || part.getRuleVersion() <= first.getRuleVersion())
                 && part.getTokenHash().equals(first.getTokenHash())
                 && part.getScorerDigest() == first.getScorerDigest()
                 && request.deadlineNanos() - firstRequest.deadlineNanos() < request.getTimeoutNanos() / 4;
@@ -104,6 +113,12 @@ final class PartExecution implements RowPipeline.Listener {
         return pipeline.isInputKnown()
                 ? Failures.create(ErrorCode.DEADLINE_EXCEEDED, pipeline.describeDelay())
                 : scan.describeMissingInput();
+    }
+
+    long getReadRowCount() {
+        return scan instanceof RecallScan recall
+                ? recall.getRowCount()
+                : pipeline.getLedger().getRows().size();
     }
 
     SweepQuery getQuery() {

@@ -82,6 +82,10 @@ public final class PartRegistry {
 
     /** Returns the stations times the seconds of the window, to which the row count is roughly proportional. */
     private double computeExtent(SweepQuery query) {
+        if (query.hasRecall()) {
+            // Its rows depend on its delta, and it reads only as fast as they are joined.
+            return 0;
+        }
         double seconds = (double) query.getTo().getEpochSecond()
                 - query.getFrom().getEpochSecond()
                 + (query.getTo().getNano() - query.getFrom().getNano()) / 1e9;

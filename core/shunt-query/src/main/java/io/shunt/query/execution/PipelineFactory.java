@@ -14,17 +14,20 @@ public final class PipelineFactory {
     private final RowScheduler scheduler;
     private final MemoryBudget memory;
     private final ScoreRecovery recovery;
+    private final DeltaService deltas;
     private final ScanParser parser = new ScanParser();
     private @Nullable Plan screenPlan;
 
-    public PipelineFactory(RowScheduler scheduler, MemoryBudget memory, ScoreRecovery recovery) {
+    public PipelineFactory(RowScheduler scheduler, MemoryBudget memory, ScoreRecovery recovery, DeltaService deltas) {
+        this.deltas = deltas;
         this.scheduler = scheduler;
         this.memory = memory;
         this.recovery = recovery;
     }
 
     RowPipeline createPipeline(Plan plan, ClientRequest request, PlanHistory history, RowPipeline.Listener listener) {
-        return new RowPipeline(scheduler, createReservation(), recovery, parser, plan, request, history, listener);
+        return new RowPipeline(
+                scheduler, createReservation(), recovery, deltas, parser, plan, request, history, listener);
     }
 
     /** Returns the plan that all screens with this pin share. */
@@ -38,6 +41,10 @@ public final class PipelineFactory {
 
     MemoryBudget.Reservation createReservation() {
         return memory.createReservation(scheduler.getLane());
+    }
+
+    DeltaService getDeltaService() {
+        return deltas;
     }
 
     ScanParser getParser() {

@@ -1,10 +1,13 @@
 package io.shunt.query.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.shunt.api.RowKey;
 import io.shunt.api.RuleMatcher;
 import io.shunt.protocol.ScanFields;
 import io.shunt.protocol.wire.ScanRecord;
+import io.shunt.rules.DeltaIndex;
 import org.jspecify.annotations.Nullable;
 
 /** One distinct input row of a query, and its checkpoints. {@link RowLedger} changes its state. */
@@ -35,6 +38,7 @@ final class Row {
     int stageIndex;
 
     RuleMatcher.@Nullable Match match;
+    int blockingRuleCount;
     /** The responsible attempt of a running row, and the replaced one of a queued row that has moved. */
     @Nullable
     Attempt attempt;
@@ -64,6 +68,10 @@ final class Row {
 
     RowKey getKey() {
         return new RowKey(keyHigh, keyLow);
+    }
+
+    DeltaIndex.CountedMatch getCountedMatch() {
+        return new DeltaIndex.CountedMatch(requireNonNull(match), blockingRuleCount);
     }
 
     boolean isFinished() {

@@ -12,6 +12,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Aggregates the finished rows of a pipeline. */
 final class RowAggregation implements Aggregation {
@@ -23,6 +24,7 @@ final class RowAggregation implements Aggregation {
     private final PlanNode.Aggregate operator;
     private final ScoreFailures scoreFailures;
     private final RowVerdictCodec codec;
+    private final @Nullable RecallComparison comparison;
     // A rebase changes the rows' own verdicts later.
     private final List<Row> decidedRows;
     private final List<RuleMatcher.Match> matches;
@@ -33,6 +35,7 @@ final class RowAggregation implements Aggregation {
         this.operator = pipeline.getPlan().getRoot();
         this.scoreFailures = pipeline.getScoreFailures();
         this.codec = codec;
+        this.comparison = pipeline.findComparison();
         this.decidedRows = new ArrayList<>(rows.size());
         this.matches = new ArrayList<>(rows.size());
     }
@@ -45,7 +48,8 @@ final class RowAggregation implements Aggregation {
     @Override
     public List<ByteString> takePage(ResultSummary.Builder summary) {
         List<ByteString> page = new ArrayList<>(Math.min(rows.size(), PAGE_ROW_COUNT));
-        int endIndex = Math.min(rows.size(), nextRowIndex + MAX_VISITED_ROW_COUNT);
+        int endIndex =
+                Math.min(rows.size(), nextRowIndex + (comparison == null ? MAX_VISITED_ROW_COUNT : PAGE_ROW_COUNT / 4));
         long pageBytes = 0;
         while (nextRowIndex < endIndex && page.size() < PAGE_ROW_COUNT && pageBytes < TARGET_PAGE_BYTES) {
             Row row = rows.get(nextRowIndex++);
@@ -57,14 +61,31 @@ final class RowAggregation implements Aggregation {
                     row.state == Row.State.JOINED ? row.match : null, "a row of a complete result has no verdict");
             decidedRows.add(row);
             matches.add(match);
-            countMatch(match, summary);
-            if (operator.listsClearRows() || match.verdict() != Verdict.CLEAR) {
-                page.add(codec.encode(row.getKey(), row.payload, row.scores, match, operator.includesScans()));
-                pageBytes += page.getLast().size();
+            ByteString listedRow = comparison == null ? aggregateRow(row, match, summary) : compareRow(row, comparison);
+            if (listedRow != null) {
+                page.add(listedRow);
+                pageBytes += listedRow.size();
             }
         }
-        summary.setRowCount(nextRowIndex);
+        summary.setRowCount(comparison == null ? nextRowIndex : comparison.getReadRowCount());
         return page;
+    }
+
+    /** Counts a row, and returns its encoding if the result lists it. */
+    private @Nullable ByteString aggregateRow(Row row, RuleMatcher.Match match, ResultSummary.Builder summary) {
+        countMatch(match, summary);
+        return operator.listsClearRows() || match.verdict() != Verdict.CLEAR ? encodeRow(row, match) : null;
+    }
+
+    private @Nullable ByteString compareRow(Row row, RecallComparison recall) {
+        RecallComparison.Difference difference = recall.findDifference(row);
+        return difference == null
+                ? null
+                : RowVerdictCodec.addPreviousVerdict(encodeRow(row, difference.match()), difference.previousVerdict());
+    }
+
+    private ByteString encodeRow(Row row, RuleMatcher.Match match) {
+        return codec.encode(row.getKey(), row.payload, row.scores, match, operator.includesScans());
     }
 
     private static void countMatch(RuleMatcher.Match match, ResultSummary.Builder summary) {

@@ -16,6 +16,7 @@ import io.shunt.query.cost.Lane;
 import io.shunt.query.plan.Plan;
 import io.shunt.query.replan.Trigger;
 import io.shunt.query.scoring.ScoreRecovery;
+import io.shunt.rules.DeltaIndex;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +35,11 @@ final class RowPipeline implements AdmissionController.Candidate {
     private final List<StageExecution> stages;
     private final RowLedger ledger;
     private final ScoreFailures scoreFailures;
+    private final VerdictRebaser rebaser;
     private final long timeoutNanos;
     private final long deadlineNanos;
     private Plan plan;
+    private @Nullable RecallComparison comparison;
     private double expectedRowCount;
     private long batchDueNanos;
     private long inputKnownNanos = RequestTimeline.NOT_REACHED;
@@ -56,6 +59,7 @@ final class RowPipeline implements AdmissionController.Candidate {
             RowScheduler scheduler,
             MemoryBudget.Reservation memory,
             ScoreRecovery recovery,
+            DeltaService deltas,
             ScanParser parser,
             Plan plan,
             ClientRequest request,
@@ -72,6 +76,7 @@ final class RowPipeline implements AdmissionController.Candidate {
         this.sequence = scheduler.allocateSequence();
         this.stages = scheduler.createStages(this, plan);
         this.ledger = new RowLedger(stages);
+        this.rebaser = new VerdictRebaser(this, deltas);
         boolean listsFailedRows = request.message().getScreen().getListFailedRows()
                 || request.message().getSweep().getListFailedRows();
         this.scoreFailures = new ScoreFailures(recovery, this, listsFailedRows);
@@ -150,8 +155,9 @@ final class RowPipeline implements AdmissionController.Candidate {
         if (row.isFinished()) {
             return;
         }
-        // Scores outlast a rebase, and a verdict does not.
-        boolean hasVerdict = results.isJoined(rowIndex) && attempt.snapshot.equals(plan.getSnapshot());
+        // An attempt that has kept its row through a rebase delivers a verdict of its own version.
+        boolean hasVerdict =
+                results.isJoined(rowIndex) && (row.isOwnedBy(attempt) || attempt.snapshot.equals(plan.getSnapshot()));
         int scoredStageIndex = attempt.stageIndex + (results.isScored(rowIndex) ? results.getScorerCount() : 0);
         // A result reports the scores from which its verdict was computed, even if a scorer is not deterministic.
         for (int stageIndex = hasVerdict ? attempt.stageIndex : row.stageIndex;
@@ -160,8 +166,10 @@ final class RowPipeline implements AdmissionController.Candidate {
             row.scores[stageIndex] = results.getScore(rowIndex, stageIndex - attempt.stageIndex);
         }
         if (hasVerdict) {
-            memory.reserve(MemoryBudget.estimateMatchBytes(results.getMatch(rowIndex)));
-            ledger.finishRow(row, results.getMatch(rowIndex));
+            DeltaIndex.CountedMatch match = results.getMatch(rowIndex);
+            setMatch(row, match);
+            ledger.finishRow(row, match.match());
+            rebaser.addRow(row, attempt.snapshot.ruleVersion());
             scheduler.getAdmission().recordFinishedRow();
             attempt.history.committedRowCount++;
         } else if (scoredStageIndex > row.stageIndex) {
@@ -169,6 +177,18 @@ final class RowPipeline implements AdmissionController.Candidate {
             lastScoredNanos = nowNanos;
             attempt.history.committedRowCount += attempt.task.getFragment().hasJoin() ? 0 : 1;
         }
+    }
+
+    void setMatch(Row row, DeltaIndex.CountedMatch match) {
+        memory.reserve(MemoryBudget.estimateMatchBytes(match.match())
+                - (row.match == null ? 0 : MemoryBudget.estimateMatchBytes(row.match)));
+        row.match = match.match();
+        row.blockingRuleCount = match.blockingRuleCount();
+    }
+
+    /** Counts {@code bytes} until the pipeline closes, or throws {@link ShuntException}. */
+    void reserveMemory(long bytes) {
+        memory.reserve(bytes);
     }
 
     private void recordCosts(Attempt attempt, Row row, RowResults results, int rowIndex) {
@@ -206,7 +226,7 @@ final class RowPipeline implements AdmissionController.Candidate {
         });
     }
 
-    /** Continues with {@code newPlan}, which differs only in its rule version. Scores stay valid, and verdicts are computed again. */
+    /** Continues with {@code newPlan}, which differs only in its rule version. Scores stay valid. */
     void rebase(Plan newPlan, long nowNanos) {
         history.addRevision(
                 Trigger.VERSION,
@@ -218,6 +238,29 @@ final class RowPipeline implements AdmissionController.Candidate {
                 ledger.getCheckpointedCount(),
                 nowNanos);
         plan = newPlan;
+        // Fetching and compiling a delta takes about as long as two batches.
+        if (predictRejoinNanos() < 2 * scheduler.getConfig().maxBatchNanos) {
+            rejoinRows(nowNanos);
+        } else {
+            rebaser.startPass();
+        }
+    }
+
+    /** Predicts the time in which the workers join all finished rows again. */
+    double predictRejoinNanos() {
+        double rowCount = ledger.getRows().size() - ledger.getUnfinishedCount();
+        return scheduler.getAdmission().predictDrainNanos(rowCount)
+                + rowCount / scheduler.getConfig().maxBatchRowCount * scheduler.getConfig().exchangeCpuNanos;
+    }
+
+    /** Predicts the time that one thread takes for {@code joinCount} joins with the whole catalog. */
+    double predictLocalJoinNanos(double joinCount) {
+        return joinCount * scheduler.getCostModel().getJoinCosts().getMeanCpuNanos();
+    }
+
+    /** Discards every verdict, including those that are being computed. */
+    void rejoinRows(long nowNanos) {
+        rebaser.clear();
         history.discardVerdicts();
         for (Row row : ledger.getRows()) {
             if (row.state == Row.State.JOINED
@@ -263,9 +306,12 @@ final class RowPipeline implements AdmissionController.Candidate {
     /** Names what the query is waiting for. */
     String describeDelay() {
         RemoteTask task = history.findAwaitedTask();
-        String cause = task == null
-                ? "cause=capacity: no suitable worker was free" + history.describeLastOutcome()
-                : "cause=" + (task.getNode().isSuspect() ? "silence" : "queue") + ": waiting for " + task;
+        String cause = task == null && !rebaser.isCurrent()
+                ? "cause=version: the verdicts were being rebased to rule_version="
+                        + plan.getSnapshot().ruleVersion()
+                : task == null
+                        ? "cause=capacity: no suitable worker was free" + history.describeLastOutcome()
+                        : "cause=" + (task.getNode().isSuspect() ? "silence" : "queue") + ": waiting for " + task;
         return "%s; joined_rows=%d of %d, replan_count=%d"
                 .formatted(
                         cause,
@@ -291,11 +337,21 @@ final class RowPipeline implements AdmissionController.Candidate {
     }
 
     boolean isFinished() {
-        return isInputKnown() && ledger.getUnfinishedCount() == 0;
+        return isInputKnown() && ledger.getUnfinishedCount() == 0 && rebaser.isCurrent();
     }
 
     boolean isClosed() {
         return closed;
+    }
+
+    /** Makes the result that of a recall. */
+    void setComparison(RecallComparison newComparison) {
+        comparison = newComparison;
+    }
+
+    @Nullable
+    RecallComparison findComparison() {
+        return comparison;
     }
 
     Plan getPlan() {

@@ -7,6 +7,7 @@ import io.shunt.api.Verdict;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.query.plan.Snapshot;
+import io.shunt.rules.DeltaIndex;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +19,11 @@ final class RowResults {
 
     private static final long MIN_COSTLY_NANOS = MILLISECONDS.toNanos(1);
 
+    private static final DeltaIndex.CountedMatch NO_MATCH = new DeltaIndex.CountedMatch(RuleMatcher.Match.CLEAR, 0);
+
     private final TaskOutput output;
     private final int scorerCount;
-    private final Map<Integer, RuleMatcher.Match> matchByIndex = new HashMap<>();
+    private final Map<Integer, DeltaIndex.CountedMatch> matchByIndex = new HashMap<>();
     private final Map<Integer, ScoreFailure> failureByIndex = new HashMap<>();
 
     RowResults(TaskOutput output, int scorerCount) {
@@ -29,8 +32,10 @@ final class RowResults {
         for (TaskOutput.RowMatch match : output.getMatchesList()) {
             matchByIndex.put(
                     match.getRowIndex(),
-                    new RuleMatcher.Match(
-                            match.getBlocked() ? Verdict.BLOCK : Verdict.INSPECT, match.getRuleIdsList()));
+                    new DeltaIndex.CountedMatch(
+                            new RuleMatcher.Match(
+                                    match.getBlocked() ? Verdict.BLOCK : Verdict.INSPECT, match.getRuleIdsList()),
+                            match.getBlockingRuleCount()));
         }
         output.getScoreFailuresList()
                 .forEach(failure -> failureByIndex.put(failure.getRowIndex(), failure.getFailure()));
@@ -97,10 +102,8 @@ final class RowResults {
         return output.getScores(rowIndex * scorerCount + scorerOffset);
     }
 
-    RuleMatcher.Match getMatch(int rowIndex) {
-        return matchByIndex.isEmpty()
-                ? RuleMatcher.Match.CLEAR
-                : matchByIndex.getOrDefault(rowIndex, RuleMatcher.Match.CLEAR);
+    DeltaIndex.CountedMatch getMatch(int rowIndex) {
+        return matchByIndex.isEmpty() ? NO_MATCH : matchByIndex.getOrDefault(rowIndex, NO_MATCH);
     }
 
     long getScoreCpuNanos(int rowIndex) {

@@ -20,7 +20,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link PlanNode.QuorumScan}: it chooses the replicas of each group, and paces their pages. */
-final class ScanExecution {
+final class ScanExecution implements PartInput {
     private final SchedulerConfig config;
     private final CostModel model;
     private final TaskTracker tasks;
@@ -38,7 +38,8 @@ final class ScanExecution {
         this.topology = topology;
     }
 
-    void start(PlanNode.QuorumScan scan, RandomGenerator random, long nowNanos) {
+    @Override
+    public void start(PlanNode.QuorumScan scan, RandomGenerator random, long nowNanos) {
         boolean prefersReplica = model.prefersScoringAtReplica(pipeline.getDeadlineNanos() - nowNanos);
         for (ScanRange range : scan.ranges()) {
             ReplicaGroup group = topology.requireGroup(range.getStations(0));
@@ -83,7 +84,8 @@ final class ScanExecution {
                         <= config.maxSlowdown * model.getIntakePool().predictRunNanos(work);
     }
 
-    void continueReads(long nowNanos) {
+    @Override
+    public void continueReads(long nowNanos) {
         for (GroupRead read : openReads) {
             read.continueReads(nowNanos);
         }
@@ -129,14 +131,18 @@ final class ScanExecution {
     }
 
     ShuntException createRetentionError() {
+        return createRetentionError(topology);
+    }
+
+    static ShuntException createRetentionError(Topology topology) {
         return new ShuntException(
                 ErrorCode.OUTSIDE_RETENTION,
                 "from is older than the retention of %d s"
                         .formatted(topology.getState().getRetentionMillis() / 1_000));
     }
 
-    /** Returns the failure of a query whose deadline passed before its input was known. */
-    Failure describeMissingInput() {
+    @Override
+    public Failure describeMissingInput() {
         return openReads.getFirst().describeFailure();
     }
 }

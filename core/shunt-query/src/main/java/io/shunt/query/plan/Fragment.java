@@ -28,7 +28,7 @@ public record Fragment(List<PlanNode> operators) {
                     task.setScorerDigest(score.scorerDigest()).addScorerIndexes(score.scorerIndex());
                 case PlanNode.RuleJoin join ->
                     task.setRuleVersion(join.ruleVersion()).setContentHash(join.contentHash());
-                case PlanNode.QuorumScan _ -> {}
+                case PlanNode.QuorumScan _, PlanNode.DeltaFilter _ -> {}
                 case PlanNode.Values _, PlanNode.Exchange _, PlanNode.Aggregate _ ->
                     throw new IllegalStateException("a worker cannot run operator=" + operator.describe());
             }
@@ -40,7 +40,7 @@ public record Fragment(List<PlanNode> operators) {
     public String getLabel() {
         return operators.stream()
                 .map(operator -> switch (operator) {
-                    case PlanNode.Values _, PlanNode.QuorumScan _, PlanNode.Filter _ -> "read";
+                    case PlanNode.Values _, PlanNode.QuorumScan _, PlanNode.DeltaFilter _, PlanNode.Filter _ -> "read";
                     case PlanNode.Score _ -> "score";
                     case PlanNode.RuleJoin _ -> "join";
                     case PlanNode.Exchange _, PlanNode.Aggregate _ -> "exchange";

@@ -17,6 +17,9 @@ public sealed interface PlanNode {
     /** A sweep's {@code where}, which runs on the replicas. */
     record Filter(PlanNode source, ConditionsRecord where) implements PlanNode {}
 
+    /** Keeps the rows that a rule which changed after {@code sinceVersion} may match. It runs on a replica or on the coordinator. */
+    record DeltaFilter(PlanNode source, long sinceVersion) implements PlanNode {}
+
     /** One scorer. A row's scores are in the order of {@code scorerIndex}. */
     record Score(PlanNode source, int scorerIndex, String scorerName, long scorerDigest) implements PlanNode {}
 
@@ -35,6 +38,7 @@ public sealed interface PlanNode {
         return switch (this) {
             case Values _, QuorumScan _, Exchange _ -> null;
             case Filter filter -> filter.source();
+            case DeltaFilter filter -> filter.source();
             case Score score -> score.source();
             case RuleJoin join -> join.source();
             case Aggregate aggregate -> aggregate.source();
@@ -47,6 +51,7 @@ public sealed interface PlanNode {
             case Values _ -> "Values";
             case QuorumScan scan -> "QuorumScan(groups=" + scan.ranges().size() + ")";
             case Filter _ -> "Filter";
+            case DeltaFilter filter -> "DeltaFilter(since_version=" + filter.sinceVersion() + ")";
             case Score score -> "Score(" + score.scorerName() + ")";
             case RuleJoin join -> "RuleJoin(version=" + join.ruleVersion() + ")";
             case Exchange exchange -> "Exchange(parts=" + exchange.parts().size() + ")";

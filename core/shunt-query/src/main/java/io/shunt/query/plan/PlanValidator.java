@@ -18,6 +18,8 @@ final class PlanValidator {
                 case PlanNode.Values _, PlanNode.QuorumScan _ -> true;
                 case PlanNode.Exchange exchange -> hasDisjointParts(exchange);
                 case PlanNode.Filter filter -> filter.source() instanceof PlanNode.QuorumScan;
+                case PlanNode.DeltaFilter filter ->
+                    filter.source() instanceof PlanNode.QuorumScan && filter.sinceVersion() <= snapshot.ruleVersion();
                 case PlanNode.Score score ->
                     !isJoined && score.scorerIndex() == scoreCount++ && score.scorerDigest() == snapshot.scorerDigest();
                 case PlanNode.RuleJoin join ->

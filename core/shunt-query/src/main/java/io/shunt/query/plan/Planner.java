@@ -1,5 +1,6 @@
 package io.shunt.query.plan;
 
+import io.shunt.api.ShuntException;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.SweepQuery;
@@ -19,6 +20,11 @@ public final class Planner {
 
     /** Divides a sweep into one part for each shard that holds some of its stations. */
     public static Plan planSweep(SweepQuery query, Snapshot snapshot, ShardLayout layout) {
+        long sinceVersion = query.getRecall().getSinceVersion();
+        if (query.hasRecall() && (sinceVersion < 1 || sinceVersion > snapshot.ruleVersion())) {
+            throw ShuntException.invalidArgument(
+                    "since_version=%d, expected 1 to %d".formatted(sinceVersion, snapshot.ruleVersion()));
+        }
         SortedMap<Integer, List<String>> stationsByShard = new TreeMap<>();
         groupStations(query, layout.getTopology())
                 .forEach((groupId, stations) -> stationsByShard
@@ -40,10 +46,12 @@ public final class Planner {
                         .setTo(query.getTo())
                         .build()));
         PlanNode scan = new PlanNode.QuorumScan(ranges);
-        return aggregate(
-                addStages(query.hasWhere() ? new PlanNode.Filter(scan, query.getWhere()) : scan, snapshot),
-                query,
-                snapshot);
+        if (query.hasRecall()) {
+            scan = new PlanNode.DeltaFilter(scan, query.getRecall().getSinceVersion());
+        } else if (query.hasWhere()) {
+            scan = new PlanNode.Filter(scan, query.getWhere());
+        }
+        return aggregate(addStages(scan, snapshot), query, snapshot);
     }
 
     private static Plan aggregate(PlanNode source, SweepQuery query, Snapshot snapshot) {

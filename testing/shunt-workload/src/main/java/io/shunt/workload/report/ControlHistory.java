@@ -11,12 +11,12 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** What the checker must know in advance from the history of the {@link io.shunt.workload.load.ControlDriver}. */
-final class ControlHistory {
+public final class ControlHistory {
     private final Map<Integer, ChangeRecord> changeByIndex = new TreeMap<>();
     /** For the start of each swept window, the latest end of the windows that start no later. */
     private final NavigableMap<Long, Long> auditEndByStart = new TreeMap<>();
 
-    ControlHistory(ScanGenerator generator, List<Event> events) {
+    public ControlHistory(ScanGenerator generator, List<Event> events) {
         List<ScheduledChange> plan = generator.getChangePlan().getChanges();
         for (Event event : events) {
             if (event instanceof Event.ChangeSent(long timeNanos, int index)) {
@@ -36,7 +36,7 @@ final class ControlHistory {
         }
     }
 
-    List<ChangeRecord> getChanges() {
+    public List<ChangeRecord> getChanges() {
         return List.copyOf(changeByIndex.values());
     }
 

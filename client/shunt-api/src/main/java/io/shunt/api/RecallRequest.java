@@ -1,0 +1,32 @@
+package io.shunt.api;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists each stored scan with {@code from <= scannedAt < to} whose verdict or rule ids differ from those under {@code
+ * sinceVersion}, and each that had a milder verdict under a version in between. All versions use the current scores.
+ *
+ * @param from null for the start of the retention
+ * @param to null for no bound
+ * @param stations null for all stations; an empty list is invalid
+ * @param includeScans whether each listed row carries its scan
+ * @param proposal upserts and deletions that the result applies to its rule version, without publishing them
+ */
+public record RecallRequest(
+        long sinceVersion,
+        @Nullable Instant from,
+        @Nullable Instant to,
+        @Nullable List<String> stations,
+        Duration deadline,
+        boolean explain,
+        boolean includeScans,
+        OnScoreError onScoreError,
+        @Nullable RuleChange proposal) {
+    /** Recalls everything that is retained. */
+    public RecallRequest(long sinceVersion, Duration deadline) {
+        this(sinceVersion, null, null, null, deadline, false, false, OnScoreError.FAIL, null);
+    }
+}

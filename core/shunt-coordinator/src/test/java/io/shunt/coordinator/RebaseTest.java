@@ -1,0 +1,84 @@
+package io.shunt.coordinator;
+
+import static io.shunt.coordinator.TestCluster.assertExactResult;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.wire.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A repeat of a sweep's call with a newer pin rebases its rows. Every version blocks other rows. */
+class RebaseTest {
+    private static final List<EncodedScan> SCANS = TestCluster.createScans(2_000);
+
+    private final TestCluster cluster = TestCluster.createWarm("adaptive", Map.of());
+    private int joinedRowCount;
+
+    @BeforeEach
+    void storeScans() {
+        cluster.ruleCount = 10_000;
+        cluster.storeEverywhere(SCANS);
+        cluster.workers.values().forEach(worker -> worker.versions.addAll(List.of(2L, 3L, 4L)));
+        cluster.network.observe((_, _, envelope) ->
+                joinedRowCount += envelope.getExecution().getOutput().getJoinedRowCount());
+    }
+
+    /** With a fast delta, verdicts of an old version arrive after its pass. With a slow one, versions arrive during a pass. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 120})
+    void joinsEachRowOnceThroughSeveralVersions(int deltaDelayMillis) {
+        cluster.deltaDelayNanos = MILLISECONDS.toNanos(deltaDelayMillis);
+        sweepAt(1, 0);
+        sweepAt(2, 800);
+
+        assertExactResult(cluster.await(sweepAt(3, 1_400)), SCANS, 3);
+        assertThat(joinedRowCount).isEqualTo(SCANS.size());
+    }
+
+    @Test
+    void rebasesAFinishedPart() {
+        assertExactResult(cluster.await(sweepAt(1, 0)), SCANS, 1);
+
+        assertExactResult(cluster.await(sweepAt(3, 0)), SCANS, 3);
+        assertThat(joinedRowCount).isEqualTo(SCANS.size());
+    }
+
+    @Test
+    void joinsAgainIfTheDeltaIsMostOfTheCatalog() {
+        cluster.ruleCount = 1;
+
+        assertJoinsAgain();
+    }
+
+    @Test
+    void joinsAgainIfTheDeltaHasAnotherHistory() {
+        cluster.deltaHashPrefix = "other-";
+
+        assertJoinsAgain();
+    }
+
+    private void assertJoinsAgain() {
+        sweepAt(1, 0);
+
+        assertExactResult(cluster.await(sweepAt(2, 1_000)), SCANS, 2);
+        assertThat(joinedRowCount).isGreaterThanOrEqualTo(SCANS.size() + 1_000);
+    }
+
+    /** Sends the call with {@code version} active, once {@code minJoinedRowCount} rows are joined. */
+    private long sweepAt(long version, int minJoinedRowCount) {
+        cluster.scheduler.runUntil(() -> joinedRowCount >= minJoinedRowCount, Duration.ofSeconds(5));
+        cluster.activeVersion = version;
+        return cluster.submit(
+                Request.newBuilder()
+                        .setProgressIntervalMicros(500_000)
+                        .setSweep(TestCluster.createSweep().setQueryId(7).addPartCoordinators("coordinator-0")),
+                20_000);
+    }
+}

@@ -1,0 +1,81 @@
+package io.shunt.protocol;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.shunt.protocol.wire.ScanDigest;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** A set of row keys without an object for each. Not thread-safe. */
+public final class RowKeySet {
+    /** The halves of each key, in order of insertion. */
+    private long[] keys = new long[256];
+
+    /** An open-addressing table of indexes into {@link #keys}, plus 1. It is at most half full. */
+    private int[] slots = new int[keys.length];
+
+    private int wordCount;
+
+    /** Returns whether the key is new. */
+    public boolean add(long keyHigh, long keyLow) {
+        if (wordCount == keys.length) {
+            keys = Arrays.copyOf(keys, 2 * wordCount);
+            slots = new int[keys.length];
+            for (int index = 0; index < wordCount; index += 2) {
+                slots[findSlot(keys[index], keys[index + 1])] = index + 1;
+            }
+        }
+        int slot = findSlot(keyHigh, keyLow);
+        if (slots[slot] != 0) {
+            return false;
+        }
+        slots[slot] = wordCount + 1;
+        keys[wordCount++] = keyHigh;
+        keys[wordCount++] = keyLow;
+        return true;
+    }
+
+    private int findSlot(long keyHigh, long keyLow) {
+        int slot = (int) keyHigh & (slots.length - 1);
+        while (slots[slot] != 0 && (keys[slots[slot] - 1] != keyHigh || keys[slots[slot]] != keyLow)) {
+            slot = (slot + 1) & (slots.length - 1);
+        }
+        return slot;
+    }
+
+    /** Adds the keys that {@link #encode} returned. */
+    public void addAll(ByteString encodedKeys) {
+        for (ByteBuffer buffer = encodedKeys.asReadOnlyByteBuffer(); buffer.hasRemaining(); ) {
+            add(buffer.getLong(), buffer.getLong());
+        }
+    }
+
+    public ByteString encode() {
+        ByteBuffer buffer = ByteBuffer.allocate(wordCount * Long.BYTES);
+        buffer.asLongBuffer().put(keys, 0, wordCount);
+        return UnsafeByteOperations.unsafeWrap(buffer.array());
+    }
+
+    public ScanDigest computeDigest() {
+        long keyHighSum = 0;
+        long keyLowSum = 0;
+        for (int index = 0; index < wordCount; index += 2) {
+            keyHighSum += keys[index];
+            keyLowSum += keys[index + 1];
+        }
+        return ScanDigest.newBuilder()
+                .setRowCount(size())
+                .setKeyHighSum(keyHighSum)
+                .setKeyLowSum(keyLowSum)
+                .build();
+    }
+
+    public int size() {
+        return wordCount / 2;
+    }
+
+    public void clear() {
+        Arrays.fill(slots, 0);
+        wordCount = 0;
+    }
+}

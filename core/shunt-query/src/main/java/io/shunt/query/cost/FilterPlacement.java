@@ -1,0 +1,42 @@
+package io.shunt.query.cost;
+
+import io.shunt.protocol.SliceSource;
+
+/**
+ * Chooses where a recall's delta filter runs. On a replica it saves shipping the rows that it removes, but each request
+ * must carry the delta. The more rows pass, the smaller are both the saving and the slice that fits into one reply.
+ */
+public final class FilterPlacement {
+    /** The size of a slice that the limit on a reply does not shorten. */
+    private static final double FULL_SLICE_BYTES = 4 << 20;
+
+    /** A byte of the delta costs more than a byte of a row, because every replica compiles it in a small heap. */
+    private static final double DELTA_BYTE_COST = 4;
+
+    /** The weight of the earlier slices in the selectivity. */
+    private static final double RETAINED_SHARE = 0.75;
+
+    private final int deltaBytes;
+    private double rowCount;
+    private double candidateCount;
+
+    public FilterPlacement(int deltaBytes) {
+        this.deltaBytes = deltaBytes;
+    }
+
+    public void recordSlice(long sliceRowCount, int sliceCandidateCount) {
+        if (sliceRowCount > 0) {
+            rowCount = RETAINED_SHARE * rowCount + (double) sliceRowCount;
+            candidateCount = RETAINED_SHARE * candidateCount + sliceCandidateCount;
+        }
+    }
+
+    public double getSelectivity() {
+        return candidateCount / Math.max(1, rowCount);
+    }
+
+    public boolean prefersPushdown() {
+        double sliceBytes = Math.min(FULL_SLICE_BYTES, SliceSource.MAX_LISTED_BYTES / getSelectivity());
+        return DELTA_BYTE_COST * deltaBytes < (1 - getSelectivity()) * sliceBytes;
+    }
+}

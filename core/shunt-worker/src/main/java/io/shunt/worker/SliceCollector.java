@@ -1,0 +1,103 @@
+package io.shunt.worker;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.RowKeySet;
+import io.shunt.protocol.ScanParser;
+import io.shunt.protocol.SliceSource;
+import io.shunt.protocol.wire.KeyedScan;
+import io.shunt.protocol.wire.ScanPage;
+import io.shunt.protocol.wire.SliceReply;
+import io.shunt.protocol.wire.SliceRequest;
+import io.shunt.protocol.wire.VersionDelta;
+import io.shunt.rules.DeltaIndex;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the distinct rows of one slice after another, and lists their candidates. Not thread-safe. */
+final class SliceCollector implements SliceSource.RowVisitor {
+    private static final int MAX_CACHED_DELTA_BYTES = 2 << 20;
+    private static final int MAX_CACHED_DELTA_COUNT = 16;
+
+    private final ScanParser parser = new ScanParser();
+    private final RowKeySet keys = new RowKeySet();
+    private final List<KeyedScan> listedRows = new ArrayList<>();
+
+    /** In order of last use. */
+    private final SequencedMap<DeltaKey, DeltaIndex> indexByDelta = new LinkedHashMap<>();
+
+    private SliceRequest request = SliceRequest.getDefaultInstance();
+    private @Nullable DeltaIndex filter;
+    private int listedBytes;
+
+    private record DeltaKey(ByteString delta, List<String> scorerNames) {}
+
+    void startSlice(SliceRequest newRequest) {
+        request = newRequest;
+        filter = request.hasDelta() ? getIndex(new DeltaKey(request.getDelta(), request.getScorerNamesList())) : null;
+        keys.clear();
+        listedRows.clear();
+        listedBytes = 0;
+    }
+
+    private DeltaIndex getIndex(DeltaKey key) {
+        DeltaIndex index = indexByDelta.get(key);
+        if (index == null) {
+            index = new DeltaIndex(CatalogCodec.parse(VersionDelta.parser(), key.delta()), key.scorerNames());
+        }
+        indexByDelta.putLast(key, index);
+        while (indexByDelta.size() > MAX_CACHED_DELTA_COUNT
+                || indexByDelta.keySet().stream()
+                                .mapToInt(cached -> cached.delta().size())
+                                .sum()
+                        > MAX_CACHED_DELTA_BYTES) {
+            indexByDelta.pollFirstEntry();
+        }
+        return index;
+    }
+
+    /**
+     * Returns nothing if the slice has further pages. The reply is {@code PARTIAL} if the slice lists too many rows, and
+     * then has only the digest of the rows so far.
+     */
+    Optional<SliceReply> addPage(SliceSource.Page page) {
+        page.rows().accept(this);
+        if (!isFull() && page.status() == ScanPage.Status.PARTIAL) {
+            return Optional.empty();
+        }
+        SliceReply.Builder reply =
+                SliceReply.newBuilder().setStatus(ScanPage.Status.PARTIAL).setDigest(keys.computeDigest());
+        if (!isFull()) {
+            reply.setStatus(ScanPage.Status.COMPLETE)
+                    .addAllRows(listedRows)
+                    .setKeys(request.getListsKeys() ? keys.encode() : ByteString.EMPTY);
+        }
+        return Optional.of(reply.build());
+    }
+
+    private boolean isFull() {
+        return listedBytes > SliceSource.MAX_LISTED_BYTES;
+    }
+
+    @Override
+    public void visitRow(long keyHigh, long keyLow, byte[] bytes, int payloadOffset, int payloadLength) {
+        if (!isFull()
+                && keys.add(keyHigh, keyLow)
+                && request.getListsRows()
+                && (filter == null
+                        || filter.isCandidate(parser.locateFields(
+                                UnsafeByteOperations.unsafeWrap(bytes, payloadOffset, payloadLength))))) {
+            listedRows.add(KeyedScan.newBuilder()
+                    .setKeyHigh(keyHigh)
+                    .setKeyLow(keyLow)
+                    .setPayload(ByteString.copyFrom(bytes, payloadOffset, payloadLength))
+                    .build());
+            listedBytes += listedRows.getLast().getSerializedSize();
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package io.shunt.worker;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.BackgroundExecutor;
+import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.SliceSource;
+import io.shunt.protocol.wire.ScanPage;
+import io.shunt.protocol.wire.ScanSlice;
+import io.shunt.protocol.wire.SliceReply;
+import io.shunt.protocol.wire.SliceRequest;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the slices of recalls, one at a time. It filters their pages off the event loop, within the CPU time that
+ * other queries leave idle. Only the event loop calls it. See journal/recall.md.
+ */
+public final class SliceReader {
+    private static final Logger LOG = LoggerFactory.getLogger(SliceReader.class);
+
+    /** The keys of this many rows fit into a core's cache, and their exchange is a small part of their cost. */
+    static final int TARGET_ROW_COUNT = 30_000;
+
+    private static final double MIN_CPU_SHARE = 0.2;
+    private static final double MAX_UTILIZATION = 0.8;
+    private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(2);
+
+    /** A longer step has waited for the disk or through a stall, which used no CPU time. */
+    private static final long MAX_STEP_NANOS = MILLISECONDS.toNanos(10);
+
+    private final EventLoop loop;
+    private final SliceSource source;
+    private final BackgroundExecutor executor;
+    private final double cores;
+    private final DoubleSupplier utilization;
+    private final SliceCollector collector = new SliceCollector();
+
+    /** The first one is running. */
+    private final Queue<Read> reads = new ArrayDeque<>();
+
+    private long owedPauseNanos;
+
+    private record Read(SliceRequest request, BooleanSupplier isCancelled, Consumer<SliceReply> onReply) {}
+
+    /** {@code utilization} is the share of the node's {@code cores} that its other work uses. */
+    public SliceReader(
+            EventLoop loop, SliceSource source, BackgroundExecutor executor, double cores, DoubleSupplier utilization) {
+        this.loop = loop;
+        this.source = source;
+        this.executor = executor;
+        this.cores = cores;
+        this.utilization = utilization;
+    }
+
+    void readSlice(SliceRequest request, BooleanSupplier isCancelled, Consumer<SliceReply> onReply) {
+        // The margin accepts a slice that was cut by a replica with fewer rows.
+        if (source.splitSlice(request.getSlice(), 2 * TARGET_ROW_COUNT).size() > 1) {
+            onReply.accept(splitSlice(request, TARGET_ROW_COUNT));
+            return;
+        }
+        reads.add(new Read(request, isCancelled, onReply));
+        if (reads.size() == 1) {
+            readPage(reads.element(), ByteString.EMPTY);
+        }
+    }
+
+    private SliceReply splitSlice(SliceRequest request, int maxRowCount) {
+        return SliceReply.newBuilder()
+                .setStatus(ScanPage.Status.PARTIAL)
+                .addAllSubslices(source.splitSlice(request.getSlice(), maxRowCount))
+                .build();
+    }
+
+    private void readPage(Read read, ByteString cursor) {
+        if (read.isCancelled().getAsBoolean()) {
+            refuseRead(ScanPage.Status.UNAVAILABLE);
+            return;
+        }
+        long startNanos = loop.nanoTime();
+        ScanSlice.Builder slice = read.request().getSlice().toBuilder();
+        slice.getRangeBuilder().setCursor(cursor);
+        source.readPage(slice.build(), page -> {
+            if (page.status() != ScanPage.Status.PARTIAL && page.status() != ScanPage.Status.COMPLETE) {
+                refuseRead(page.status());
+                return;
+            }
+            executor.submit(
+                    () -> {
+                        if (cursor.isEmpty()) {
+                            collector.startSlice(read.request());
+                        }
+                        return collector.addPage(page);
+                    },
+                    reply -> onPageCollected(read, page, reply, loop.nanoTime() - startNanos),
+                    failure -> {
+                        LOG.error(
+                                "Filtering a slice of group_id={} failed",
+                                slice.getRange().getGroupId(),
+                                failure);
+                        refuseRead(ScanPage.Status.UNAVAILABLE);
+                    });
+        });
+    }
+
+    private void onPageCollected(Read read, SliceSource.Page page, Optional<SliceReply> reply, long stepNanos) {
+        double allowedCores = cores * Math.max(MIN_CPU_SHARE, MAX_UTILIZATION - utilization.getAsDouble());
+        owedPauseNanos += (long) (Math.min(stepNanos, MAX_STEP_NANOS) * Math.max(0, 1 / allowedCores - 1));
+        Runnable nextStep = () -> {
+            if (reply.isEmpty()) {
+                readPage(read, page.nextCursor());
+            } else if (reply.get().getStatus() == ScanPage.Status.COMPLETE) {
+                finishRead(reply.get());
+            } else {
+                finishRead(
+                        splitSlice(read.request(), (int) reply.get().getDigest().getRowCount() / 2));
+            }
+        };
+        if (owedPauseNanos < MIN_PAUSE_NANOS) {
+            nextStep.run();
+        } else {
+            loop.schedule(owedPauseNanos, nextStep);
+            owedPauseNanos = 0;
+        }
+    }
+
+    private void refuseRead(ScanPage.Status status) {
+        loop.execute(() -> finishRead(SliceReply.newBuilder().setStatus(status).build()));
+    }
+
+    private void finishRead(SliceReply reply) {
+        reads.remove().onReply().accept(reply);
+        if (!reads.isEmpty()) {
+            readPage(reads.element(), ByteString.EMPTY);
+        }
+    }
+}

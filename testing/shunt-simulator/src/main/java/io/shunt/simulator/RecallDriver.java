@@ -1,0 +1,116 @@
+package io.shunt.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.api.Conditions;
+import io.shunt.api.RecallRequest;
+import io.shunt.api.ShuntException;
+import io.shunt.checker.CheckerSettings;
+import io.shunt.checker.ClientClocks;
+import io.shunt.checker.HistoryChecker;
+import io.shunt.checker.PendingQuery;
+import io.shunt.checker.PendingStore;
+import io.shunt.workload.generator.Query;
+import io.shunt.workload.generator.ScanGenerator;
+import io.shunt.workload.history.Event;
+import io.shunt.workload.report.ControlHistory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Recalls everything from random versions while the faults of a run last, and checks the results against its histories. */
+final class RecallDriver {
+    private static final int RECALL_COUNT = 12;
+    private static final Duration DEADLINE = Duration.ofSeconds(3);
+
+    /** The calls of the checker, each with its time since the end of warm-up. */
+    private final List<Step> steps = new ArrayList<>();
+
+    private final Simulation simulation;
+    private final SimulatedCluster.Client client;
+    private long newestVersion = 1;
+
+    private record Step(long timeNanos, Consumer<HistoryChecker> action) {}
+
+    private RecallDriver(Simulation simulation) {
+        this.simulation = simulation;
+        this.client = simulation.getCluster().startClient();
+    }
+
+    static RecallDriver start(Simulation simulation, RandomGenerator random) {
+        var driver = new RecallDriver(simulation);
+        for (int index = 0; index < RECALL_COUNT; index++) {
+            driver.client
+                    .loop()
+                    .schedule(
+                            random.nextLong(SECONDS.toNanos(RandomWorkload.FAULT_PHASE_SECONDS)),
+                            () -> driver.sendRecall(
+                                    new RecallRequest(random.nextLong(driver.newestVersion) + 1, DEADLINE)));
+        }
+        return driver;
+    }
+
+    private void sendRecall(RecallRequest request) {
+        var query = new AtomicReference<PendingQuery>();
+        long startNanos = getTimeNanos();
+        steps.add(new Step(startNanos, checker -> query.set(checker.startRecall(1, startNanos, request))));
+        var _ = client.api().recall(request).whenComplete((result, failure) -> {
+            long endNanos = getTimeNanos();
+            if (failure == null) {
+                newestVersion = result.ruleVersion();
+                steps.add(new Step(endNanos, _ -> requireNonNull(query.get()).complete(endNanos, result)));
+            } else {
+                steps.add(new Step(
+                        endNanos,
+                        _ -> requireNonNull(query.get()).fail(endNanos, ((ShuntException) failure).getCode())));
+            }
+        });
+    }
+
+    private long getTimeNanos() {
+        return client.loop().nanoTime() - simulation.getOriginNanos();
+    }
+
+    List<String> findViolations(
+            ScanGenerator generator, Iterator<Event> controlHistory, List<Iterator<Event>> loadHistories) {
+        List<Event> controlEvents = new ArrayList<>();
+        controlHistory.forEachRemaining(controlEvents::add);
+        var checker = new HistoryChecker(
+                new CheckerSettings(
+                        Map.of(Conditions.DEFAULT_SCORER, ScanGenerator.SCORER),
+                        ClientClocks.SINGLE_HOST,
+                        Duration.ofHours(1),
+                        Duration.ofMillis(1),
+                        /* ordersDeliveries= */ true),
+                new ControlHistory(generator, controlEvents).getChanges(),
+                List.of());
+        loadHistories.forEach(history -> addStores(generator, history));
+        steps.sort(Comparator.comparingLong(Step::timeNanos));
+        steps.forEach(step -> step.action().accept(checker));
+        return checker.finish().violations().stream().map(Object::toString).toList();
+    }
+
+    private void addStores(ScanGenerator generator, Iterator<Event> history) {
+        Map<Long, PendingStore> storeByQueryId = new HashMap<>();
+        history.forEachRemaining(event -> steps.add(new Step(event.timeNanos(), checker -> {
+            switch (event) {
+                case Event.QuerySent(long timeNanos, long queryId, Query.Screen screen) ->
+                    storeByQueryId.put(queryId, checker.startStore(1, timeNanos, screen.createScans(generator)));
+                case Event.QueryAnswered answer
+                when answer.isStored() ->
+                    requireNonNull(storeByQueryId.get(answer.queryId())).confirm(answer.timeNanos());
+                case Event.StoreConfirmed(long timeNanos, long queryId) ->
+                    requireNonNull(storeByQueryId.get(queryId)).confirm(timeNanos);
+                default -> {}
+            }
+        })));
+    }
+}
