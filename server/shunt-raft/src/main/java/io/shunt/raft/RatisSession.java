@@ -15,7 +15,10 @@ import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.RaftMessage;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
@@ -45,6 +48,10 @@ final class RatisSession {
     private final RatisStateMachine stateMachine;
     private final Consumer<String> onFailure;
     private final CompletableFuture<RatisServer> server = new CompletableFuture<>();
+
+    /** A failed server may never complete them. */
+    private final Set<CompletableFuture<LogPosition>> pendingAppends =
+            Collections.newSetFromMap(new IdentityHashMap<>());
 
     /** Tells the answers to this session from those to an earlier one. */
     private final long rejoinId;
@@ -135,8 +142,12 @@ final class RatisSession {
 
     void append(ByteString command, Consumer<@Nullable LogPosition> onFinished) {
         long commandId = loop.random().nextLong();
-        var _ = server.thenCompose(running -> running.append(commandId, command))
-                .whenComplete((position, _) -> loop.execute(() -> onFinished.accept(position)));
+        CompletableFuture<LogPosition> result = server.thenCompose(running -> running.append(commandId, command));
+        pendingAppends.add(result);
+        var _ = result.whenComplete((position, _) -> loop.execute(() -> {
+            pendingAppends.remove(result);
+            onFinished.accept(position);
+        }));
     }
 
     void transferLeadership(Runnable onFinished) {
@@ -292,6 +303,7 @@ final class RatisSession {
             if (!hasFailed) {
                 hasFailed = true;
                 witnessRead.cancel();
+                pendingAppends.forEach(append -> append.cancel(false));
                 onFailure.accept(cause);
             }
         });

@@ -170,12 +170,12 @@ class RatisLogIT {
 
     /** Links take the name of the next segment. A dangling one causes an I/O error, another an unchecked exception. */
     @ParameterizedTest
-    @ValueSource(strings = {"missing/file", "."})
-    void followerReportsAFailedWriteAndRecoversWithoutARestart(String linkTarget) throws IOException {
+    @CsvSource({"missing/file, 1", "., 1", "., 0"})
+    void replicaReportsAFailedWriteAndRecoversWithoutARestart(String linkTarget, int offsetFromLeader)
+            throws IOException {
         startCatalog(3);
-        int leader = catalog.findLeader();
-        int follower = (leader + 1) % 3;
-        Path logDirectory = catalog.getDirectory(follower).resolve(RatisDirectory.GROUP_ID.getUuid() + "/current");
+        int failedIndex = (catalog.findLeader() + offsetFromLeader) % 3;
+        Path logDirectory = catalog.getDirectory(failedIndex).resolve(RatisDirectory.GROUP_ID.getUuid() + "/current");
         List<Path> links = new ArrayList<>();
         for (int index = 1; index < 100; index++) {
             Path segment = logDirectory.resolve("log_inprogress_" + index);
@@ -185,13 +185,13 @@ class RatisLogIT {
         }
         catalog.addRules("import", 30_000);
         catalog.waitUntil(() ->
-                String.valueOf(catalog.getNode(follower).getUnreadyReason()).contains("after a failure"));
+                String.valueOf(catalog.getNode(failedIndex).getUnreadyReason()).contains("after a failure"));
 
         for (Path link : links) {
             Files.deleteIfExists(link);
         }
-        catalog.waitUntilReady(follower);
-        catalog.stop(leader);
+        catalog.waitUntilReady(failedIndex);
+        catalog.stop((failedIndex + 1) % 3);
 
         assertThat(catalog.addRules("third", 1)).isEqualTo(3);
         assertRules(3, 30_002);
