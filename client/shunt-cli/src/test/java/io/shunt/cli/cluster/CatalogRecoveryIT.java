@@ -103,6 +103,7 @@ class CatalogRecoveryIT {
             CLUSTER.getProcesses().pause(id);
         }
         try {
+            pausedIds.forEach(CatalogRecoveryIT::waitUntilStopped);
             assertRefusesQueriesAndChanges();
         } finally {
             for (String id : pausedIds) {
@@ -211,6 +212,28 @@ class CatalogRecoveryIT {
         return REPLICA_IDS.stream()
                 .sorted(Comparator.comparingDouble(id -> -isLeaderById.get(id)))
                 .toList();
+    }
+
+    /** SIGSTOP is asynchronous: a thread can answer a pin after the signal was sent. */
+    private static void waitUntilStopped(String nodeId) {
+        Awaitility.await()
+                .atMost(TestCluster.TIMEOUT)
+                .pollDelay(Duration.ZERO)
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .until(() -> {
+                    long pid = CLUSTER.getProcesses()
+                            .findProcess(nodeId)
+                            .orElseThrow()
+                            .pid();
+                    try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {
+                        for (Path thread : threads.toList()) {
+                            if (!Files.readString(thread.resolve("status")).contains("State:\tT")) {
+                                return false;
+                            }
+                        }
+                    }
+                    return true;
+                });
     }
 
     private static void start(List<String> nodeIds) throws Exception {
