@@ -15,10 +15,9 @@ import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.RaftMessage;
 import java.io.IOException;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
@@ -50,8 +49,7 @@ final class RatisSession {
     private final CompletableFuture<RatisServer> server = new CompletableFuture<>();
 
     /** A failed server may never complete them. */
-    private final Set<CompletableFuture<LogPosition>> pendingAppends =
-            Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Map<Long, Future<LogPosition>> appendByCommandId = new HashMap<>();
 
     /** Tells the answers to this session from those to an earlier one. */
     private final long rejoinId;
@@ -143,9 +141,9 @@ final class RatisSession {
     void append(ByteString command, Consumer<@Nullable LogPosition> onFinished) {
         long commandId = loop.random().nextLong();
         CompletableFuture<LogPosition> result = server.thenCompose(running -> running.append(commandId, command));
-        pendingAppends.add(result);
+        appendByCommandId.put(commandId, result);
         var _ = result.whenComplete((position, _) -> loop.execute(() -> {
-            pendingAppends.remove(result);
+            appendByCommandId.remove(commandId);
             onFinished.accept(position);
         }));
     }
@@ -303,7 +301,7 @@ final class RatisSession {
             if (!hasFailed) {
                 hasFailed = true;
                 witnessRead.cancel();
-                pendingAppends.forEach(append -> append.cancel(false));
+                appendByCommandId.values().forEach(append -> append.cancel(false));
                 onFailure.accept(cause);
             }
         });
