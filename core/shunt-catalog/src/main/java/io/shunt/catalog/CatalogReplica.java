@@ -18,6 +18,7 @@ import io.shunt.protocol.wire.PinReply;
 import io.shunt.protocol.wire.PinRequest;
 import io.shunt.protocol.wire.VersionId;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
@@ -258,7 +259,7 @@ public final class CatalogReplica implements Component {
 
         if (isCurrent && (!wasCurrent || state.topology().getEpoch() > announcedEpoch)) {
             announcedEpoch = state.topology().getEpoch();
-            subscriberById.values().forEach(subscriber -> announce(subscriber, Long.MAX_VALUE));
+            announceTopology(state.topology());
         }
         activator.update();
         slowLeaderDetector.update();
@@ -271,6 +272,15 @@ public final class CatalogReplica implements Component {
                             _ -> {},
                             exception -> LOG.error("cannot apply version={}", state.activeVersion(), exception));
         }
+    }
+
+    /** Sweeps need a new group's replicas at once, so the newest group's get the topology. Others fetch it after a jitter. */
+    private void announceTopology(ClusterState topology) {
+        List<String> newReplicaIds = topology.getGroupsCount() == 0
+                ? List.of()
+                : topology.getGroupsList().getLast().getReplicasList();
+        subscriberById.forEach(
+                (id, subscriber) -> announce(subscriber, newReplicaIds.contains(id) ? 0 : Long.MAX_VALUE));
     }
 
     private void announce(Peer subscriber, long subscriberEpoch) {

@@ -42,6 +42,15 @@ class TopologyChangeTest {
     }
 
     @Test
+    void replicasOfNewGroupLearnItWithoutJitter() {
+        change(CatalogRequest.newBuilder().setAddMember(createMember("intake-4", NodeRole.INTAKE, 0)));
+        cluster.scheduler.runFor(Duration.ofMillis(10));
+
+        assertThat(List.of("intake-1", "intake-2", "intake-3"))
+                .allMatch(id -> cluster.topologyById.get(id).findGroup("intake-4") != null);
+    }
+
+    @Test
     void subscriptionMovesToLiveReplica() {
         cluster.nodeById.get("catalog-1").powerOff();
         change(createDrain("rule-0"));
