@@ -4,8 +4,11 @@ import static io.shunt.cli.query.ApiCaller.JSON;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
+import io.shunt.api.SweepRequest;
 import io.shunt.cli.TestCluster;
 import io.shunt.cli.query.ApiCaller.Outcome;
 import io.shunt.node.config.ClusterSpec;
@@ -16,6 +19,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -144,6 +148,7 @@ class HttpContractIT {
             assertThat(listValues(filtered, "rows", "id")).containsExactly("light");
             assertThat(filtered.get("row_count").asInt()).isEqualTo(1);
         }
+        sweep(2, ", \"where\": {\"parcel\": \"\"}").assertError(400, "INVALID_ARGUMENT");
         assertThat(sweep(2, ", \"where\": {}").assertSuccess().get("row_count").asInt())
                 .isEqualTo(2);
     }
@@ -386,7 +391,8 @@ class HttpContractIT {
 
         Outcome outcome = sweep(1, ", \"deadline_ms\": 1000");
 
-        assertThat(outcome.status()).isIn(503, 504);
+        outcome.assertError(503, "INPUT_UNAVAILABLE");
+        assertThat(outcome.body().at("/error/message").asString()).contains("stations=[intake-");
         TestCluster.waitUntilAsserted(() -> {
             assertThat(api.getText("/metrics")).doesNotContain("shunt_queries_missed_total{type=\"sweep\"} 0");
             JsonNode newest = otherApi.get("/v1/traces").assertSuccess().at("/queries/0");
@@ -397,6 +403,12 @@ class HttpContractIT {
             assertThat(trace.at("/explain/coordinator").asString()).isEqualTo("coordinator-0");
             assertThat(trace.has("failure")).isTrue();
         });
+        var request = new SweepRequest(
+                start, start.plusSeconds(1), List.of("intake-1"), null, false, Duration.ofSeconds(1), false);
+        assertThatThrownBy(CLUSTER.getClient().sweep(request)::join)
+                .cause()
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_UNAVAILABLE)
+                .hasMessageContaining("stations=[intake-1]");
     }
 
     @Test

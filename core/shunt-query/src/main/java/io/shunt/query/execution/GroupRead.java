@@ -1,6 +1,7 @@
 package io.shunt.query.execution;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * they are stored scans, and the row key makes each count once.
  */
 final class GroupRead {
+    private static final long MAX_FAILURE_MARGIN_NANOS = MILLISECONDS.toNanos(200);
+
     private final ScanExecution scan;
     private final RowPipeline pipeline;
     private final ReplicaGroup group;
@@ -37,6 +40,7 @@ final class GroupRead {
     private @Nullable Replica scoringReplica;
     private @Nullable Attempt replacedAttempt;
     private boolean complete;
+    private long startNanos;
 
     private enum State {
         IDLE,
@@ -58,12 +62,20 @@ final class GroupRead {
 
     /** Reads from the leading replicas, the first of which scores its rows if {@code scoresAtReplica}. */
     void start(boolean scoresAtReplica, long nowNanos) {
+        startNanos = nowNanos;
         scoringReplica = scoresAtReplica ? replicas.getFirst() : null;
         startReads(0, nowNanos);
     }
 
-    /** Asks for further pages, and starts reads until enough can complete. */
+    /**
+     * Asks for further pages, and starts reads until enough can complete. If too many replicas fail, it throws shortly
+     * before the deadline, or the caller's own timer would hide the cause.
+     */
     void continueReads(long nowNanos) {
+        if (pipeline.getDeadlineNanos() - nowNanos < Math.min(MAX_FAILURE_MARGIN_NANOS, (nowNanos - startNanos) / 8)
+                && hasTooManyFailures()) {
+            throw Failures.toException(describeFailure());
+        }
         for (Replica replica : replicas) {
             replica.continueRead(nowNanos);
         }
@@ -113,10 +125,16 @@ final class GroupRead {
         return count;
     }
 
+    private boolean hasTooManyFailures() {
+        return replicas.stream().filter(replica -> !replica.hasFailed).count() < group.getReadQuorum();
+    }
+
     Failure describeFailure() {
-        boolean lacksQuorum = count(State.COMPLETE) + count(State.READING) < group.getReadQuorum();
+        boolean lacksQuorum =
+                hasTooManyFailures() || count(State.COMPLETE) + count(State.READING) < group.getReadQuorum();
         String states = replicas.stream()
-                .map(replica -> replica.node + "=" + replica.state.name().toLowerCase(Locale.ROOT))
+                .map(replica -> replica.node + "="
+                        + (replica.hasFailed ? "failed" : replica.state.name().toLowerCase(Locale.ROOT)))
                 .collect(Collectors.joining(", "));
         return Failures.create(
                 lacksQuorum ? ErrorCode.INPUT_UNAVAILABLE : ErrorCode.DEADLINE_EXCEEDED,
@@ -138,6 +156,8 @@ final class GroupRead {
         private @Nullable ByteString nextCursor;
 
         private long retryAtNanos;
+        /** A read was refused or lost, and no page has arrived since. */
+        private boolean hasFailed;
 
         private Replica(NodeModel node) {
             this.node = node;
@@ -153,6 +173,7 @@ final class GroupRead {
                         this, range.toBuilder().setCursor(nextCursor).build(), false, replacedAttempt, nowNanos);
                 nextCursor = null;
             } else if (state == State.LATE && requireNonNull(task).getState() != TaskStatus.State.RUNNING) {
+                hasFailed = true;
                 state = State.IDLE;
             }
         }
@@ -161,6 +182,7 @@ final class GroupRead {
             if (complete) {
                 return;
             }
+            hasFailed = false;
             addPage(attempt, page, results, nowNanos);
             state = page.getStatus() == ScanPage.Status.COMPLETE ? State.COMPLETE : State.READING;
             nextCursor = state == State.COMPLETE ? null : page.getNextCursor();
