@@ -141,6 +141,7 @@ final class RulerMatcher {
                 null,
                 null,
                 conditions.missing(),
+                List.of(),
                 List.of());
     }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param scorer the scorer that {@code minScore} tests; null means {@link #DEFAULT_SCORER}
  * @param missing names of scan fields as in JSON, such as {@code hs_code}
  * @param exceptParty whole names of shippers and consignees that do not count for {@code party}
+ * @param parcel exact values of the scan's {@code parcel}; only a sweep's filter may have it
  */
 public record Conditions(
         List<String> party,
@@ -25,7 +26,8 @@ public record Conditions(
         @Nullable String scorer,
         @Nullable Integer minScore,
         List<String> missing,
-        List<String> exceptParty) {
+        List<String> exceptParty,
+        List<String> parcel) {
     public static final String DEFAULT_SCORER = "risk";
 
     public Conditions {
@@ -37,6 +39,7 @@ public record Conditions(
         unNumber = List.copyOf(unNumber);
         missing = List.copyOf(missing);
         exceptParty = List.copyOf(exceptParty);
+        parcel = List.copyOf(parcel);
     }
 
     public static Builder builder() {
@@ -53,6 +56,7 @@ public record Conditions(
         private List<String> destination = List.of();
         private List<String> unNumber = List.of();
         private List<String> missing = List.of();
+        private List<String> parcel = List.of();
         private @Nullable Long minWeightG;
         private @Nullable Long maxWeightG;
         private @Nullable Long minValueCents;
@@ -102,6 +106,11 @@ public record Conditions(
             return this;
         }
 
+        public Builder parcel(String... items) {
+            parcel = List.of(items);
+            return this;
+        }
+
         public Builder minWeightG(@Nullable Long minWeightG) {
             this.minWeightG = minWeightG;
             return this;
@@ -147,7 +156,8 @@ public record Conditions(
                     scorer,
                     minScore,
                     missing,
-                    exceptParty);
+                    exceptParty,
+                    parcel);
         }
     }
 }

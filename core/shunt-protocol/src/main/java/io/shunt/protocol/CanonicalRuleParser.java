@@ -74,7 +74,8 @@ public final class CanonicalRuleParser {
                 readText(ConditionsRecord.SCORER_FIELD_NUMBER),
                 readInteger(ConditionsRecord.MIN_SCORE_FIELD_NUMBER),
                 readList(ConditionsRecord.MISSING_FIELD_NUMBER),
-                readList(ConditionsRecord.EXCEPT_PARTY_FIELD_NUMBER));
+                readList(ConditionsRecord.EXCEPT_PARTY_FIELD_NUMBER),
+                /* parcel= */ List.of());
     }
 
     private List<String> readList(int fieldNumber) throws IOException {

@@ -32,6 +32,7 @@ public final class RuleCodec {
         addItems(conditions.unNumber(), record, ConditionsRecord.Builder::addUnNumber);
         addItems(conditions.missing(), record, ConditionsRecord.Builder::addMissing);
         addItems(conditions.exceptParty(), record, ConditionsRecord.Builder::addExceptParty);
+        addItems(conditions.parcel(), record, ConditionsRecord.Builder::addParcel);
         if (conditions.minWeightG() != null) {
             record.setMinWeightG(conditions.minWeightG());
         }
@@ -83,6 +84,7 @@ public final class RuleCodec {
                 record.hasScorer() ? record.getScorer() : null,
                 record.hasMinScore() ? record.getMinScore() : null,
                 record.getMissingList(),
-                record.getExceptPartyList());
+                record.getExceptPartyList(),
+                record.getParcelList());
     }
 }

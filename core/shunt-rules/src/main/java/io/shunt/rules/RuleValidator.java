@@ -24,6 +24,9 @@ public final class RuleValidator {
             if (rule.action() == null) {
                 throw ShuntException.invalidArgument("action is required");
             }
+            if (!rule.conditions().parcel().isEmpty()) {
+                throw ShuntException.invalidArgument("parcel is allowed only in a sweep's where");
+            }
             validateText(RuleField.NOTE, rule.note(), MAX_NOTE_LENGTH);
             CompiledConditions conditions = new CompiledConditions(rule.conditions(), scorerNames);
             if (conditions.isEmpty()) {

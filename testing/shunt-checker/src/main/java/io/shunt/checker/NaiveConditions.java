@@ -49,6 +49,7 @@ record NaiveConditions(
                 && holds(source.destination(), code -> parsed.destinations().contains(code.toUpperCase(Locale.ROOT)))
                 && holds(hsPrefixes, prefix -> parsed.hsCodes().stream().anyMatch(code -> code.startsWith(prefix)))
                 && holds(unNumbers, number -> parsed.unNumbers().contains(number))
+                && holds(source.parcel(), scan.parcel()::equals)
                 && holds(source.missing(), field -> isMissing(parsed, field))
                 && holds(keywords, keyword -> parsed.description().stream().anyMatch(text -> text.contains(keyword)))
                 && holds(

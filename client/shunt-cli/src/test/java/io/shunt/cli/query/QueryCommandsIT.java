@@ -5,6 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shunt.api.Action;
+import io.shunt.api.Conditions;
+import io.shunt.api.ResultRow;
+import io.shunt.api.Rule;
+import io.shunt.api.Scan;
 import io.shunt.api.SweepRequest;
 import io.shunt.cli.TestCluster;
 import io.shunt.cli.TestCluster.CommandResult;
@@ -56,6 +61,35 @@ class QueryCommandsIT {
                 .contains("Rows: 2 (1 clear, 0 inspect, 1 block). Rule version: 1.", "Revision 0", "completed");
         assertThat(JSON.readTree(swept.output()).get("rows").findValuesAsString("parcel"))
                 .containsExactly("B");
+    }
+
+    @Test
+    void selectsAParcelInASweepButNotInARule() {
+        Instant now = Instant.now();
+        CLUSTER.getClient()
+                .store(
+                        List.of(
+                                Scan.builder("intake-0", "1", now, "Pä-1").build(),
+                                Scan.builder("intake-1", "2", now, "Pä-1").build(),
+                                Scan.builder("intake-0", "3", now, "Pä-10").build()),
+                        TestCluster.TIMEOUT)
+                .join();
+        Conditions where = Conditions.builder().parcel("Pä-1").build();
+
+        CommandResult swept =
+                CLUSTER.run("sweep", "--from", "5m", "--include", "all", "--where", "{\"parcel\": \"Pä-1\"}", "--json");
+
+        assertThat(JSON.readTree(swept.output()).get("rows").findValuesAsString("id"))
+                .containsExactlyInAnyOrder("1", "2");
+        assertThat(CLUSTER.getClient()
+                        .sweep(new SweepRequest(now, now.plusSeconds(1), null, where, true, TestCluster.TIMEOUT, false))
+                        .join()
+                        .rows())
+                .extracting(ResultRow::id)
+                .containsExactlyInAnyOrder("1", "2");
+        assertThatThrownBy(() -> TestCluster.publishRules(
+                        CLUSTER.getClient(), List.of(new Rule("one", Action.BLOCK, "", where))))
+                .hasMessageContaining("parcel is allowed only in a sweep's where");
     }
 
     @Test

@@ -56,6 +56,10 @@ final class RuleBuilder {
         }
     }
 
+    void setParcels(List<String> parcels) {
+        conditions.parcel(parcels.toArray(String[]::new));
+    }
+
     Conditions buildConditions() {
         return conditions.build();
     }

@@ -60,6 +60,10 @@ public final class RuleJson {
         RuleBuilder builder = new RuleBuilder();
         input.beginObject();
         for (String name = input.nextField(); name != null; name = input.nextField()) {
+            if (conditionsOnly && name.equals("parcel")) {
+                builder.setParcels(input.isNull() ? List.of() : readItems(input));
+                continue;
+            }
             RuleField field = RuleField.findByName(name);
             if (field == null || (conditionsOnly && !field.isCondition())) {
                 throw input.createUnknownFieldError();
@@ -70,15 +74,15 @@ public final class RuleJson {
             switch (field.getType()) {
                 case TEXT -> builder.setText(field, input.readRequiredString());
                 case INTEGER -> builder.setInteger(field, requireNonNull(input.readLong()));
-                case LIST ->
-                    builder.setItems(
-                            field,
-                            input.isArray()
-                                    ? requireNonNull(
-                                            input.readList(RuleValidator.MAX_ITEM_COUNT, JsonInput::readRequiredString))
-                                    : List.of(input.readRequiredString()));
+                case LIST -> builder.setItems(field, readItems(input));
             }
         }
         return builder;
+    }
+
+    private static List<String> readItems(JsonInput input) {
+        return input.isArray()
+                ? requireNonNull(input.readList(RuleValidator.MAX_ITEM_COUNT, JsonInput::readRequiredString))
+                : List.of(input.readRequiredString());
     }
 }
