@@ -58,7 +58,7 @@ groups:
         expr: max(shunt_catalog_head_version) > 100000
         labels: {severity: ticket}
         annotations:
-          summary: "The catalog has {{ $value }} rule versions, and never truncates them. See History in catalog.md."
+          summary: "The catalog has {{ $value }} rule versions, and never truncates them. See Start a new history in recovery.md."
 
       - alert: ShuntJoinCapacityLow
         expr: avg(avg_over_time(shunt_worker_utilization{role=~"rule|mixed"}[5m])) > 0.8
@@ -83,7 +83,7 @@ groups:
         expr: min by (certificate) (shunt_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: ticket}
         annotations:
-          summary: "A {{ $labels.certificate }} certificate expires in {{ $value | humanizeDuration }}. See Renewal in security.md."
+          summary: "A {{ $labels.certificate }} certificate expires in {{ $value | humanizeDuration }}. See Renew certificates in security.md."
 
       - alert: ShuntInternalErrors
         expr: >

@@ -43,3 +43,15 @@ format 1 have no tombstones. The restore therefore replaces every token, in the 
 
 The first version counted restored versions with `head++`, which broke the second restore of a history with a gap. Gaps also
 reached the console's default diff and the import's search for conflicts. Use `CatalogCodec.getPreviousVersion`, never `version - 1`.
+
+## The cost of a long history
+
+History is never truncated, because past verdicts and idempotency keys refer to it. Deltas stay in a memory-mapped
+snapshot that is rewritten after every 16 MiB of log. Reading a version older than the previous one replays the history up
+to it, and delays changes on that replica meanwhile.
+
+| Measured on one AMD EPYC core, with 20 rules in each change | 20,000 rules, 20,000 versions | 200,000 rules, 10,000 versions |
+| --- | --- | --- |
+| Heap for each version; twice this while a snapshot is taken | 0.7 KiB | 0.7 KiB |
+| Snapshot | 15 MB | 13 MB |
+| Replaying the whole history | 1.2 s | 1.6 s |

@@ -125,3 +125,9 @@ CPU limits. A cell is missed screens, of about 72,000 for each seed.
 
 Twelve other fault shapes at the base rate (slow, delayed, flapping and partitioned racks, slow disks, slow coordinators; two seeds each) missed 10 queries before and 4 after.
 A cancelled request no longer has its timeout described, which saves a coordinator work just when clients leave it. That was not measured by itself.
+
+## The first release's CPU cost
+
+The client's own threads use 9 to 12 µs of CPU for each screen at 20,000 screens/s, in plaintext against one coordinator
+(AMD EPYC virtual machine). A new JVM needs about 0.8 s to connect, and can miss deadlines at such a rate until the JIT has
+compiled the client, so raise its load over some seconds.

@@ -4,7 +4,7 @@
 
 A slow interface can hide a fast engine. `InterfaceBenchmark` runs each operation through the Java client, HTTP and
 `bin/shunt` alternately, with new data each time, on 4 intake nodes, 2 rule workers, 1 coordinator and 3 catalog replicas
-with no stand-in cost. Its command is in docs/http-api.md.
+with no stand-in cost. Its command is in docs/benchmarking.md.
 
 ## First run
 
@@ -42,7 +42,7 @@ alone, on other clusters and at a load average of up to 100:
 
 ## On an idle machine
 
-docs/http-api.md has the table. Small requests fell from 9 to 6 ms through Java, and the command line from 1.5 to 0.9 s, of which
+The last section has the table. Small requests fell from 9 to 6 ms through Java, and the command line from 1.5 to 0.9 s, of which
 `shunt --version` alone takes 0.86 s.
 
 The worst gap was `rules import`: 4.36 s (worst 4.64) for 20,000 modified rules, against 0.77 s through Java. To detect a stale file, it
@@ -76,3 +76,25 @@ Still open: the command line on large inputs. Of the samples of an import of 200
 with two versions, and 10% decode those. Half of an export's are in `CellText.format`.
 
 `RowTranscoder` has since moved onto the decision log's `JsonBuffer`, whose routines it had repeated. It therefore copies text outside ASCII too. The timings above were not repeated.
+
+## Figures of the first release
+
+Commit 007eea2, on a virtual machine with 32 AMD EPYC vCPUs, of which builds shared 8. The cluster has 4 intake nodes, 2 rule workers,
+1 coordinator, 3 catalog replicas and no stand-in cost. Cells give the median and the worst of three runs in ms.
+
+| Operation | Java | HTTP | Command line |
+| --- | --- | --- | --- |
+| Screen 1 scan | 4.5 (4.8) | 7.3 (7.7) | 716 (764) |
+| Screen 10,000 (commit 1bc6007) | 97 (106) | 121 (172) | 765 (835) |
+| Store 1 | 3.1 (3.7) | 5.8 (5.9) | No command |
+| Store 10,000 (commit 1bc6007) | 48 (54) | 72 (88) | No command |
+| Sweep and list 100 rows | 6.2 (6.4) | 7.4 (7.8) | 725 (766) |
+| Sweep and list 1,000,000 | 2,690 (2,780) | 3,892 (3,927) | 6,969 (7,840) |
+| Change or import 20 rules | 26 (30) | 30 (32) | 895 (956) |
+| The same, 20,000 | 457 (548) | 527 (565) | 2,012 (2,060) |
+| The same, 200,000 | 2,924 (3,472) | 3,300 (3,322) | 8,338 (10,230) |
+| Read or export 20 rules | 4.5 (4.9) | 6.7 (7.7) | 778 (880) |
+| The same, 20,000 | 21 (22) | 42 (43) | 956 (1,082) |
+| The same, 200,000 | 149 (161) | 341 (377) | 2,431 (2,630) |
+
+`shunt --version` takes 0.60 to 0.74 s, and `shunt cluster up` has its 14 nodes ready in 9.7 s (three runs each).

@@ -89,3 +89,35 @@ Two kinds of full collection, each of 50 to 160 ms, needed attention:
 
 Coordinators with several cores briefly ran 200 more rounds of 256 screens. That made each start and restart take about 16 s instead of 3 to 5, and exhausted a heap of 96 MiB.
 In one pair of runs at 180,000 scans/s, 423,000 queries failed by the fifth measured second with them and 312,000 without, and the nodes used 6.8 and 6.5 cores.
+
+## Figures of the first release
+
+| Role | Heap limit | Resident memory with 20,000 rules at 600 scans/s |
+| --- | --- | --- |
+| `intake` | 124 MiB, plus 4 MiB for each hour of retention | 132 MiB |
+| `rule`, `mixed` | 2 GiB | 139 MiB |
+| `coordinator` | 4 GiB | 174 MiB |
+| `catalog` | 4 GiB | 168 MiB |
+
+The limits are sized for the largest inputs. A node collects its old generation when garbage there passes the initial
+heap size plus twice the live data, so its resident memory follows the live data.
+
+Before it listens, a node runs synthetic queries through a private cluster inside its own process. A node with at most
+one core uses only the JVM's quick compiler, which leaves more of that core to the queries. Set `cores` to a container's
+CPU limit if that is a fraction of a core. A coordinator with a whole core is the exception, because wide sweeps need
+the optimizing compiler. It competes with the first queries, so a whole fleet that starts cold into its full load
+misses some for 20 s.
+
+The first start after a build or an unpack records an AOT cache beside the jar, which takes about 20 CPU seconds. It
+shortens every later start of a node and of a command. If the service's user cannot write there, nodes run without it; to
+record it, run `shunt cluster up` and `cluster down` once as the owner of `/opt/shunt`.
+
+| Measured on a shared virtual machine with 32 AMD EPYC cores | Without the cache | With it |
+| --- | --- | --- |
+| `shunt token list` | 1.7 s | 1.0 s |
+| CPU time until a worker with at most one core is warm and ready | 3.8 to 4.4 s | 2.6 s |
+| `shunt cluster up`, 4 nodes | 7.7 s | 4.2 s |
+
+On the same machine, with a load average above 100, `shunt cluster up --workload workloads/larkspur.json` had 805 nodes
+ready in 99 s and 2,500 CPU seconds. Idle, they used 65 GiB of private memory and 0.9 cores; `cluster down` took 7 s.
+`shunt demo` takes 88 s on 2 cores, the recording of the cache included.

@@ -25,7 +25,7 @@ that no rule continues.
 
 ## First measurements
 
-docs/rules.md has the current table. Every run here shared the machine with other jobs (load average 59 to 137 on 32 vCPUs), and
+The [last section](#figures-of-the-first-release) has a later table. Every run here shared the machine with other jobs (load average 59 to 137 on 32 vCPUs), and
 iterations of the same code differ by a factor of two. Repeat them on an idle machine.
 
 | T10 | Result |
@@ -130,3 +130,63 @@ instead of a JSON generator, with the date formatted once a second, cut a record
 The worst gap is an import of 200,000 new rules, at 8.5 to 13.6 s; importing the same file again, which sends nothing, took
 4.4 s. In a profile of two parses of that file, the serial collector paused for 1.4 s in total, and validation was a third of the
 parse's samples. [interface-timings.md](interface-timings.md) has later figures.
+
+## Figures of the first release
+
+Measured on an otherwise idle 32-vCPU AMD EPYC guest with Temurin 25, on the rules and scans of `workloads/larkspur.json`. The guest's
+speed varies by a factor of two between runs. Cells give the mean and the worst of alternating JVMs: six for parsed scans, otherwise three.
+
+```sh
+./mvnw -q -pl :shunt-microbench -am -DskipTests package
+java -cp 'benchmarks/shunt-microbench/target/classes:benchmarks/shunt-microbench/target/dependency/*' org.openjdk.jmh.Main -w 500ms -r 500ms   # JDK 25
+```
+
+| Operation | Shunt, 20,000 rules | Shunt, 200,000 rules | event-ruler 2.1.0, 20,000 rules |
+| --- | --- | --- | --- |
+| Match a parsed scan | 0.70 µs (1.0) | 1.03 µs (1.3) | 6.9 µs (9.0) |
+| Parse protobuf and match, as a join worker does | 0.84 µs (0.92) | | |
+| Parse JSON and match | 6.9 µs (7.5) | | 9.3 µs (10.1) |
+| Build | 24 ms (27) | | 260 ms, one run under load |
+
+Each side's parsed form is what its matcher takes: UTF-8 with field offsets for Shunt, and a sorted list of names and values for
+event-ruler. event-ruler has no token matching, so it only tests whole fields for equality and normalizes nothing. Shunt's JSON
+path also validates the scan and encodes it as protobuf.
+
+Encoding a decision log record takes 0.6 to 0.8 µs.
+
+### Acknowledgement times
+
+A worker builds an index in the background. It uses the CPU that queries leave below 90% of its cores, or at least 25% of them, for up to
+0.8 s of pauses. Work under 3 ms is not paused. On a catalog of 20,000 rules, under the C1 compiler:
+
+| Change | CPU of the leader's validation | CPU on each worker |
+| --- | --- | --- |
+| 20 rules | 1 ms | Under 1 ms; 12 ms for the merge about every 55 changes |
+| 20,000 rules | 120 to 195 ms | 25 to 60 ms |
+
+This command runs 20 s of `version-skew` without its `rule_delay` faults, on the same guest. Replicas and join workers have half a core, the
+workers are about half busy, and nodes pause at random. The import falls in a period in which one rack is ten times slower, and its revert after it.
+
+```sh
+bin/shunt bench --workload workloads/version-skew.json --cpu-limits cgroup --report report.json --seed 1 --audit-rows 500 \
+  --set warmup_s=10 --set duration_s=20 --set 'report_windows=[]' \
+  --set 'faults[5].at_s=9' --set 'faults[5].for_s=6' --set 'faults[4]=null' --set 'faults[3]=null' \
+  --set 'rules.extra_changes[0].at_s=11' --set 'rules.extra_changes[0].revert_after_s=6'
+```
+
+| Seed | Nine 20-rule changes: median, maximum | Over 250 ms | Import | Revert | Misses, of about 50,600 queries | CPU stolen by the hypervisor |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 94 ms, 236 ms | 0 | 1.64 s | 1.26 s | 0 | 9 s |
+| 2 | 107 ms, 211 ms | 0 | 1.91 s | 1.36 s | 0 | 7 s |
+| 3 | 110 ms, 912 ms | 1, just after pauses of two replicas | 2.11 s | 1.04 s | 0 | 9 s |
+
+The seed decides neither the leader nor a change's coordinator, so runs differ in which of these faults they meet:
+
+| Fault | Acknowledgement |
+| --- | --- |
+| The leader pauses | An election takes 200 to 400 ms, and the new leader's first change 200 to 290 ms. By the workload's pause rate, about 0.5% of changes exceed 250 ms |
+| The leader's rack slows down | It steps down. A change 1 s after the slowdown took 386 and 558 ms |
+| The change's coordinator is in the slow rack | About 100 ms more, and up to 550 ms for an import, which can then exceed 2 s |
+| Another coordinator pauses or runs a slow sweep | The handover lasts up to 250 ms with these deadlines |
+| The change's coordinator pauses, or the request is lost | The Java client repeats a change of up to 16 KiB elsewhere: within 100 ms, or after 1 s. A larger one waits up to 2.5 s, or half of its timeout |
+| `rule_delay` as in `version-skew` | 1.8 to 1.9 s, and up to 4.8 s with the slow rack too, in one run of 32 s. The wait for capacity is at most 8 s |

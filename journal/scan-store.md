@@ -52,3 +52,14 @@ In 8 s on one intake node, the event loop used 1.2 s of CPU, the write thread 0.
 were the duplicate table's probes (7%), scanning a cached second for a sweep (6%) and the write handler (4%). Transport had more than all of them.
 Keeping key bits in the table's slots would avoid most of the probes' cache misses; it has not been tried. The longest collection in those 8 s
 took 95 ms of elapsed time. More frequent full collections are the price of the small heap at 50 times the design rate.
+
+## Figures of the first release
+
+These figures are single runs on a shared, loaded 32-vCPU virtual machine, with four intake nodes in one group and rows of about 230 bytes.
+
+| Measurement | Result |
+| --- | --- |
+| Peak RSS with one hour at 400 rows/s (1,440,000 rows) | 214 to 223 MiB; 241 MiB after sweeps of 1,000,000 rows |
+| Confirmation through the Java client, 200 writes/s of 2 scans | p50 3.5 ms, p99 14.5 ms |
+| Indexing 2,090,000 rows at start, page cache warm | 0.5 s |
+| Copying 2,090,000 rows to an empty disk | 6.3 s |

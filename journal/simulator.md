@@ -9,7 +9,7 @@ has one global list of commands and exercises only what `ReplicatedLog` allows. 
 
 ## Calibration
 
-The small `rack-stampede` of docs/simulator.md, on real processes: 191 CPU seconds, `belt` p99 79 ms, `sweep` p99 179 ms.
+The small `rack-stampede`, on real processes: 191 CPU seconds, `belt` p99 79 ms, `sweep` p99 179 ms.
 
 | Wake-up, send, receive, message (µs) | CPU, s | `belt` p99 | `sweep` p99 |
 | --- | --- | --- | --- |
@@ -85,7 +85,7 @@ Five of 10,000 seeds failed, and 2764 joined them when the first fix changed the
 | 6400 | Four `lookback` sweeps in 0.4 s and their reruns, with dropped cancellations: a join load of 1.06 to 1.20 | The check was wrong |
 | 8029 | Five `lookback` sweeps in 1.1 s: a join load of 0.87. With scoring, the worker's stages ran for 1.86 of the 2 s | The check was wrong |
 
-The new check is in [docs/simulator.md](../docs/simulator.md#excused-misses). Options that were dropped:
+The new check is [below](#excused-misses). Options that were dropped:
 
 - Excusing a miss while the workers are busy would have hidden the duplicate hedges and the stale attempts.
 - Comparing with a run without faults would hide every defect that needs no fault, such as the one in admission.
@@ -163,9 +163,60 @@ The constants were left unchanged. They fit the quietest host, and the workers' 
 of the first two rows, which is more than a fit would gain. Idle processes cost more than the model says.
 
 **Wrong guess: that this error carries over.** At full size on commit 104ecf8 the simulator was far too optimistic; see
-[docs/simulator.md](../docs/simulator.md#error-against-real-processes). In `overload`'s burst it missed 71 screens and 804 sweeps, against 13,230 and 927.
+[the table below](#error-against-real-processes). In `overload`'s burst it missed 71 screens and 804 sweeps, against 13,230 and 927.
 That commit runs scorers on threads of their own. We suspect that those hand-offs cost more than the modelled 80 µs, and that the kernel throttles a process early
 when its threads hold quota on several processors. Neither was isolated.
 
 Six of random-fault seeds 1 to 10,000 fail on 104ecf8. In 5129, 6317, 6841, 7371 and 7809 a worker does not become idle, and 8029 misses a `lookback` sweep.
 The check, seeds and deadlines were not changed. The causes were not traced.
+
+## Excused misses
+
+The mean load is below capacity, but a few close `lookback` sweeps, which read 15 s of scans, can exceed one join worker. The liveness
+check excuses the timeout or refusal of such a sweep if its join load is above 1, or if it overlaps in time with such a miss. It excuses
+no other class or error. The command prints each excused miss with its load, and counts them.
+
+The join load is the required join time between the sweep's start and its deadline, divided by the capacity of all join workers. It
+comes from the messages on the network and the workload's costs, and uses no estimate of the engine.
+
+| Required | Not required |
+| --- | --- |
+| The first join of a row for each query and rule version | A repeated join, by a hedge, a move or a failover |
+| The rows that the missed sweep still lacked | Joins of a sweep with a later deadline; scoring; messages |
+| Joins for a version that a rerun has replaced, in runs that drop cancellations | The same joins in all other runs |
+
+No miss in seeds 1 to 10,000 needs this excuse.
+
+## Error against real processes
+
+Each cell is one run, real / simulated, with the same seed and `cgroup` limits on AMD EPYC guests.
+
+| Commit, vCPUs | Run | Sweeps missed | `sweep` p50, ms | `belt` p99, ms | Join CPU, s | Intake CPU, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| d38593a, 8 | A fifth of `rack-stampede` with a slow rack | 2.1% / 2.2% | 138 / 123 | 102 / 116 | 77 / 75 | 38 / 33 |
+| d38593a, 8 | The same at 1.4 times its join capacity, with no slow rack | 61% / 58% | 345 / 338 | 67 / 61 | 98 / 96 | 50 / 39 |
+| 104ecf8, 32 | `rack-stampede` at 7,150 scans/s with a slow rack, 2 clients | 14% / 1.1% | 282 / 194 | 153 / 106 | 255 / 248 | 139 / 112 |
+| 104ecf8, 32 | The same with 320 clients | 84% / 5.4% | 389 / 245 | 294 / 112 | 202 / 250 | 114 / 116 |
+| 104ecf8, 32 | `hot-spots` | 3.9% / 0 | 176 / 110 | 142 / 58 | 250 / 227 | 178 / 131 |
+| 104ecf8, 32 | `real-scorers` | 24% / 0 | 202 / 89 | 261 / 79 | 452 / 404 | 269 / 155 |
+
+**Treat simulated miss rates near saturation as a lower bound.** The simulator understates the join workers' CPU time by up to 11%, and that of intake
+nodes by 13 to 50%. A scorer's sleep costs it no CPU time. It does not reproduce the collapse with 320 clients.
+
+## The first engine at 1,000 machines
+
+`bin/shunt simulate --workload workloads/larkspur-headroom.json` runs 1,591 nodes at 400,000 scans/s for 4 s, with a slow rack, a paused rack and delayed rule changes.
+It takes about 8 minutes, and ran with a heap of 28 GiB. **Shunt keeps its promises at this size, but misses its targets.** The figures are from one run of commit 42405f3.
+
+| | Target | Result |
+| --- | --- | --- |
+| `belt` missed | 0.001% | 28 of 800,371, 0.003% |
+| `belt` p50, p99 | p99 50 ms | 50 ms, 120 ms |
+| `sweep` missed, with about 9,000 rows each | 0.01% | None of 390 |
+| `sweep` p50, p99 | | 157 ms, 331 ms |
+| Work ratio | 1.10 | 1.013 |
+| Writes unconfirmed at the deadline | 0.05% | 0.12%, with a rack paused for a quarter of the run |
+| Slowest rule acknowledgement | 3 s | 2.3 s |
+
+Each coordinator starts one pin round in 200 µs times the number of coordinators, which keeps the catalog below saturation. With 336 of them a screen
+waits up to 67 ms for its pin, and that sets its latency.

@@ -11,7 +11,7 @@ One run each, with seed 1401, 15 s of warm-up and the default client counts. *Re
 Most runs are shortened. In `hot-spots`, `overload` and `real-scorers`, the bursts and faults were moved forward to fit, and the last one's faults were cut to 10 to 14 s.
 
 **The table is incomplete.** T1, T5, T7 and T13 ran on seven machines, which were released before their reports had been copied. The `static` run of `real-scorers`
-hung for 300 s, for an unknown reason, and the runs after it were dropped. Those rows are *simulated*, which is [optimistic](../docs/simulator.md#error-against-real-processes),
+hung for 300 s, for an unknown reason, and the runs after it were dropped. Those rows are *simulated*, which is [optimistic](simulator.md#error-against-real-processes),
 and that commit's simulator does not attribute timeouts.
 
 ## Results
