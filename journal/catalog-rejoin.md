@@ -27,6 +27,7 @@ eventually be left on for a replica that has lost its disk.
 A whole-cluster restart with one replica dead does not recover by itself. With three replicas it cannot: one old disk and
 one dead machine may be the whole write quorum. With five it could if at most one disk were old, but P2 allows two, and a
 setting for that number would only be a second override. Starting the dead replica on an empty disk resolves it safely.
+[Witnesses](catalog-witnesses.md) later removed this limit.
 
 ## What Ratis needed
 

@@ -74,7 +74,7 @@ One run each of the whole workload:
 ## Open
 
 A screen still waits up to 67 ms for its coordinator's next pin round, so the `belt` p99 cannot reach 50 ms, and a screen with a deadline of 150 ms has little time for a failover.
-Relaying pins through 42 of the coordinators was estimated at 20 ms plus the relay's own stalls, and was not built.
+Relaying pins through 42 of the coordinators was estimated at 20 ms plus the relay's own stalls, and was not built. [A tree of relays](pin-relay.md) was built later.
 
 ## 805 processes on one machine
 

@@ -165,3 +165,31 @@ through a coordinator in the slow rack.
 A leader with 64 MiB of requests in progress redirected a further write to itself. After 3 s without progress the coordinator reported `OUTCOME_UNKNOWN`.
 A refusal would be wrong if an earlier leader had appended the same request, so the leader reports progress without accepting the request, and the
 coordinator repeats it until there is room.
+
+## Activation by load alone
+
+**Problem.** Five thresholds and three timeouts decided an activation. A version that 79% of an idle fleet held waited 2 s, and one whose holders would be 66% busy waited up to 8 s.
+
+One rule replaced them: the holders have the capacity for the whole load, plus a quarter of the fleet's spare capacity. A fixed utilization would activate on a single worker
+of an idle fleet, and never in a fleet that is busier than it. Other shares than a quarter were not tried. `version-skew` in the simulator, three seeds:
+
+| | 20-rule changes: median, p90, maximum, ms | Screens missed, of 674,839 | Sweeps missed | `sweep` p99, ms |
+| --- | --- | --- | --- | --- |
+| Shares and timeouts | 1,549, 2,970, 7,220 | 0 | 0 | 139 |
+| Load alone | 1,147, 1,416, 1,497 | 1, attributed to a stalled node | 0 | 155 |
+
+Versions reach those workers up to 1.5 s late. After these runs, a worker that has not answered the current announcement was made to count as saturated.
+
+## A change after a majority returns
+
+[The promise check](promise-check.md) once saw 4.4 s, on a starved host. To trace it, three of five replicas in an idle cluster of 15 processes were paused for 1.5 to 4 s. In the starved rows all
+nodes shared one core with 16 busy loops, and a change that is refused after one commit separated the election from the rest. One run each, in ms:
+
+| | d38593a | Now |
+| --- | --- | --- |
+| Not starved: until a change is acknowledged, 18 returns | 66 to 705 | 68 to 709 |
+| Starved: until the first commit, 10 returns | 778 to 5,439 | 923 to 2,563 |
+| Starved: the change after it | 307 to 872 | 451 to 1,196 |
+
+So the seconds come before the first commit, and only without CPU. I had expected the activator's wait of 2 s. On that host one commit takes about as long as the election timeout of 200 to 400 ms,
+so elections probably repeat; Ratis's own log was not read. The timeout stays, because a longer one would delay every ordinary failover. Ten samples do not show that the two builds differ.
