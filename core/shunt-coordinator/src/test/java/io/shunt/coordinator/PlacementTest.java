@@ -4,7 +4,12 @@ import static io.shunt.coordinator.TestCluster.assertExactResult;
 import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.ScanPage;
+import io.shunt.protocol.wire.Task;
 import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.cost.Tuning;
 import java.time.Duration;
@@ -15,18 +20,24 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Which workers get batches, and how many at a time. */
+/** Which workers get reads and batches, and how many at a time. */
 class PlacementTest {
     private static final SchedulerConfig CONFIG = new SchedulerConfig(new Tuning(Map.of()));
 
     private final TestCluster cluster = TestCluster.createWarm("adaptive", Map.of());
     private final List<String> joinWorkerIds = new ArrayList<>();
+    private final List<String> readWorkerIds = new ArrayList<>();
+    private final List<Task> tasks = new ArrayList<>();
 
     @BeforeEach
-    void observeJoins() {
+    void observeTasks() {
         cluster.network.observe((_, receiverId, envelope) -> {
-            if (envelope.getExecution().getTask().getRuleVersion() != 0) {
+            Task task = envelope.getExecution().getTask();
+            tasks.add(task);
+            if (task.getRuleVersion() != 0) {
                 joinWorkerIds.add(receiverId);
+            } else if (task.hasRange()) {
+                readWorkerIds.add(receiverId);
             }
         });
     }
@@ -74,6 +85,63 @@ class PlacementTest {
         runScreens(5, 600);
 
         assertThat(Collections.frequency(runScreens(200, 1), "rule-0")).isBetween(80, 180);
+    }
+
+    @Test
+    void movesRowsOutOfTheRackOfAFailedWorker() {
+        ClusterState.Builder state = cluster.topology.getState().toBuilder().setEpoch(1);
+        state.getMembersBuilderList().forEach(member -> member.setRack(member.getRack() % 2));
+        cluster.topology = new Topology(state.build());
+        runScreens(5, 600);
+
+        for (int count = 0; count < 20; count++) {
+            joinWorkerIds.clear();
+            long requestId = cluster.screen(createScans(1), 1_000);
+            Cancellable loss = cluster.network.drop((_, _, envelope) ->
+                    joinWorkerIds.size() == 1 && envelope.getExecution().hasOutput());
+            cluster.await(requestId);
+            loss.cancel();
+
+            assertThat(joinWorkerIds)
+                    .map(id -> cluster.topology.findMember(id).getRack())
+                    .containsExactlyInAnyOrder(0, 1);
+        }
+    }
+
+    @Test
+    void readsOnlyFromReplicasThatAreKnownToWork() {
+        cluster.storeEverywhere(createScans(10));
+        cluster.workers.get("intake-0").node.crash();
+        cluster.scheduler.runFor(Duration.ofMillis(100));
+
+        for (int count = 0; count < 20; count++) {
+            assertExactResult(cluster.await(cluster.sweep(300)), createScans(10), 1);
+        }
+
+        assertThat(readWorkerIds).hasSize(2 * 20).doesNotContain("intake-0");
+    }
+
+    @Test
+    void addsASpareReadAfterOneFails() {
+        long requestId = cluster.sweep(300);
+        cluster.runUntilTask(Task::hasRange).refusal = ScanPage.Status.UNAVAILABLE;
+
+        assertExactResult(cluster.await(requestId), List.of(), 1);
+        assertThat(readWorkerIds).containsExactlyInAnyOrderElementsOf(TestCluster.INTAKE_IDS);
+    }
+
+    @Test
+    void readsNoFurtherPageWhileManyRowsAreUnfinished() {
+        TestCluster paced = TestCluster.createWarm("adaptive", Map.of("max_unfinished_rows", "500"));
+        paced.storeEverywhere(createScans(3_000));
+        paced.network.observe(
+                (_, _, envelope) -> tasks.add(envelope.getExecution().getTask()));
+        long requestId = paced.sweep(5_000);
+        paced.scheduler.runFor(Duration.ofMillis(30));
+
+        // Each of the two replicas has ten pages.
+        assertThat(tasks).filteredOn(Task::hasRange).hasSizeBetween(2, 8);
+        assertExactResult(paced.await(requestId), createScans(3_000), 1);
     }
 
     /** Runs the screens one at a time, and returns the worker of each of their joins. */
