@@ -1,4 +1,4 @@
-/** JMH benchmarks of the rule index. docs/rules.md has the command and the results. */
+/** JMH benchmarks of the rule index. docs/benchmarking.md has the command. */
 @NullMarked
 package io.shunt.microbench;
 

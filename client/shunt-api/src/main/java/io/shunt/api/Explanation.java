@@ -20,7 +20,7 @@ public record Explanation(
     /**
      * One version of the physical plan.
      *
-     * @param trigger {@code initial}, {@code time}, {@code cardinality}, {@code health} or {@code rejection}
+     * @param trigger {@code initial}, {@code time}, {@code cardinality}, {@code health}, {@code rejection} or {@code version}
      * @param keptRowCount rows whose committed output the rewrite kept
      */
     public record Revision(
@@ -36,7 +36,7 @@ public record Explanation(
      * One fragment of the plan on one node.
      *
      * @param revision the index of the revision that added the fragment
-     * @param operator {@code read}, {@code read_score}, {@code score}, {@code join} or {@code score_join}
+     * @param operator {@code read}, {@code read_score}, {@code score}, {@code join}, {@code score_join} or {@code exchange}
      * @param committedRowCount rows for which this attempt's output arrived first
      * @param firstReplyMs negative if the node never replied
      * @param outcome {@code completed}, {@code superseded}, {@code rejected: REASON} or {@code unfinished}

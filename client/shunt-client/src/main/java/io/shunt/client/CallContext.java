@@ -159,7 +159,7 @@ final class CallContext {
         return acquired;
     }
 
-    /** Reserves room to keep a screen's scans after its deadline. */
+    /** Reserves memory to keep a screen's scans after its deadline. */
     boolean tryReserveResend(int byteCount) {
         if (resendCallCount >= MAX_RESEND_CALL_COUNT || resendBytes + byteCount > MAX_RESEND_BYTES) {
             return false;

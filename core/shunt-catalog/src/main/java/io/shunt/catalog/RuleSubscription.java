@@ -53,7 +53,7 @@ public final class RuleSubscription implements Component, RuleVersions {
     private List<String> replicaIds = List.of();
     private long headVersion;
     private long activeVersion;
-    private boolean hasHeardCurrentReplica;
+    private boolean hasCurrentAnnouncement;
     private boolean hasCaughtUp;
     private @Nullable Peer leader;
 
@@ -123,7 +123,7 @@ public final class RuleSubscription implements Component, RuleVersions {
         if (hasCaughtUp) {
             return null;
         }
-        return hasHeardCurrentReplica ? "fetching rule version " + activeVersion : "waiting for a catalog replica";
+        return hasCurrentAnnouncement ? "fetching rule version " + activeVersion : "waiting for a catalog replica";
     }
 
     private void onAnnouncement(Peer sender, Announcement announcement) {
@@ -132,7 +132,7 @@ public final class RuleSubscription implements Component, RuleVersions {
         }
         headVersion = Math.max(headVersion, announcement.getHeadVersion());
         activeVersion = Math.max(activeVersion, announcement.getPosition().getActiveVersion());
-        hasHeardCurrentReplica |= announcement.getIsCurrent();
+        hasCurrentAnnouncement |= announcement.getIsCurrent();
         held.evict(activeVersion, context.loop().nanoTime());
         if (announcement.getReadinessRequested()) {
             leader = sender;
@@ -144,7 +144,7 @@ public final class RuleSubscription implements Component, RuleVersions {
     }
 
     private void catchUp(Peer source) {
-        hasCaughtUp |= hasHeardCurrentReplica && getNewestVersion() >= activeVersion;
+        hasCaughtUp |= hasCurrentAnnouncement && getNewestVersion() >= activeVersion;
         if (getNewestVersion() < headVersion && fetchTimeout == null && installingVersion == 0) {
             Offer offer = offerByVersion.remove(getNewestVersion() + 1);
             if (offer == null) {
@@ -229,13 +229,13 @@ public final class RuleSubscription implements Component, RuleVersions {
         if (leader != null) {
             float capacityCores = load.getSpeed() * load.getParallelism();
             // The speed of a worker without queries drifts to its nominal one, but this shows that it is far slower.
-            boolean isOutpaced = installingVersion != 0 && installingVersion <= activeVersion;
+            boolean isLagging = installingVersion != 0 && installingVersion <= activeVersion;
             CatalogMessages.send(
                     leader,
                     CatalogMessage.newBuilder()
                             .setReadiness(Readiness.newBuilder()
                                     .setNewestVersion(getNewestVersion())
-                                    .setCapacityCores(isOutpaced ? 0 : capacityCores)
+                                    .setCapacityCores(isLagging ? 0 : capacityCores)
                                     .setBusyCores(capacityCores * load.getUtilization())));
         }
     }

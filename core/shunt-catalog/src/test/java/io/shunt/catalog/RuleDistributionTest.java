@@ -199,7 +199,7 @@ class RuleDistributionTest {
     }
 
     @Test
-    void workerThatMissedAnnouncementIsToldAgainAfterActivation() {
+    void workerThatMissedAnnouncementIsNotifiedAgainAfterActivation() {
         Cancellable isolation = cluster.network.isolate("rule-0");
         cluster.upsert("first");
         isolation.cancel();

@@ -43,16 +43,17 @@ class TopologySubscriptionTest {
     @Test
     void replicaThatReachesNoPeerLearnsTheirAddressesOnTheirConnections() {
         cluster.getLog(0).setApplyLimit(firstCommandCount + 1);
-        AtomicBoolean hasHeardPeer = new AtomicBoolean();
+        AtomicBoolean hasPeerMessage = new AtomicBoolean();
         cluster.network.drop((sender, receiver, envelope) -> {
             if (receiver.equals("catalog-0")
                     && sender.startsWith("catalog")
                     && envelope.getCatalog().hasSubscribe()) {
-                hasHeardPeer.set(true);
-                cluster.scheduler.schedule(MILLISECONDS.toNanos(1), () -> hasHeardPeer.set(false));
+                hasPeerMessage.set(true);
+                cluster.scheduler.schedule(MILLISECONDS.toNanos(1), () -> hasPeerMessage.set(false));
             }
             return sender.equals("catalog-0")
-                    && (!hasHeardPeer.get() || cluster.topologyById.get(sender).getEpoch() == 0);
+                    && (!hasPeerMessage.get()
+                            || cluster.topologyById.get(sender).getEpoch() == 0);
         });
         cluster.nodeById.get("catalog-2").crash();
 

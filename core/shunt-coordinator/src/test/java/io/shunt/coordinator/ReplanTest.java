@@ -192,7 +192,7 @@ class ReplanTest {
     }
 
     @Test
-    void doesNotBlameWorkersForItsOwnPause() {
+    void doesNotSuspectWorkersForItsOwnPause() {
         long requestId = cluster.screen(createScans(100), 500);
         cluster.runUntilTask(JOINS);
         cluster.coordinatorNode.getLoop().pause();

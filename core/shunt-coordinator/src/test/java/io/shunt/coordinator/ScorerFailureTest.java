@@ -132,7 +132,7 @@ class ScorerFailureTest {
     }
 
     @Test
-    void brokenWorkersDoNotCondemnARow() {
+    void brokenWorkersDoNotFailARow() {
         Processor healthyWorker = cluster.workers.get("intake-1").processor;
         cluster.beforeScoring = (_, processor) -> throwIf(!processor.equals(healthyWorker));
         cluster.storeEverywhere(SCANS);
@@ -173,7 +173,7 @@ class ScorerFailureTest {
     }
 
     @Test
-    void pausedWorkersDoNotCondemnARow() {
+    void pausedWorkersDoNotFailARow() {
         cluster.beforeScoring = (_, processor) -> cluster.workers.values().stream()
                 .filter(worker -> worker.processor.equals(processor))
                 .forEach(worker -> {

@@ -68,10 +68,10 @@ class ScreenTest {
 
     @Test
     void storesNothingWhenOneStationIsUnknown() {
-        EncodedScan stray = EncodedScan.of(
+        EncodedScan invalidScan = EncodedScan.of(
                 Scan.builder("intake-9", "1", TestCluster.NOW, "parcel").build());
 
-        Failure failure = cluster.await(cluster.screen(List.of(createScans(1).getFirst(), stray), 150))
+        Failure failure = cluster.await(cluster.screen(List.of(createScans(1).getFirst(), invalidScan), 150))
                 .getFailure();
 
         assertThat(failure.getCode()).isEqualTo("INVALID_ARGUMENT");

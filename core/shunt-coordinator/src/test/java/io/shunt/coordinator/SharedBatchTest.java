@@ -77,12 +77,12 @@ class SharedBatchTest {
 
     @Test
     void refusesOnlyTheRequestWithAnUnknownStation() {
-        EncodedScan stray = EncodedScan.of(
+        EncodedScan invalidScan = EncodedScan.of(
                 Scan.builder("intake-9", "1", TestCluster.NOW, "parcel").build());
-        long strayId = screen(List.of(SECOND_SCANS.getLast(), stray), 150);
+        long invalidQueryId = screen(List.of(SECOND_SCANS.getLast(), invalidScan), 150);
         long validId = screen(FIRST_SCANS, 150);
 
-        assertThat(cluster.await(strayId).getFailure().getCode()).isEqualTo("INVALID_ARGUMENT");
+        assertThat(cluster.await(invalidQueryId).getFailure().getCode()).isEqualTo("INVALID_ARGUMENT");
         assertExactResult(cluster.await(validId), FIRST_SCANS, 1);
         assertThat(cluster.writtenScans).isEqualTo(FIRST_SCANS);
     }
@@ -165,12 +165,12 @@ class SharedBatchTest {
                 .getTask()
                 .getPayloadsList()
                 .contains(FIRST_SCANS.getFirst().payload()));
-        long stuckId = screen(FIRST_SCANS, 300);
+        long blockedQueryId = screen(FIRST_SCANS, 300);
         long otherId = screen(SECOND_SCANS, 300);
 
         assertThat(assertExactResult(cluster.await(otherId), SECOND_SCANS, 1).getReplanCount())
                 .isBetween(1, 3);
-        assertThat(cluster.await(stuckId).getFailure().getCode()).isEqualTo("DEADLINE_EXCEEDED");
+        assertThat(cluster.await(blockedQueryId).getFailure().getCode()).isEqualTo("DEADLINE_EXCEEDED");
     }
 
     private long screen(List<EncodedScan> scans, long deadlineMs) {

@@ -6,7 +6,7 @@ import com.ibm.icu.lang.UScript;
 import com.ibm.icu.text.Normalizer2;
 import org.jspecify.annotations.Nullable;
 
-/** Folds one code point, as "Text matching" in docs/rules.md defines. */
+/** Folds one code point, as "Text matching" in shunt-rules/README.md defines. */
 final class CharacterFolding {
     /**
      * A code point in the two readings of a text. Each has lower-case letters and digits, a space for whitespace, a comma

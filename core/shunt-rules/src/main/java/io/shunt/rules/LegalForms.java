@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the leading and trailing legal forms of party names. */
 public final class LegalForms {
-    /** In lower case and without gaps. A test compares this list with docs/rules.md. */
+    /** In lower case and without gaps. A test compares this list with docs/matching.md. */
     public static final Set<String> FORMS = Set.of("""
             ab ad ag aktiebolag aktiengesellschaft aktsionernoeobshchestvo andco andcompany anonimsirketi ao aps as
             asa asbl bhd bv bvba ca cia cie cjsc closedjointstockcompany co company corp corporation cv dd dmcc doo

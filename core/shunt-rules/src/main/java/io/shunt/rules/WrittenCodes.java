@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Finds the codes in an {@code hs_code} or {@code un_number}, as "Codes in scans" in docs/rules.md defines. */
+/** Finds the codes in an {@code hs_code} or {@code un_number}, as "Codes in scans" in shunt-rules/README.md defines. */
 final class WrittenCodes {
     /** A word with this many digits is an HS code of its own. */
     static final int SUBHEADING_LENGTH = 6;
@@ -28,7 +28,7 @@ final class WrittenCodes {
     /** Returns the digits of each code in a result of {@link #simplifyField}. */
     static Set<String> findHsCodes(String simplified) {
         Set<String> codes = new LinkedHashSet<>();
-        for (String text : splitIntoPiecesAndParts(simplified)) {
+        for (String text : splitIntoSegmentsAndParts(simplified)) {
             String digits = removeSeparators(text);
             if (digits.length() >= (codes.isEmpty() ? 1 : CODE_LENGTH)) {
                 codes.add(digits);
@@ -48,7 +48,7 @@ final class WrittenCodes {
     static Set<String> findUnNumbers(String simplified) {
         Set<String> codes = new LinkedHashSet<>();
         SEPARATORS.splitAsStream(simplified).filter(run -> !run.isEmpty()).forEach(codes::add);
-        splitIntoPiecesAndParts(simplified).stream()
+        splitIntoSegmentsAndParts(simplified).stream()
                 .map(WrittenCodes::removeSeparators)
                 .filter(digits -> digits.length() == CODE_LENGTH)
                 .forEach(codes::add);
@@ -56,9 +56,9 @@ final class WrittenCodes {
     }
 
     /** Returns each text between letters, followed by its texts between list separators. */
-    private static List<String> splitIntoPiecesAndParts(String simplified) {
+    private static List<String> splitIntoSegmentsAndParts(String simplified) {
         return splitText(simplified, LETTER)
-                .flatMap(piece -> Stream.concat(Stream.of(piece), splitText(piece, LIST_SEPARATOR)))
+                .flatMap(segment -> Stream.concat(Stream.of(segment), splitText(segment, LIST_SEPARATOR)))
                 .distinct()
                 .toList();
     }

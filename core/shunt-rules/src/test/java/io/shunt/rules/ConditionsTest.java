@@ -323,7 +323,7 @@ class ConditionsTest {
 
     @Test
     void documentsEveryLegalForm() throws IOException {
-        String page = Files.readString(Path.of("../../docs/rules.md"));
+        String page = Files.readString(Path.of("../../docs/matching.md"));
         String list = page.substring(page.indexOf("### Legal forms")).split("```", -1)[1];
         assertThat(list.strip().split("\\s+")).containsExactlyInAnyOrderElementsOf(LegalForms.FORMS);
     }

@@ -26,8 +26,8 @@ final class TailComparison {
 
     /** Returns whether the first digest has more rows than the second, but only by a fraction. */
     static boolean isSlightlyLarger(RowDigest larger, RowDigest smaller) {
-        long surplusCount = larger.getRowCount() - smaller.getRowCount();
-        return surplusCount > 0 && surplusCount <= smaller.getRowCount() / 4;
+        long extraRowCount = larger.getRowCount() - smaller.getRowCount();
+        return extraRowCount > 0 && extraRowCount <= smaller.getRowCount() / 4;
     }
 
     /** Takes a page of the smaller replica's tail. All of them precede the other replica's. */

@@ -151,7 +151,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
         void read(ByteBuf input) {
             int byteCount = Math.min(remainingBytes, input.readableBytes());
             remainingBytes -= byteCount;
-            if (dropped || !network.receiveBudget().hasRoomFor(byteCount)) {
+            if (dropped || !network.receiveBudget().hasCapacityFor(byteCount)) {
                 dropped = true;
                 releaseChunks();
                 input.skipBytes(byteCount);

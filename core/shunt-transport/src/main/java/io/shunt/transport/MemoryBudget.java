@@ -9,7 +9,7 @@ final class MemoryBudget {
         this.limitBytes = limitBytes;
     }
 
-    boolean hasRoomFor(long byteCount) {
+    boolean hasCapacityFor(long byteCount) {
         return usedBytes + byteCount <= limitBytes;
     }
 

@@ -15,7 +15,7 @@ final class SendBuffer {
 
     private static final int MAX_LARGE_FRAME_BYTES = 2 * Frame.MAX_PAYLOAD_BYTES;
 
-    /** A connection may always buffer this much, so that stalled peers do not cut off the healthy ones. */
+    /** A connection may always buffer this much, so that stalled peers do not starve the healthy ones. */
     private static final int RESERVED_BYTES = 32 << 10;
 
     private static final int MIN_CHUNK_BYTES = 2 << 10;
@@ -33,13 +33,13 @@ final class SendBuffer {
     }
 
     boolean isWritable() {
-        return smallFrameBytes + largeFrameBytes < HIGH_WATER_BYTES && hasRoomFor(0);
+        return smallFrameBytes + largeFrameBytes < HIGH_WATER_BYTES && hasCapacityFor(0);
     }
 
     /** Returns false, and drops the frame, if a limit is reached. */
     boolean add(Frame frame) {
         int size = frame.getSize();
-        if (!hasRoomFor(size)) {
+        if (!hasCapacityFor(size)) {
             return false;
         }
         ByteBuf chunk = chunks.peekLast();
@@ -75,14 +75,14 @@ final class SendBuffer {
         }
     }
 
-    private boolean hasRoomFor(int byteCount) {
+    private boolean hasCapacityFor(int byteCount) {
         if (isLarge(byteCount)) {
             return largeFrameBytes + byteCount <= MAX_LARGE_FRAME_BYTES
-                    && network.sendBudget().hasRoomFor(byteCount);
+                    && network.sendBudget().hasCapacityFor(byteCount);
         }
         return smallFrameBytes + byteCount <= RESERVED_BYTES
                 || (smallFrameBytes < MAX_SMALL_FRAME_BYTES
-                        && network.sendBudget().hasRoomFor(byteCount));
+                        && network.sendBudget().hasCapacityFor(byteCount));
     }
 
     private void acquire(int chunkBytes) {

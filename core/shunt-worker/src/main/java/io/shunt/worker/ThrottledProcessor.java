@@ -19,8 +19,8 @@ public final class ThrottledProcessor extends ForwardingProcessor {
     private final EventLoop loop;
     private final DoubleSupplier coreLimit;
 
-    /** When the limit has paid for all the CPU time so far. */
-    private long paidUntilNanos;
+    /** When the delays for all the CPU time so far end. */
+    private long throttledUntilNanos;
 
     public ThrottledProcessor(Processor delegate, EventLoop loop, DoubleSupplier coreLimit) {
         super(delegate);
@@ -88,8 +88,8 @@ public final class ThrottledProcessor extends ForwardingProcessor {
 
         void chargeCpu() {
             long delayNanos = isExempt || cpuNanos > MAX_CHARGED_CPU_NANOS ? 0 : (long) (cpuNanos / cores);
-            paidUntilNanos = Math.max(paidUntilNanos, startNanos) + delayNanos;
-            finishAt(Math.max(paidUntilNanos, startNanos + delayNanos * getParallelism()));
+            throttledUntilNanos = Math.max(throttledUntilNanos, startNanos) + delayNanos;
+            finishAt(Math.max(throttledUntilNanos, startNanos + delayNanos * getParallelism()));
         }
 
         private void finishAt(long finishNanos) {

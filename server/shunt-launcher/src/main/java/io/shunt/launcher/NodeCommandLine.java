@@ -67,16 +67,16 @@ public final class NodeCommandLine {
                 .filter(other -> other.address().host().equals(host))
                 .count();
         // The C2 compiler of each coordinator takes about a third of a core.
-        boolean affordsCompilers =
+        boolean hasCpuForCompilers =
                 coordinatorCount <= Math.max(1, Runtime.getRuntime().availableProcessors() / 8);
-        return create(options, config, share, affordsCompilers, SHARED_MACHINE_FLAGS);
+        return create(options, config, share, hasCpuForCompilers, SHARED_MACHINE_FLAGS);
     }
 
     private List<String> create(
             NodeOptions options,
             ClusterConfig config,
             double defaultCores,
-            boolean affordsCompilers,
+            boolean hasCpuForCompilers,
             List<String> machineFlags) {
         MemberConfig member = config.getMember(options.nodeId());
         double cores = member.cores() == null ? defaultCores : member.cores();
@@ -90,7 +90,7 @@ public final class NodeCommandLine {
         }
         command.add("-XX:ActiveProcessorCount=" + (int) Math.ceil(cores));
         command.addAll(getHeapFlags(member.role(), cores, config.retentionS()));
-        command.addAll(getCompilerFlags(member.role(), cores, affordsCompilers));
+        command.addAll(getCompilerFlags(member.role(), cores, hasCpuForCompilers));
         aotCache.ifPresent(cache -> command.add("-XX:AOTCache=" + cache));
         String extraFlags = System.getenv().getOrDefault("SHUNT_NODE_JAVA_OPTS", "");
         Pattern.compile("\\s+")
@@ -120,12 +120,12 @@ public final class NodeCommandLine {
      * Within one core, the C2 compiler takes more CPU from the queries for minutes than its code returns. A coordinator
      * with a whole core needs it anyway, because a wide sweep otherwise stalls its screens; see journal/real-machines.md.
      */
-    private static List<String> getCompilerFlags(NodeRole role, double cores, boolean affordsCompilers) {
+    private static List<String> getCompilerFlags(NodeRole role, double cores, boolean hasCpuForCompilers) {
         if (role == NodeRole.CATALOG) {
             // A short warm-up: queries may be waiting for this replica, and a slow pin goes to another one.
             return List.of("-XX:TieredStopAtLevel=1", "-Dshunt.warmUpRounds=1");
         }
-        if (cores < 1 || (cores == 1 && !(role == NodeRole.COORDINATOR && affordsCompilers))) {
+        if (cores < 1 || (cores == 1 && !(role == NodeRole.COORDINATOR && hasCpuForCompilers))) {
             return List.of("-XX:TieredStopAtLevel=1", "-Dshunt.warmUpRounds=100");
         }
         // C2 otherwise omits the branches that have not run yet. The first rule change or failover then discards the

@@ -13,9 +13,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Reads the codes in a scan's fields, as docs/rules.md defines them. */
+/** Reads the codes in a scan's fields, as shunt-rules/README.md defines them. */
 final class NaiveCodes {
-    private static final UnicodeSet PIECE_SEPARATORS = new UnicodeSet("[[:L:]-[:Lm:]]").freeze();
+    private static final UnicodeSet SEGMENT_SEPARATORS = new UnicodeSet("[[:L:]-[:Lm:]]").freeze();
     private static final UnicodeSet PART_SEPARATORS =
             new UnicodeSet("[,;:|/+\\&\\u0009-\\u000D\\u0085\\u2028\\u2029]").freeze();
     private static final Pattern NOT_APPLICABLE = Pattern.compile("N[^A-Z]*[/.][^A-Z]*A");
@@ -28,7 +28,7 @@ final class NaiveCodes {
     /** Returns the codes, and each one of odd length also with a leading zero. */
     static List<String> parseHsCodes(String field) {
         String text = classifyCharacters(field);
-        List<String> pieces = splitText(text, "x");
+        List<String> segments = splitText(text, "x");
         List<String> parts = splitText(text, "x,");
         List<String> words = parts.stream()
                 .flatMap(part -> splitText(part, " ").stream()
@@ -36,11 +36,11 @@ final class NaiveCodes {
                                 keepDigits(word).length() >= (keepDigits(part).length() > 10 ? 4 : 6)))
                 .toList();
         return Stream.concat(
-                        pieces.stream()
+                        segments.stream()
                                 .map(NaiveCodes::keepDigits)
                                 .filter(code -> !code.isEmpty())
                                 .limit(1),
-                        Stream.of(pieces, parts, words)
+                        Stream.of(segments, parts, words)
                                 .flatMap(List::stream)
                                 .map(NaiveCodes::keepDigits)
                                 .filter(code -> code.length() >= 4))
@@ -87,7 +87,7 @@ final class NaiveCodes {
         return kept.toString();
     }
 
-    /** Returns ASCII digits, {@code x} between pieces, a comma between parts, spaces, and a period for all else. */
+    /** Returns ASCII digits, {@code x} between segments, a comma between parts, spaces, and a period for all else. */
     private static String classifyCharacters(String field) {
         var text = new StringBuilder();
         field.codePoints().forEach(codePoint -> {
@@ -107,7 +107,7 @@ final class NaiveCodes {
         if (UCharacter.isDigit(codePoint)) {
             return Character.forDigit(UCharacter.digit(codePoint), 10);
         }
-        if (PIECE_SEPARATORS.contains(codePoint)) {
+        if (SEGMENT_SEPARATORS.contains(codePoint)) {
             return 'x';
         }
         if (PART_SEPARATORS.contains(codePoint)) {

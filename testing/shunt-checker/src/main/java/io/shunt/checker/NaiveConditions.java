@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The conditions of one rule or filter, tested one after another as docs/rules.md states them. */
+/** The conditions of one rule or filter, tested one after another as docs/matching.md states them. */
 record NaiveConditions(
         Conditions source,
         List<Text> parties,

@@ -9,7 +9,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Expands a party name into the variants that docs/rules.md defines: without its legal forms, and inverted. */
+/** Expands a party name into the variants that shunt-rules/README.md defines: without its legal forms, and inverted. */
 final class PartyName {
     private static final Set<String> LEGAL_FORMS = Stream.of("""
             ab ad ag aktiebolag aktiengesellschaft aktsionernoeobshchestvo andco andcompany anonimsirketi ao aps as
@@ -74,7 +74,7 @@ final class PartyName {
         return starts;
     }
 
-    /** Returns the gaps at which a legal form can be cut off, in order. */
+    /** Returns the gaps at which a legal form can be split off, in order. */
     private static List<Integer> findCuts(Text name) {
         return name.boundaries().stream()
                 .filter(offset -> offset > 0 && offset < name.getLength() && !isInsideAcronym(name, offset))

@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The two ways to fold text that docs/rules.md defines. Folded text has letters, digits, a
+ * The two ways to fold text that shunt-rules/README.md defines. Folded text has letters, digits, a
  * space for whitespace, and a comma, an ampersand or a period for punctuation.
  */
 final class Reading {

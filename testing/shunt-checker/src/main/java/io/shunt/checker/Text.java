@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * One reading of a text, as docs/rules.md defines it. Each set holds offsets in {@code characters}.
+ * One reading of a text, as shunt-rules/README.md defines it. Each set holds offsets in {@code characters}.
  *
  * @param characters the tokens, concatenated
  * @param boundaries where a token starts or ends

@@ -162,7 +162,7 @@ final class SimulatedConsensus {
         private final WitnessQuorum witnesses;
         private @Nullable StateMachine stateMachine;
         private Runnable onStatusChanged = () -> {};
-        private @Nullable String believedLeaderId;
+        private @Nullable String knownLeaderId;
         // Commands are delivered to the loop, which applies them later if it is busy or paused.
         private int deliveredCount;
         private int appliedCount;
@@ -210,7 +210,7 @@ final class SimulatedConsensus {
 
         @Override
         public @Nullable String getLeaderId() {
-            return believedLeaderId;
+            return knownLeaderId;
         }
 
         @Override
@@ -258,7 +258,7 @@ final class SimulatedConsensus {
         /** Forgets a leader that has been replaced, but only after a timeout of this replica's own. */
         private void suspectLeader() {
             loop.schedule(random.nextLong(MAX_ELECTION_TIMEOUT_NANOS), () -> {
-                if (leader == null || !leader.id.equals(believedLeaderId)) {
+                if (leader == null || !leader.id.equals(knownLeaderId)) {
                     setStatus(null, caughtUp);
                 }
             });
@@ -269,7 +269,7 @@ final class SimulatedConsensus {
                 installSnapshot(source);
             }
             applyCommitted();
-            if ((!caughtUp || !source.id.equals(believedLeaderId)) && hasQuorum(source)) {
+            if ((!caughtUp || !source.id.equals(knownLeaderId)) && hasQuorum(source)) {
                 loop.execute(() -> setStatus(source.id, true));
             }
         }
@@ -295,7 +295,7 @@ final class SimulatedConsensus {
         }
 
         private void setStatus(@Nullable String leaderId, boolean isCaughtUp) {
-            believedLeaderId = leaderId;
+            knownLeaderId = leaderId;
             caughtUp = isCaughtUp;
             onStatusChanged.run();
         }

@@ -44,7 +44,7 @@ public final class VirtualScheduler {
     /** Schedules {@code task} at {@code timeNanos}, or at the current time if that is later. */
     public Cancellable scheduleAt(long timeNanos, Runnable task) {
         if (size == times.length) {
-            makeRoom();
+            ensureCapacity();
         }
         Event event = new Event(nextSequence++, task);
         insert(Math.max(timeNanos, nowNanos), event);
@@ -90,7 +90,7 @@ public final class VirtualScheduler {
     }
 
     /** Drops the cancelled events if they fill half of the heap, and otherwise doubles its capacity. */
-    private void makeRoom() {
+    private void ensureCapacity() {
         if (cancelledCount < size / 2) {
             times = Arrays.copyOf(times, size * 2);
             events = Arrays.copyOf(events, size * 2);

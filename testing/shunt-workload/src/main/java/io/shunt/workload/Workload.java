@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A validated workload file, whose fields docs/benchmarking.md describes. Every time is in nanoseconds since the end of
+ * A validated workload file, whose fields workloads/README.md describes. Every time is in nanoseconds since the end of
  * warm-up, so it is negative during warm-up.
  *
  * @param json the file with its overrides applied, which parses to an equal workload

@@ -53,7 +53,7 @@ final class Chart {
         lines.put(name, points);
     }
 
-    /** Sets a line under the title. A long one is cut off, and its tooltip has the whole text. */
+    /** Sets a line under the title. A long one is truncated, and its tooltip has the whole text. */
     void setNote(String note) {
         this.note = note;
     }

@@ -73,7 +73,7 @@ public final class DemoCommand implements Callable<Integer> {
         print(
                 "%n@|bold Screening %.0f scans/s within 150 to 300 ms, and sweeping the stored scans within 300 to 500 ms|@",
                 workload.scans().ratePerSecond());
-        print("%s", QueryTally.HEADER);
+        print("%s", QueryCounts.HEADER);
         try (var traffic = new DemoTraffic(client, workload)) {
             long lastSecond = NANOSECONDS.toSeconds(workload.durationNanos());
             for (int second = 1; second <= lastSecond; second++) {

@@ -29,8 +29,8 @@ final class DemoTraffic implements AutoCloseable {
     private final ScanGenerator generator;
     private final long originNanos;
     private final Thread sender;
-    private final QueryTally total = new QueryTally();
-    private QueryTally recent = new QueryTally();
+    private final QueryCounts total = new QueryCounts();
+    private QueryCounts recent = new QueryCounts();
     private @Nullable Explanation replannedQuery;
 
     DemoTraffic(ShuntClient client, Workload workload) {
@@ -99,7 +99,7 @@ final class DemoTraffic implements AutoCloseable {
     /** Returns a table row of the queries that ended since the previous call. */
     synchronized String takeRow(long second) {
         String row = recent.formatRow(second);
-        recent = new QueryTally();
+        recent = new QueryCounts();
         return row;
     }
 

@@ -51,7 +51,7 @@ import tools.jackson.core.JsonGenerator;
 
 /**
  * Times each operation through the Java client, HTTP and {@code bin/shunt}, alternately and with new data each time, and
- * prints the median and the worst run. It is not part of the test suite; docs/http-api.md has its command.
+ * prints the median and the worst run. It is not part of the test suite; docs/benchmarking.md has its command.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class InterfaceBenchmark {

@@ -43,7 +43,7 @@ public record Measurements(
     private static final Pattern PACKET_COUNTER = Pattern.compile(".*transport_packets_total\\{purpose=\"(.*)\"}");
 
     /** Below 1, because a process that is killed while it is paused loses its latest counts. */
-    private static final double MIN_PAID_COST_SHARE = 0.9;
+    private static final double MIN_BURNED_COST_SHARE = 0.9;
 
     /** Returns the times at which the report needs the counters: the bounds of the run and of each window. */
     public static NavigableSet<Long> getSampleTimes(Workload workload) {
@@ -113,8 +113,9 @@ public record Measurements(
                 computeWorkRatio(window.atS(), window.forS(), window.offeredCpuS())));
         Report.Load load = report.load();
         // A host's warning can mean that counters are missing.
-        List<String> unpaidCost = checkStandInCost(report, counters).stream().toList();
-        List<String> violations = warnings.isEmpty() ? unpaidCost : List.of();
+        List<String> costViolations =
+                checkStandInCost(report, counters).stream().toList();
+        List<String> violations = warnings.isEmpty() ? costViolations : List.of();
         return new Report(
                 report.formatVersion(),
                 report.workload(),
@@ -124,7 +125,7 @@ public record Measurements(
                 report.processCount(),
                 report.settings(),
                 Stream.concat(report.violations().stream(), violations.stream()).toList(),
-                Stream.of(report.warnings(), warnings, warnings.isEmpty() ? List.<String>of() : unpaidCost)
+                Stream.of(report.warnings(), warnings, warnings.isEmpty() ? List.<String>of() : costViolations)
                         .flatMap(List::stream)
                         .toList(),
                 misses.addCauses(report.classes(), 0, report.durationS()),
@@ -162,7 +163,7 @@ public record Measurements(
     /** Returns a violation if the stand-ins burned less CPU time than the answered rows cost. */
     private static Optional<String> checkStandInCost(Report report, Map<String, Double> counters) {
         double standInSeconds = getStandInSeconds(counters);
-        return standInSeconds >= MIN_PAID_COST_SHARE * report.cpuS().answered()
+        return standInSeconds >= MIN_BURNED_COST_SHARE * report.cpuS().answered()
                 ? Optional.empty()
                 : Optional.of(String.format(
                         Locale.ROOT,

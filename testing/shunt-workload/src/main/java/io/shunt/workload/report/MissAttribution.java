@@ -44,7 +44,7 @@ final class MissAttribution {
         if (request != null) {
             assignPhases(timeline, miss, request);
         } else {
-            // A coordinator that is dead or cut off leaves no record.
+            // A coordinator that is dead or partitioned leaves no record.
             faultsByNode.keySet().stream()
                     .filter(nodeId -> nodeId.startsWith(Role.COORDINATOR.getLabel()))
                     .forEach(nodeId -> assignStalls(timeline, miss, nodeId, STALL_KINDS, 0));

@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outcome of one run. docs/benchmarking.md defines each field.
+ * The outcome of one run. docs/benchmarking.md describes the main fields.
  *
  * @param settings what distinguishes this run from others of its workload, policy and seed
  * @param workRatio null if the offered rows have no stand-in cost

@@ -124,7 +124,7 @@ class FaultDriverTest {
     }
 
     @Test
-    void picksTheBusiestStationAndDrawsOtherTargetsAfresh() {
+    void picksTheBusiestStationAndRedrawsOtherTargets() {
         Workload workload = createWorkload("""
                 faults=[{'kind': 'pause', 'target': {'pick': 'busiest'}, 'at_s': 0, 'for_s': 1},
                         {'kind': 'pause', 'target': {'count': 2}, 'at_s': 1, 'for_s': 1, 'repeat': {'count': 5, 'every_s': 1}}]

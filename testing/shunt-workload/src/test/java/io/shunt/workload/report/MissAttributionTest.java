@@ -38,7 +38,7 @@ class MissAttributionTest {
         "pause, rule-2, join_queue",
         "clock_skew, rule-1, join_queue"
     })
-    void blamesAFaultOnlyOnANodeThatTheQueryWaitedFor(String kind, String nodeId, String expected) {
+    void attributesAFaultOnlyToANodeThatTheQueryWaitedFor(String kind, String nodeId, String expected) {
         assertThat(explainTimeout(List.of(createRequest(false, 300, 300)), createFault(kind, nodeId))
                         .cause())
                 .isEqualTo(expected);
@@ -61,7 +61,7 @@ class MissAttributionTest {
     }
 
     @Test
-    void blamesTheClientForItsSendLagAndForHoldingAnAnswer() {
+    void attributesSendLagAndAHeldAnswerToTheClient() {
         Report.Miss miss = Report.Miss.createUntraced(10, "belt", 300, 320, 100, "", "LATE", "", "query");
 
         assertThat(new MissAttribution(List.of(createRequest(true, 200, 110)), List.of(), List.of())

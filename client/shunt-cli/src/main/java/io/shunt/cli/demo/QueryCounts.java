@@ -10,7 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The outcomes of the queries that ended in some interval. Not thread-safe. */
-final class QueryTally {
+final class QueryCounts {
     static final String HEADER = " time  queries   p50 ms   max ms  replanned  missed  rule version";
 
     private final List<Double> latenciesMs = new ArrayList<>();
