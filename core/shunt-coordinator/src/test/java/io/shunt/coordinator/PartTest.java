@@ -105,7 +105,7 @@ class PartTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"query_id", "token", "window", "stations", "deadline", "scorer_digest"})
+    @ValueSource(strings = {"query_id", "token", "window", "stations", "deadline", "scorer_digest", "topology_epoch"})
     void requestThatDiffersNeverAttaches(String difference) {
         Request.Builder request = createRequest();
         switch (difference) {

@@ -4,6 +4,8 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.ShuntException;
 import io.shunt.query.cost.Lane;
+import java.util.HashSet;
+import java.util.Set;
 
 /** Bounds the heap that the rows of all running queries hold. Sweeps leave a quarter of it to screens. */
 public final class MemoryBudget {
@@ -13,6 +15,7 @@ public final class MemoryBudget {
     private static final int RULE_ID_OVERHEAD_BYTES = 48;
 
     private final long limitBytes;
+    private final Set<Reservation> reservations = new HashSet<>();
     private long usedBytes;
     private long sweepBytes;
 
@@ -20,44 +23,58 @@ public final class MemoryBudget {
         this.limitBytes = limitBytes;
     }
 
-    /** The bytes that one query holds. */
+    /** Bytes that one query holds, and releases together. */
     public final class Reservation {
         private final Lane lane;
+        private final Object queryKey;
         private long heldBytes;
 
-        private Reservation(Lane lane) {
+        private Reservation(Lane lane, Object queryKey) {
             this.lane = lane;
+            this.queryKey = queryKey;
         }
 
         /** Holds {@code bytes} more, or throws {@link ShuntException}. */
         public void reserve(long bytes) {
             long allowedBytes = lane == Lane.SWEEP ? limitBytes / 4 * 3 : limitBytes;
-            if (heldBytes + bytes > allowedBytes) {
+            if (bytes <= 0 || usedBytes + bytes <= allowedBytes) {
+                addBytes(bytes);
+            } else if (sumQueryBytes() + bytes > allowedBytes) {
                 throw new ShuntException(
                         ErrorCode.LIMIT_EXCEEDED,
                         "the query needs over %d MiB of coordinator memory; select fewer rows"
                                 .formatted(allowedBytes >> 20));
-            }
-            if (bytes > 0 && usedBytes + bytes > allowedBytes) {
+            } else {
                 throw new ShuntException(
                         ErrorCode.OVERLOADED, "cause=memory: running queries hold %d MiB".formatted(usedBytes >> 20));
             }
-            addBytes(bytes);
+        }
+
+        private long sumQueryBytes() {
+            return reservations.stream()
+                    .filter(other -> other.queryKey.equals(queryKey))
+                    .mapToLong(other -> other.heldBytes)
+                    .sum();
         }
 
         public void release() {
             addBytes(-heldBytes);
+            reservations.remove(this);
         }
 
         private void addBytes(long bytes) {
+            if (heldBytes == 0) {
+                reservations.add(this);
+            }
             heldBytes += bytes;
             usedBytes += bytes;
             sweepBytes += lane == Lane.SWEEP ? bytes : 0;
         }
     }
 
-    public Reservation createReservation(Lane lane) {
-        return new Reservation(lane);
+    /** A query is too large, and not merely refused for now, if all reservations with its {@code queryKey} do not fit. */
+    public Reservation createReservation(Lane lane, Object queryKey) {
+        return new Reservation(lane, queryKey);
     }
 
     /** Returns the heap that the rule ids of one row hold. Broad rules can make that far more than the row itself. */

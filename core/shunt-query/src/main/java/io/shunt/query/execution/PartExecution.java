@@ -72,6 +72,7 @@ final class PartExecution implements RowPipeline.Listener {
                 && (!getQuery().hasRecall() || part.getRuleVersion() <= first.getRuleVersion())
                 && part.getTokenHash().equals(first.getTokenHash())
                 && part.getScorerDigest() == first.getScorerDigest()
+                && part.getTopologyEpoch() == first.getTopologyEpoch()
                 && request.deadlineNanos() - firstRequest.deadlineNanos() < request.getTimeoutNanos() / 4;
     }
 

@@ -26,8 +26,10 @@ public final class PipelineFactory {
     }
 
     RowPipeline createPipeline(Plan plan, ClientRequest request, PlanHistory history, RowPipeline.Listener listener) {
+        Object queryKey =
+                request.message().hasSweep() ? request.message().getSweep().getQueryId() : request.key();
         return new RowPipeline(
-                scheduler, createReservation(), recovery, deltas, parser, plan, request, history, listener);
+                scheduler, createReservation(queryKey), recovery, deltas, parser, plan, request, history, listener);
     }
 
     /** Returns the plan that all screens with this pin share. */
@@ -39,8 +41,8 @@ public final class PipelineFactory {
         return screenPlan;
     }
 
-    MemoryBudget.Reservation createReservation() {
-        return memory.createReservation(scheduler.getLane());
+    MemoryBudget.Reservation createReservation(Object queryKey) {
+        return memory.createReservation(scheduler.getLane(), queryKey);
     }
 
     DeltaService getDeltaService() {

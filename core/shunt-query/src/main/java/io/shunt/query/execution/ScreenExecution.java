@@ -59,7 +59,7 @@ public final class ScreenExecution extends QueryExecution implements RowPipeline
         this.batcher = batcher;
         this.flushNanos = flushNanos;
         this.decoder = new ScanDecoder(request.message().getScreen().getScansList());
-        this.memory = pipelines.createReservation();
+        this.memory = pipelines.createReservation(request.key());
         this.history = tracker.createHistory();
     }
 

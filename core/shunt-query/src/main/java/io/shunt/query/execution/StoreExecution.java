@@ -36,7 +36,7 @@ public final class StoreExecution {
         this.pins = pins;
         this.batcher = batcher;
         this.decoder = new ScanDecoder(store.getScansList());
-        this.memory = pipelines.createReservation();
+        this.memory = pipelines.createReservation(request.key());
         memory.reserve(decoder.estimateHeapBytes()
                 + store.getSerializedSize()
                 + (long) store.getScansCount() * MemoryBudget.ROW_OVERHEAD_BYTES);
