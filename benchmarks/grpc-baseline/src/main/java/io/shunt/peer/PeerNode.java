@@ -184,7 +184,12 @@ public final class PeerNode {
                 loop,
                 processor,
                 decorators.decorateScorer(
-                        Scorers.createAll(clusterFile, processor).getFirst(), processor),
+                        Scorers.createAll(
+                                        clusterFile.config().scorers(),
+                                        clusterFile.path().resolveSibling(""),
+                                        processor)
+                                .getFirst(),
+                        processor),
                 scorerBlocks ? Executors.newFixedThreadPool(PeerTuning.SCORER_THREADS.getValue()) : null,
                 matcher,
                 Math.round(config.joinCostUs() * 1_000));

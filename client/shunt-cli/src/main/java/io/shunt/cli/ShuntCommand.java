@@ -9,6 +9,7 @@ import io.shunt.cli.bench.ReportCommand;
 import io.shunt.cli.cluster.CatalogCommand;
 import io.shunt.cli.cluster.ClusterCommand;
 import io.shunt.cli.cluster.NodeCommand;
+import io.shunt.cli.cluster.ScorersCommand;
 import io.shunt.cli.cluster.TokenCommand;
 import io.shunt.cli.demo.DemoCommand;
 import io.shunt.cli.query.GatewayCommand;
@@ -55,6 +56,7 @@ public final class ShuntCommand {
             GatewayCommand.class,
             NodeCommand.class,
             TokenCommand.class,
+            ScorersCommand.class,
             CatalogCommand.class,
             BenchCommand.class,
             CapacityCommand.class,

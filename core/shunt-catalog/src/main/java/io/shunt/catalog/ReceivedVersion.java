@@ -42,6 +42,8 @@ record ReceivedVersion(VersionTransfer transfer, ByteString content, HeldVersion
         // Without a base, the worker is starting or lagging, and has no queries to leave CPU for.
         return base == null
                 ? RuleIndex.build(CatalogCodec.viewUpserts(delta), scorerNames)
-                : base.index().apply(CatalogCodec.viewUpserts(delta), delta.getDeletedIdsList(), checkpoint);
+                : base.index()
+                        .withScorerNames(scorerNames, checkpoint)
+                        .apply(CatalogCodec.viewUpserts(delta), delta.getDeletedIdsList(), checkpoint);
     }
 }

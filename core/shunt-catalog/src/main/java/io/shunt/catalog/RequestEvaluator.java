@@ -59,8 +59,13 @@ final class RequestEvaluator {
                 case GET_TOPOLOGY -> respond(getTopology(state));
                 case GET_BACKUP_PAGE -> respond(getBackupPage(state, request));
                 case RESTORE_BACKUP_PAGE -> restoreBackupPage(state, request);
-                case ADD_MEMBER, SET_DRAINING, REMOVE_MEMBER, REPLACE_MEMBER, CREATE_TOKEN, REVOKE_TOKEN ->
-                    changeTopology(state, request);
+                case ADD_MEMBER,
+                        SET_DRAINING,
+                        REMOVE_MEMBER,
+                        REPLACE_MEMBER,
+                        CREATE_TOKEN,
+                        REVOKE_TOKEN,
+                        ACTIVATE_SCORERS -> changeTopology(state, request);
                 case GET_ACTIVE_VERSION, KIND_NOT_SET ->
                     throw ShuntException.invalidArgument("unknown catalog request kind");
             };

@@ -3,6 +3,7 @@ package io.shunt.catalog;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.Tokens;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
@@ -11,6 +12,7 @@ import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.SetDraining;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
 final class TopologyChanges {
     private static final int MAX_MEMBER_COUNT = 4_096;
     private static final int MAX_TOKEN_COUNT = 1_000;
+    private static final int MAX_SCORER_COUNT = 1_000;
     private static final int MAX_MEMBER_BYTES = 1_024;
     private static final int TOKEN_HASH_BYTES = 32;
     private static final int MAX_PORT = 65_535;
@@ -45,6 +48,7 @@ final class TopologyChanges {
             case REMOVE_MEMBER -> changes.removeMember(request.getRemoveMember());
             case REPLACE_MEMBER -> changes.replaceMember(request.getReplaceMember());
             case CREATE_TOKEN -> changes.createToken(request.getCreateToken());
+            case ACTIVATE_SCORERS -> changes.activateScorers(request.getActivateScorers());
             case REVOKE_TOKEN -> changes.revokeToken(request.getRevokeToken());
             default -> throw new IllegalArgumentException("kind=" + request.getKindCase());
         }
@@ -61,6 +65,7 @@ final class TopologyChanges {
             case REPLACE_MEMBER ->
                 List.of("member " + request.getReplaceMember().getId());
             case CREATE_TOKEN -> List.of("token " + request.getCreateToken().getName());
+            case ACTIVATE_SCORERS -> List.of("the scorers");
             case REVOKE_TOKEN -> List.of("token " + request.getRevokeToken());
             default -> throw new IllegalArgumentException("kind=" + request.getKindCase());
         };
@@ -128,6 +133,20 @@ final class TopologyChanges {
                 .build();
         checkAddresses(member);
         topology.setMembers(index, member);
+    }
+
+    private void activateScorers(ActivateScorers request) {
+        List<String> activeNames = List.copyOf(topology.getScorerNamesList());
+        List<String> names = request.getNamesList();
+        check(names.size() <= MAX_SCORER_COUNT, "scorer_count=%d, expected at most %d", names.size(), MAX_SCORER_COUNT);
+        names.forEach(name -> checkName("scorer", name, Topology.NAME_PATTERN));
+        check(Set.copyOf(names).size() == names.size(), "scorers=%s repeats a name", names);
+        check(
+                Collections.indexOfSubList(names, activeNames) == 0,
+                "scorers=%s must start with the active %s, which earlier rule versions use",
+                names,
+                activeNames);
+        topology.setScorerDigest(request.getDigest()).clearScorerNames().addAllScorerNames(names);
     }
 
     private void createToken(TokenGrant grant) {

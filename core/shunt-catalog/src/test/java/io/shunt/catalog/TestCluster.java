@@ -149,8 +149,11 @@ final class TestCluster {
         BackgroundExecutor background = new SimulatedBackgroundExecutor(node.getLoop(), () -> 100_000);
         NodeRole role = initial.findMember(nodeId).getRole();
         switch (role) {
-            case CATALOG ->
-                components.add(new CatalogReplica(context, new ScriptedLog(log, context), background, onTopology));
+            case CATALOG -> {
+                var replicaLog = new ScriptedLog(log, context);
+                components.add(new CatalogReplica(context, replicaLog, background, onTopology));
+                components.add(new ScorerAdoption(context, replicaLog));
+            }
             case COORDINATOR -> {
                 clientById.put(nodeId, new CatalogClient(context, onTopology));
                 components.add(clientById.get(nodeId));

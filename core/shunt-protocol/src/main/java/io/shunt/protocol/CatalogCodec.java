@@ -34,7 +34,13 @@ public final class CatalogCodec {
 
     public static boolean isTopologyChange(CatalogRequest request) {
         return switch (request.getKindCase()) {
-            case ADD_MEMBER, SET_DRAINING, REMOVE_MEMBER, REPLACE_MEMBER, CREATE_TOKEN, REVOKE_TOKEN -> true;
+            case ADD_MEMBER,
+                    SET_DRAINING,
+                    REMOVE_MEMBER,
+                    REPLACE_MEMBER,
+                    CREATE_TOKEN,
+                    REVOKE_TOKEN,
+                    ACTIVATE_SCORERS -> true;
             case CHANGE_RULES,
                     RESTORE_BACKUP_PAGE,
                     GET_RULES,

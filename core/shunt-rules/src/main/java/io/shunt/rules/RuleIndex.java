@@ -121,6 +121,17 @@ public final class RuleIndex implements RowMatcher {
         return new RuleIndex(scorerNames, rules, checkpoint);
     }
 
+    /** Returns an index of the same rules that accepts rules on {@code newNames}, which start with its own scorers. */
+    public RuleIndex withScorerNames(List<String> newNames, Runnable checkpoint) {
+        if (newNames.size() <= scorerNames.size()) {
+            return this;
+        }
+        var rules = new RuleStore(getRuleCount());
+        delta.copyRules(NO_ORDINALS, rules, checkpoint);
+        base.copyRules(deletedBaseOrdinals, rules, checkpoint);
+        return new RuleIndex(List.copyOf(newNames), rules, checkpoint);
+    }
+
     public List<String> getScorerNames() {
         return scorerNames;
     }

@@ -3,7 +3,10 @@ package io.shunt.node;
 import io.shunt.catalog.CatalogClient;
 import io.shunt.catalog.CatalogReplica;
 import io.shunt.catalog.CatalogWitness;
+import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.RuleSubscription;
+import io.shunt.catalog.ScorerAdoption;
+import io.shunt.catalog.ScorerRegistration;
 import io.shunt.catalog.TopologySubscription;
 import io.shunt.coordinator.Coordinator;
 import io.shunt.coordinator.admin.CoordinatorAdmin;
@@ -76,8 +79,10 @@ public final class NodeAssembly implements Component {
     }
 
     private void assembleCatalog() throws IOException {
-        drainAction = add(new CatalogReplica(
-                context, resources.openLog(context), resources.createExecutor("catalog"), this::onTopology))::drain;
+        ReplicatedLog log = resources.openLog(context);
+        add(new ScorerAdoption(context, log));
+        drainAction =
+                add(new CatalogReplica(context, log, resources.createExecutor("catalog"), this::onTopology))::drain;
         add(new StatusReporter(context, this::getUnreadyReason));
     }
 
@@ -130,21 +135,31 @@ public final class NodeAssembly implements Component {
         ClusterConfig config = clusterFile.config();
         double cores = getCores(member);
         Processor processor = faults.decorateProcessor(resources.createProcessor(cores), cores, context);
-        var settings = new WorkerSettings(
-                Scorers.createAll(clusterFile, processor).stream()
-                        .map(scorer -> faults.decorateScorer(scorer, processor))
-                        .toList(),
-                config.computeScorerFingerprint(),
-                Math.round(config.joinCostUs() * 1_000),
-                cores);
+        ScorerVersions scorers = createScorerVersions(processor);
+        var settings = new WorkerSettings(scorers, Math.round(config.joinCostUs() * 1_000), cores);
         Worker worker = add(new Worker(context, settings, processor, scans, rules));
         drainAction = worker::drain;
         if (rules != null) {
             rules.setLoadSource(worker::describeLoad);
         }
         add(new TopologySubscription(context, this::onTopology));
-        add(new StatusReporter(context, this::getUnreadyReason));
+        add(new StatusReporter(context, this::getUnreadyReason, (_, report) -> scorers.addToReport(report)));
         return worker;
+    }
+
+    private ScorerVersions createScorerVersions(Processor processor) throws IOException {
+        ScorerArchive archive = resources.getScorerArchive();
+        var versions = add(new ScorerVersions(
+                context,
+                archive,
+                archive.addVersion(
+                        clusterFile.config().scorers(), clusterFile.path().resolveSibling("")),
+                version -> Scorers.createAll(version.scorers(), version.baseDirectory(), processor).stream()
+                        .map(scorer -> faults.decorateScorer(scorer, processor))
+                        .toList(),
+                resources.createExecutor("scorer-load")));
+        add(new ScorerRegistration(context, versions.describeScorers()));
+        return versions;
     }
 
     /** Adds a component, before {@link #start}. */

@@ -40,6 +40,10 @@ public interface NodeResources {
         return new WitnessStore.InMemory();
     }
 
+    default ScorerArchive getScorerArchive() {
+        return ScorerArchive.NONE;
+    }
+
     default IndexCache getIndexCache() {
         return IndexCache.NONE;
     }

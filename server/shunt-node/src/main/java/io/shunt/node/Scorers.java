@@ -21,12 +21,13 @@ import java.util.Objects;
 public final class Scorers {
     private Scorers() {}
 
-    public static List<Scorer> createAll(ClusterFile clusterFile, Processor processor) throws IOException {
+    public static List<Scorer> createAll(List<ScorerConfig> configs, Path baseDirectory, Processor processor)
+            throws IOException {
         List<Scorer> scorers = new ArrayList<>();
-        for (ScorerConfig config : clusterFile.config().scorers()) {
+        for (ScorerConfig config : configs) {
             scorers.add(
                     config.standInCostUs() == null
-                            ? loadScorer(config, clusterFile.path())
+                            ? loadScorer(config, baseDirectory)
                             : new StandInScorer(
                                     config.name(),
                                     Math.round(config.standInCostUs() * 1_000),
@@ -43,16 +44,16 @@ public final class Scorers {
             scorers.put(
                     config.name(),
                     config.standInCostUs() == null
-                            ? loadScorer(config, clusterFile.path())
+                            ? loadScorer(config, clusterFile.path().resolveSibling(""))
                             : StandInScorer.createWithoutCost(config.name()));
         }
         return scorers;
     }
 
-    private static Scorer loadScorer(ScorerConfig config, Path clusterFile) throws IOException {
+    private static Scorer loadScorer(ScorerConfig config, Path baseDirectory) throws IOException {
         List<URL> classPath = new ArrayList<>();
         for (String entry : config.classPath()) {
-            classPath.add(clusterFile.resolveSibling(entry).toRealPath().toUri().toURL());
+            classPath.add(baseDirectory.resolve(entry).toRealPath().toUri().toURL());
         }
         var loader = new URLClassLoader(classPath.toArray(URL[]::new), Scorer.class.getClassLoader());
         try {

@@ -5,17 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
-import io.shunt.node.config.Address;
-import io.shunt.node.config.ClusterConfig;
-import io.shunt.node.config.ClusterFile;
-import io.shunt.node.config.ClusterSpec;
 import io.shunt.node.config.ScorerConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,11 +53,10 @@ class ScorersTest {
     }
 
     private static Scorer createScorer(String className, Map<String, String> settings) throws IOException {
-        var nextPort = new AtomicInteger(7_000);
-        ClusterConfig config = new ClusterSpec()
-                .setScorers(List.of(ScorerConfig.createForClass("model", className, List.of(), settings)))
-                .createConfig("token", _ -> new Address("localhost", nextPort.getAndIncrement()));
-        return Scorers.createAll(new ClusterFile(Path.of("cluster.yaml"), config), null)
+        return Scorers.createAll(
+                        List.of(ScorerConfig.createForClass("model", className, List.of(), settings)),
+                        Path.of(""),
+                        null)
                 .getFirst();
     }
 }

@@ -87,6 +87,7 @@ public final class StatusCommand implements Callable<Integer> {
                                         nodes.stream()
                                                 .filter(node -> computeLag(node, status) > 0)
                                                 .count()));
+        summary.addRow("Scorer digest:", status.getScorerDigest());
         summary.addRow(
                 "Nodes:",
                 countByHealth.entrySet().stream()
@@ -156,6 +157,9 @@ public final class StatusCommand implements Callable<Integer> {
         List<String> problems = new ArrayList<>();
         if (!node.getUnreadyReason().isEmpty()) {
             problems.add(node.getUnreadyReason());
+        }
+        if (!node.getScorerProblem().isEmpty()) {
+            problems.add(node.getScorerProblem());
         }
         if (node.getHealth() == Health.SLOW) {
             problems.add("round trip %d ms, backlog %d ms"

@@ -12,6 +12,7 @@ import io.shunt.protocol.wire.NodeStatus.Health;
 import io.shunt.protocol.wire.QueryInterval;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
@@ -28,12 +29,24 @@ final class FleetStatusBuilder {
     private static final String CPU_SECONDS = "process_cpu_seconds_total";
     private static final String BACKLOG_SECONDS = "worker_backlog_seconds";
     private static final String RECOVERING_GROUPS = "storage_recovering_groups";
+    private static final String SCORERS_MISSING = "scorers_missing";
+    private static final String SCORERS_DIFFER = "scorers_differ";
+    private static final String SCORER_BROKEN = "scorer_broken";
     private static final String REPAIRED_ROWS = "storage_repaired_rows_total";
 
     private static final Pattern BUILD_INFO = Pattern.compile("build_info\\{build=\"(.*)\"}");
 
     private static final List<String> METRIC_NAMES = List.of(
-            RULE_VERSION, UTILIZATION, CATALOG_LEADER, CPU_SECONDS, BACKLOG_SECONDS, RECOVERING_GROUPS, REPAIRED_ROWS);
+            RULE_VERSION,
+            UTILIZATION,
+            SCORERS_MISSING,
+            SCORERS_DIFFER,
+            SCORER_BROKEN,
+            CATALOG_LEADER,
+            CPU_SECONDS,
+            BACKLOG_SECONDS,
+            RECOVERING_GROUPS,
+            REPAIRED_ROWS);
 
     private static final double SLOW_THRESHOLD_MS = 50;
 
@@ -60,6 +73,7 @@ final class FleetStatusBuilder {
                 .removeIf(key -> Math.abs(wallTimeMillis / 1000 - key.epochSecond()) > QueryStatistics.HISTORY_SECONDS);
         FleetStatus.Builder status = FleetStatus.newBuilder()
                 .setCoordinator(coordinator)
+                .setScorerDigest(HexFormat.of().toHexDigits(topology.getState().getScorerDigest()))
                 .setCollectedAtMillis(wallTimeMillis)
                 .setTopologyEpoch(topology.getEpoch())
                 .addAllLatencyBoundsMs(QueryStatistics.LATENCY_BOUNDS_MS)
@@ -105,7 +119,27 @@ final class FleetStatusBuilder {
                 .map(metric -> BUILD_INFO.matcher(metric.getName()))
                 .filter(Matcher::matches)
                 .forEach(match -> node.setBuild(match.group(1)));
-        return node.setHealth(classifyHealth(member, node)).build();
+        node.setHealth(classifyHealth(member, node));
+        if (report.hasScorerDigest()) {
+            addScorerStatus(node, report);
+        }
+        return node.build();
+    }
+
+    private static void addScorerStatus(NodeStatus.Builder node, NodeReport report) {
+        node.setScorerDigest(report.getScorerDigest()).addAllHeldScorers(report.getHeldScorersList());
+        boolean isMissing = findMetric(report, SCORERS_MISSING).orElse(0) == 1;
+        if (isMissing || findMetric(report, SCORER_BROKEN).orElse(0) == 1) {
+            node.setScorerProblem(
+                    isMissing
+                            ? "lacks the active scorers, and has scorer digest " + report.getScorerDigest()
+                            : "its scorers fail on every row; see its log");
+            if (node.getHealth() == Health.READY || node.getHealth() == Health.SLOW) {
+                node.setHealth(Health.NOT_SCORING);
+            }
+        } else if (findMetric(report, SCORERS_DIFFER).orElse(0) == 1) {
+            node.setScorerProblem("configured with the inactive scorer digest " + report.getScorerDigest());
+        }
     }
 
     private static OptionalDouble findMetric(NodeReport report, String name) {

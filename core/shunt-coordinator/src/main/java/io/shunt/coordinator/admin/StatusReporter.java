@@ -31,7 +31,8 @@ public final class StatusReporter implements Component {
         this(context, unreadyReason, (_, _) -> {});
     }
 
-    StatusReporter(
+    /** {@code reportExtension} adds what is particular to the node's role. */
+    public StatusReporter(
             NodeContext context,
             Supplier<@Nullable String> unreadyReason,
             BiConsumer<AdminRequest, NodeReport.Builder> reportExtension) {

@@ -99,6 +99,7 @@ public final class ScoreRecovery implements Component {
 
         private Cancellable replyTimer = () -> {};
         private Cancellable expiryTimer = () -> {};
+        private boolean isOutOfTime;
         private long replyTimeoutNanos = INITIAL_REPLY_TIMEOUT_NANOS;
 
         /** The workers that were asked although they were avoided, since no other was left. */
@@ -114,6 +115,7 @@ public final class ScoreRecovery implements Component {
         void start() {
             expiryTimer = loop.schedule(
                     deadlineNanos - Math.max(MIN_RESPONSE_NANOS, timeoutNanos / 10) - loop.nanoTime(), () -> {
+                        isOutOfTime = true;
                         expiryTimer = loop.schedule(deadlineNanos - loop.nanoTime(), this::cancel);
                         if (countRowFailures() >= MIN_FAILURE_COUNT) {
                             failRow();
@@ -121,6 +123,10 @@ public final class ScoreRecovery implements Component {
                     });
             repeatOpenRequests();
             tryNextWorker();
+            if (hasFailure(ScoreFailure.Cause.OVERDUE)) {
+                // A screen has no time to wait for one overdue call after another.
+                tryNextWorker();
+            }
         }
 
         void onReply(String workerId, ScoreReply reply) {
@@ -132,7 +138,11 @@ public final class ScoreRecovery implements Component {
                                 .toArray(),
                         loop.nanoTime());
             } else if (recordFailure(workerId, reply.getFailure())) {
-                tryNextWorker();
+                if (isOutOfTime && countRowFailures() >= MIN_FAILURE_COUNT) {
+                    failRow();
+                } else if (!hasCause(reply.getFailure(), ScoreFailure.Cause.OVERDUE)) {
+                    tryNextWorker();
+                }
             }
         }
 

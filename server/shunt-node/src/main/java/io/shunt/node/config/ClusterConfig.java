@@ -1,7 +1,5 @@
 package io.shunt.node.config;
 
-import com.google.protobuf.ByteString;
-import io.shunt.protocol.Sha256;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.query.SchedulingPolicy;
@@ -9,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -126,16 +123,6 @@ public record ClusterConfig(
                 newTokens);
     }
 
-    /** Returns a hash of everything that determines the scores. A stand-in's cost does not. */
-    public long computeScorerFingerprint() {
-        String description = scorers.stream()
-                .map(scorer -> scorer.name() + "\0" + scorer.className() + "\0" + new TreeMap<>(scorer.settings()))
-                .collect(Collectors.joining("\0"));
-        return Sha256.hash(ByteString.copyFromUtf8(description))
-                .asReadOnlyByteBuffer()
-                .getLong();
-    }
-
     /** Returns the topology of epoch 0, which a node uses until it learns a newer one from the catalog. */
     public ClusterState toClusterState() {
         return ClusterState.newBuilder()
@@ -144,7 +131,7 @@ public record ClusterConfig(
                 .addAllGroups(replicaGroups.stream().map(GroupConfig::toGroup).toList())
                 .addAllTokens(tokens.stream().map(TokenConfig::toGrant).toList())
                 .addAllScorerNames(scorers.stream().map(ScorerConfig::name).toList())
-                .setScorerDigest(computeScorerFingerprint())
+                .setScorerDigest(ScorerConfig.computeSettingsDigest(scorers))
                 .setRetentionMillis(Math.round(retentionS * 1_000))
                 .build();
     }

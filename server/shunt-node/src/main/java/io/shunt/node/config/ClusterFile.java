@@ -89,6 +89,11 @@ public record ClusterFile(Path path, ClusterConfig config) {
         return field.isEmpty() ? String.valueOf(cause) : field.substring(1) + ": " + cause;
     }
 
+    /** Reads what {@link #formatYaml} wrote. */
+    public static <T> T parseYaml(String yaml, Class<T> type) {
+        return MAPPER.readValue(yaml, type);
+    }
+
     /** Formats a {@link ClusterConfig}, or a map of some of its fields. */
     public static String formatYaml(Object value) {
         return MAPPER.writeValueAsString(value);

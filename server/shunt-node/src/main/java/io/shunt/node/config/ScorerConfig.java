@@ -1,7 +1,11 @@
 package io.shunt.node.config;
 
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.Sha256;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,20 @@ public record ScorerConfig(
                     classPath.isEmpty() && settings.isEmpty(),
                     () -> "scorer " + name + " is a stand-in, so it takes no class_path or settings");
         }
+    }
+
+    /** Hashes the names, class names and settings. The catalog stores the result, so it never changes. */
+    public static long computeSettingsDigest(List<ScorerConfig> scorers) {
+        String description = scorers.stream()
+                .map(scorer -> scorer.name() + "\0" + scorer.className() + "\0" + new TreeMap<>(scorer.settings()))
+                .collect(Collectors.joining("\0"));
+        return Sha256.hash(ByteString.copyFromUtf8(description))
+                .asReadOnlyByteBuffer()
+                .getLong();
+    }
+
+    public ScorerConfig withClassPath(List<String> newClassPath) {
+        return new ScorerConfig(name, standInCostUs, standInWaitUs, className, newClassPath, settings);
     }
 
     public static ScorerConfig createStandIn(String name, double costUs) {

@@ -4,6 +4,8 @@ import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.WitnessFile;
 import io.shunt.catalog.WitnessStore;
 import io.shunt.decisionlog.DecisionLog;
+import io.shunt.node.FileScorerArchive;
+import io.shunt.node.ScorerArchive;
 import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.fault.SlowDisk;
 import io.shunt.protocol.BackgroundExecutor;
@@ -35,7 +37,7 @@ final class ServerResources extends ThreadResources {
         this.faults = faults;
     }
 
-    /** With one core or less, a thread for the stages would add hand-offs and no parallelism. */
+    /** With one core or less, a thread for joins would add hand-offs and no parallelism. */
     @Override
     public Processor createProcessor(double cores) {
         return new ThreadProcessor(loop, cores <= 1 ? 0 : (int) Math.ceil(cores));
@@ -44,6 +46,11 @@ final class ServerResources extends ThreadResources {
     @Override
     public BackgroundExecutor createPacedExecutor(String name, double cores) {
         return new PacedExecutor(createExecutor(name), cores);
+    }
+
+    @Override
+    public ScorerArchive getScorerArchive() {
+        return new FileScorerArchive(options.dataDirectory().resolve("scorers"));
     }
 
     @Override

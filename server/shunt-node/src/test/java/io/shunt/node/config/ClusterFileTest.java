@@ -97,15 +97,15 @@ class ClusterFileTest {
     }
 
     @Test
-    void fingerprintDependsOnScorerSettingsButNotOnStandInCost() throws IOException {
-        assertThat(computeFingerprint("stand_in_cost_us: 5")).isEqualTo(computeFingerprint("stand_in_cost_us: 50"));
-        assertThat(computeFingerprint("class_name: a.B, settings: {model: v1}"))
-                .isNotEqualTo(computeFingerprint("class_name: a.B, settings: {model: v2}"));
+    void digestDependsOnScorerSettingsButNotOnStandInCost() throws IOException {
+        assertThat(computeDigest("stand_in_cost_us: 5")).isEqualTo(computeDigest("stand_in_cost_us: 50"));
+        assertThat(computeDigest("class_name: a.B, settings: {model: v1}"))
+                .isNotEqualTo(computeDigest("class_name: a.B, settings: {model: v2}"));
     }
 
-    private long computeFingerprint(String scorerFields) throws IOException {
-        return read(MINIMAL_FILE + "scorers: [{name: risk, " + scorerFields + "}]")
-                .computeScorerFingerprint();
+    private long computeDigest(String scorerFields) throws IOException {
+        return ScorerConfig.computeSettingsDigest(read(MINIMAL_FILE + "scorers: [{name: risk, " + scorerFields + "}]")
+                .scorers());
     }
 
     private ClusterConfig read(String content) throws IOException {

@@ -1,0 +1,252 @@
+package io.shunt.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.Action;
+import io.shunt.api.Conditions;
+import io.shunt.api.FailedRow;
+import io.shunt.api.OnScoreError;
+import io.shunt.api.QueryResult;
+import io.shunt.api.Rule;
+import io.shunt.api.Scan;
+import io.shunt.api.ScreenRequest;
+import io.shunt.api.SweepRequest;
+import io.shunt.cli.TestCluster;
+import io.shunt.json.JsonOutput;
+import io.shunt.json.ScanJson;
+import io.shunt.node.ScorerDigests;
+import io.shunt.node.config.ClusterFile;
+import io.shunt.node.config.ClusterSpec;
+import io.shunt.node.config.DirectoryTrees;
+import io.shunt.node.config.ScorerConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A scorer that is compiled here and loaded by real workers, which have no fault injection. */
+class ScorersIT {
+    private static final String SOURCE = """
+            public class Model implements io.shunt.api.Scorer {
+                @Override
+                public int score(io.shunt.api.Scan scan) {
+                    if (scan.parcel().equals("throws")) {
+                        throw new AssertionError("unreadable");
+                    }
+                    long endNanos = System.nanoTime() + 60_000_000_000L;
+                    while (scan.parcel().matches("sleeps|spins") && System.nanoTime() - endNanos < 0) {
+                        if (scan.parcel().equals("sleeps")) {
+                            java.util.concurrent.locks.LockSupport.parkNanos(1_000_000_000);
+                        }
+                    }
+                    return SCORE;
+                }
+            }
+            """;
+
+    private static final Path CLASS_DIRECTORY = Path.of("target", "test-scorer").toAbsolutePath();
+
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(
+            new ClusterSpec().setNodeCounts(1, 2, 0, 1, 1).setScorers(List.of(compileScorer(100))),
+            TestCluster.WITHOUT_FAULTS);
+
+    @BeforeAll
+    static void publishRules() {
+        TestCluster.publishRules(CLUSTER.getClient(), List.of(createRule("risk")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"throws", "sleeps", "spins"})
+    void poisonRowCostsOnlyItsOwnVerdict(String parcel, @TempDir Path directory)
+            throws IOException, InterruptedException {
+        Instant startTime = Instant.now();
+        String scans = Stream.of("healthy", parcel)
+                .map(name -> JsonOutput.format(json -> ScanJson.write(json, createScan(name))))
+                .collect(Collectors.joining(",", "[", "]"));
+
+        HttpResponse<String> refusal = postScreen(scans, "fail");
+        assertThat(refusal.body())
+                .contains("SCORER_FAILED", "scorer=risk", "parcel=" + parcel)
+                .doesNotContain("verdict");
+        assertThat(refusal.statusCode()).isEqualTo(422);
+        assertThat(postScreen(scans, "list").body())
+                .contains(
+                        "\"row_count\":2",
+                        "\"parcel\":\"healthy\",\"verdict\"",
+                        "\"parcel\":\"" + parcel + "\",\"scorer\":\"risk\"");
+        assertThat(postScreen(scans, "skip").statusCode()).isEqualTo(400);
+        assertThat(CLUSTER.run(
+                                "screen",
+                                Files.writeString(directory.resolve("scans.json"), scans)
+                                        .toString(),
+                                "--on-score-error",
+                                "list",
+                                "--deadline-ms",
+                                "3000")
+                        .output())
+                .containsPattern("none +" + parcel)
+                .contains("1 without a verdict");
+
+        QueryResult swept = CLUSTER.getClient()
+                .sweep(new SweepRequest(
+                        startTime,
+                        Instant.now(),
+                        null,
+                        Conditions.builder().keyword(parcel).build(),
+                        true,
+                        Duration.ofSeconds(3),
+                        false,
+                        false,
+                        OnScoreError.LIST))
+                .join();
+        assertThat(swept.failedRows()).extracting(FailedRow::parcel).containsExactly(parcel);
+        assertThat(swept.verdictCounts().values()).containsOnly(0L);
+        assertThat(screenScan().rows()).hasSize(1);
+    }
+
+    @Test
+    void rollsOutNewCodeAndANewScorerWithoutMixingVersions() throws IOException, InterruptedException {
+        String oldDigest = screenScan().scorerDigest();
+        compileScorer(900);
+        restartWorker("rule-0");
+        assertScreens(oldDigest, Map.of("risk", 100), List.of());
+        TestCluster.waitUntilAsserted(
+                () -> assertThat(CLUSTER.run("scorers", "status").output()).contains("3 of 3", "1 of 3"));
+        assertThat(CLUSTER.run("scorers", "activate").errors()).contains("is missing on intake-0, rule-1");
+
+        restartWorker("intake-0");
+        CLUSTER.getProcesses().stop(List.of("rule-1"));
+        DirectoryTrees.delete(CLUSTER.getDirectory().getDataDirectory("rule-1"));
+        CLUSTER.start("rule-1");
+        assertScreens(oldDigest, Map.of("risk", 100), List.of());
+        TestCluster.waitUntilAsserted(() -> assertThat(CLUSTER.run("status").output())
+                .contains(oldDigest)
+                .containsPattern("rule-0.*inactive scorer digest")
+                .containsPattern("rule-1.*not_scoring.*lacks the active scorers"));
+        assertThat(CLUSTER.getDirectory().getLogFile("rule-1")).content().contains("It scores no rows");
+
+        assertThat(CLUSTER.run("scorers", "activate").errors()).isEmpty();
+        String newDigest = screenScan().scorerDigest();
+        assertThat(newDigest).isNotEqualTo(oldDigest);
+        assertScreens(newDigest, Map.of("risk", 900), List.of("risk"));
+
+        assertThat(CLUSTER.run("scorers", "activate", oldDigest, "--allow-partial")
+                        .errors())
+                .isEmpty();
+        assertScreens(oldDigest, Map.of("risk", 100), List.of());
+
+        ClusterFile file = CLUSTER.getDirectory().getClusterFile();
+        Map<Object, Object> fields =
+                new LinkedHashMap<>((Map<?, ?>) ClusterFile.parseYaml(Files.readString(file.path()), Object.class));
+        fields.put(
+                "scorers",
+                List.of(
+                        compileScorer(900),
+                        ScorerConfig.createForClass("second", "Model", List.of(CLASS_DIRECTORY.toString()), Map.of())));
+        Files.writeString(file.path(), ClusterFile.formatYaml(fields));
+        restartWorker("rule-0");
+        assertThat(CLUSTER.run("scorers", "activate").errors()).contains("several inactive digests");
+        String extendedDigest = HexFormat.of()
+                .toHexDigits(ScorerDigests.computeDigest(
+                        ClusterFile.read(file.path()).config().scorers(), CLASS_DIRECTORY));
+        TestCluster.waitUntilAsserted(
+                () -> assertThat(CLUSTER.run("scorers", "activate", extendedDigest, "--allow-partial")
+                                .errors())
+                        .isEmpty());
+        TestCluster.publishRules(CLUSTER.getClient(), List.of(createRule("second")));
+        assertScreens(extendedDigest, Map.of("risk", 900, "second", 900), List.of("risk", "second"));
+        restartWorker("rule-1");
+        restartWorker("intake-0");
+    }
+
+    private static void assertScreens(
+            String expectedDigest, Map<String, Integer> expectedScores, List<String> expectedRuleIds) {
+        for (int count = 0; count < 40; count++) {
+            QueryResult result = screenScan();
+            assertThat(result.rows().getFirst().scores()).isEqualTo(expectedScores);
+            assertThat(result.rows().getFirst().ruleIds()).isEqualTo(expectedRuleIds);
+            assertThat(result.scorerDigest()).isEqualTo(expectedDigest);
+        }
+    }
+
+    private static void restartWorker(String nodeId) throws IOException, InterruptedException {
+        CLUSTER.getProcesses().stop(List.of(nodeId));
+        CLUSTER.start(nodeId);
+    }
+
+    private static QueryResult screenScan() {
+        return CLUSTER.getClient()
+                .screen(new ScreenRequest(List.of(createScan("healthy")), TestCluster.TIMEOUT))
+                .join()
+                .result();
+    }
+
+    private static HttpResponse<String> postScreen(String scans, String onScoreError)
+            throws IOException, InterruptedException {
+        URI uri = URI.create("http://"
+                + CLUSTER.getDirectory().getConfig().getMember("coordinator-0").httpAddress() + "/v1/screen");
+        String body =
+                "{\"deadline_ms\": 3000, \"on_score_error\": \"%s\", \"scans\": %s}".formatted(onScoreError, scans);
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            return client.send(
+                    HttpRequest.newBuilder(uri)
+                            .version(HttpClient.Version.HTTP_1_1)
+                            .header(
+                                    "Authorization",
+                                    "Bearer " + CLUSTER.getDirectory().readToken())
+                            .header("Content-Type", "application/json")
+                            .POST(HttpRequest.BodyPublishers.ofString(body))
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
+        }
+    }
+
+    private static Scan createScan(String parcel) {
+        return Scan.builder("intake-0", "1", Instant.now(), parcel)
+                .description(parcel)
+                .build();
+    }
+
+    private static Rule createRule(String scorer) {
+        return new Rule(
+                scorer,
+                Action.BLOCK,
+                "",
+                Conditions.builder().scorer(scorer).minScore(500).build());
+    }
+
+    /** Replaces the class file in place. */
+    private static ScorerConfig compileScorer(int score) {
+        try {
+            Path source = Files.writeString(
+                    Files.createDirectories(CLASS_DIRECTORY).resolve("Model.java"),
+                    SOURCE.replace("SCORE", Integer.toString(score)));
+            assertThat(ToolProvider.getSystemJavaCompiler()
+                            .run(null, null, null, "-cp", System.getProperty("shunt.classpath"), source.toString()))
+                    .isZero();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return ScorerConfig.createForClass("risk", "Model", List.of(CLASS_DIRECTORY.toString()), Map.of());
+    }
+}

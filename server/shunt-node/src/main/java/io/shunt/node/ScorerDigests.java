@@ -1,0 +1,68 @@
+package io.shunt.node;
+
+import io.shunt.api.Scorer;
+import io.shunt.node.config.ScorerConfig;
+import io.shunt.protocol.Sha256;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Identifies scorers by everything that determines their scores. The catalog stores the results, so they never change. */
+public final class ScorerDigests {
+    private ScorerDigests() {}
+
+    /**
+     * Hashes the settings and the code. It depends on neither the location of the class path nor the costs of stand-ins,
+     * and equals the digest of the settings if all scorers are stand-ins.
+     *
+     * @param baseDirectory resolves the class paths
+     */
+    public static long computeDigest(List<ScorerConfig> scorers, Path baseDirectory) throws IOException {
+        long settingsDigest = ScorerConfig.computeSettingsDigest(scorers);
+        if (scorers.stream().allMatch(scorer -> scorer.className() == null)) {
+            return settingsDigest;
+        }
+        MessageDigest digest = Sha256.createDigest();
+        var output = new DataOutputStream(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+        output.writeLong(settingsDigest);
+        for (ScorerConfig scorer : scorers) {
+            // A class on the node's own class path takes precedence.
+            try (InputStream classFile = scorer.className() == null
+                    ? null
+                    : Scorer.class.getResourceAsStream("/" + scorer.className().replace('.', '/') + ".class")) {
+                output.writeLong(classFile == null ? 0 : classFile.transferTo(output));
+            }
+            for (String entry : scorer.classPath()) {
+                writeEntry(baseDirectory.resolve(entry), output);
+            }
+            output.writeInt(scorer.classPath().size());
+        }
+        return ByteBuffer.wrap(digest.digest()).getLong();
+    }
+
+    /** Returns the regular files of a jar's or directory's path, in order and through symbolic links. */
+    static List<Path> listFiles(Path entry) throws IOException {
+        try (Stream<Path> paths = Files.walk(entry, FileVisitOption.FOLLOW_LINKS)) {
+            return paths.filter(Files::isRegularFile).sorted().toList();
+        }
+    }
+
+    private static void writeEntry(Path entry, DataOutputStream output) throws IOException {
+        List<Path> files = listFiles(entry);
+        output.writeInt(files.size());
+        for (Path file : files) {
+            output.writeUTF(entry.relativize(file).toString());
+            output.writeLong(Files.size(file));
+            Files.copy(file, output);
+        }
+    }
+}

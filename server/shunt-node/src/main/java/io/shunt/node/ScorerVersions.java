@@ -1,0 +1,157 @@
+package io.shunt.node;
+
+import io.shunt.api.Scorer;
+import io.shunt.catalog.ScorerRegistration;
+import io.shunt.node.config.ScorerConfig;
+import io.shunt.protocol.BackgroundExecutor;
+import io.shunt.protocol.Component;
+import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.HeldScorers;
+import io.shunt.protocol.wire.NodeReport;
+import io.shunt.protocol.wire.ScorerReport;
+import io.shunt.worker.scoring.ScorerSource;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The scorers that a worker holds: those of its cluster file, and the catalog's active ones if it was started with them
+ * before. Restarting every worker with new scorers therefore changes no score until an operator activates them.
+ */
+final class ScorerVersions implements Component, ScorerSource {
+    private static final Logger LOG = LoggerFactory.getLogger(ScorerVersions.class);
+
+    /** Instantiates scorers. Their constructors may block. */
+    @FunctionalInterface
+    interface Loader {
+        List<Scorer> loadScorers(ScorerArchive.Version version) throws IOException;
+    }
+
+    private record LoadedScorers(List<String> names, List<Scorer> scorers) {}
+
+    private final ScorerArchive archive;
+    private final ScorerArchive.Version configuredVersion;
+    private final Loader loader;
+    private final BackgroundExecutor background;
+    private final Map<Long, LoadedScorers> scorersByDigest = new LinkedHashMap<>();
+    private @Nullable Long activeDigest;
+    private int loadingCount;
+
+    ScorerVersions(
+            NodeContext context,
+            ScorerArchive archive,
+            ScorerArchive.Version configuredVersion,
+            Loader loader,
+            BackgroundExecutor background)
+            throws IOException {
+        this.archive = archive;
+        this.configuredVersion = configuredVersion;
+        this.loader = loader;
+        this.background = background;
+        scorersByDigest.put(configuredVersion.digest(), loadVersion(configuredVersion));
+        context.metrics()
+                .registerGauge(
+                        "scorers_missing",
+                        () -> activeDigest == null || scorersByDigest.containsKey(activeDigest) ? 0 : 1);
+        context.metrics()
+                .registerGauge(
+                        "scorers_differ",
+                        () -> activeDigest == null || activeDigest == configuredVersion.digest() ? 0 : 1);
+    }
+
+    @Override
+    public @Nullable List<Scorer> findScorers(long scorerDigest) {
+        LoadedScorers loaded = scorersByDigest.get(scorerDigest);
+        return loaded == null ? null : loaded.scorers();
+    }
+
+    ScorerReport describeScorers() {
+        return ScorerReport.newBuilder()
+                .setConfiguredDigest(configuredVersion.digest())
+                .setSettingsDigest(ScorerConfig.computeSettingsDigest(configuredVersion.scorers()))
+                .build();
+    }
+
+    void addToReport(NodeReport.Builder report) {
+        report.setScorerDigest(formatDigest(configuredVersion.digest()));
+        scorersByDigest.forEach((digest, loaded) -> report.addHeldScorers(
+                HeldScorers.newBuilder().setDigest(formatDigest(digest)).addAllNames(loaded.names())));
+    }
+
+    private LoadedScorers loadVersion(ScorerArchive.Version version) throws IOException {
+        return new LoadedScorers(
+                version.scorers().stream().map(ScorerConfig::name).toList(), loader.loadScorers(version));
+    }
+
+    @Override
+    public void onTopology(Topology topology) {
+        long digest = topology.getState().getScorerDigest();
+        if (topology.getEpoch() == 0
+                || ScorerRegistration.isPending(describeScorers(), topology.getState())
+                || Objects.equals(activeDigest, digest)) {
+            return;
+        }
+        activeDigest = digest;
+        if (scorersByDigest.containsKey(digest)) {
+            finishActivation(digest);
+            return;
+        }
+        loadingCount++;
+        background.submit(
+                () -> loadArchivedScorers(digest),
+                scorers -> {
+                    loadingCount--;
+                    scorers.ifPresent(loaded -> scorersByDigest.put(digest, loaded));
+                    finishActivation(digest);
+                },
+                exception -> {
+                    loadingCount--;
+                    LOG.error("Cannot load the active scorer_digest={}", formatDigest(digest), exception);
+                    finishActivation(digest);
+                });
+    }
+
+    private Optional<LoadedScorers> loadArchivedScorers(long digest) throws IOException {
+        Optional<ScorerArchive.Version> version = archive.findVersion(digest);
+        return version.isPresent() ? Optional.of(loadVersion(version.get())) : Optional.empty();
+    }
+
+    private void finishActivation(long digest) {
+        boolean isHeld = scorersByDigest.containsKey(digest);
+        if (digest != configuredVersion.digest()) {
+            LOG.warn(
+                    "This worker is configured with scorer_digest={}, but the cluster uses scorer_digest={}. {} See: shunt scorers status",
+                    formatDigest(configuredVersion.digest()),
+                    formatDigest(digest),
+                    isHeld ? "It scores with its copy of those." : "It scores no rows.");
+        }
+        if (isHeld && loadingCount == 0) {
+            Set<Long> heldDigests = Set.copyOf(scorersByDigest.keySet());
+            background.submit(
+                    () -> {
+                        archive.retainVersions(heldDigests);
+                        return heldDigests;
+                    },
+                    _ -> {},
+                    exception -> LOG.warn("Cannot delete earlier scorers", exception));
+        }
+    }
+
+    @Override
+    public @Nullable String getUnreadyReason() {
+        return loadingCount == 0 ? null : "loading the active scorers";
+    }
+
+    private static String formatDigest(long digest) {
+        return HexFormat.of().toHexDigits(digest);
+    }
+}

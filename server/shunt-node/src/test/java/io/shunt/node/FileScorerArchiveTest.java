@@ -1,0 +1,87 @@
+package io.shunt.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shunt.node.config.ScorerConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileScorerArchiveTest {
+    private static final List<ScorerConfig> SCORERS = createScorers("v1");
+
+    @TempDir
+    private Path directory;
+
+    private ScorerArchive archive;
+    private long digest;
+
+    @BeforeEach
+    void addFirstVersion() throws IOException {
+        Files.writeString(directory.resolve("model.jar"), "code");
+        Files.createSymbolicLink(
+                Files.createDirectory(directory.resolve("data")).resolve("weights"),
+                Files.writeString(directory.resolve("weights"), "1"));
+        archive = new FileScorerArchive(directory.resolve("archive"));
+        digest = archive.addVersion(SCORERS, directory).digest();
+    }
+
+    @Test
+    void digestCoversCodeDataAndSettingsButNotTheirLocation() throws IOException {
+        assertThat(ScorerDigests.computeDigest(SCORERS, directory)).isEqualTo(digest);
+        List<Long> digests = new ArrayList<>(List.of(
+                digest, archive.addVersion(createScorers("v2"), directory).digest()));
+        for (String name : List.of("model.jar", "weights")) {
+            Files.writeString(directory.resolve(name), "2");
+            digests.add(archive.addVersion(SCORERS, directory).digest());
+        }
+        assertThat(digests).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void keepsAVersionUntilItIsNoLongerRetained() throws IOException {
+        long standInDigest = archive.addVersion(List.of(ScorerConfig.createStandIn("risk", 0)), directory)
+                .digest();
+        Files.delete(directory.resolve("model.jar"));
+        assertThat(archive.findVersion(digest)
+                        .orElseThrow()
+                        .scorers()
+                        .getFirst()
+                        .settings())
+                .isEqualTo(SCORERS.getFirst().settings());
+
+        archive.retainVersions(Set.of(standInDigest));
+        assertThat(archive.findVersion(digest)).isEmpty();
+        assertThat(archive.findVersion(standInDigest)).isPresent();
+    }
+
+    @Test
+    void refusesADamagedCopy() throws IOException {
+        ScorerArchive.Version version = archive.findVersion(digest).orElseThrow();
+        Files.writeString(
+                version.baseDirectory()
+                        .resolve(version.scorers().getFirst().classPath().getFirst()),
+                "coda");
+
+        assertThatThrownBy(() -> archive.findVersion(digest)).hasMessageContaining("does not match its digest");
+    }
+
+    @Test
+    void standInHasTheDigestThatExistingCatalogsStore() throws IOException {
+        assertThat(ScorerDigests.computeDigest(List.of(ScorerConfig.createStandIn("risk", 5)), directory))
+                .isEqualTo(0x493da077a0bcc90fL);
+    }
+
+    private static List<ScorerConfig> createScorers(String model) {
+        return List.of(ScorerConfig.createForClass(
+                "risk", "a.B", List.of("model.jar", "data"), Map.of("model", model, "empty", "", "number", "1.50")));
+    }
+}
