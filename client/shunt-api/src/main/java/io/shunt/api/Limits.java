@@ -6,6 +6,10 @@ import java.time.Duration;
 public final class Limits {
     public static final int MAX_SCANS_PER_REQUEST = 50_000;
     public static final int MAX_ROWS_PER_SWEEP = 2_000_000;
+
+    /** The pairs of a row and a rule that it matches, in one screen or in one coordinator's part of a sweep. */
+    public static final int MAX_MATCHES_PER_QUERY = 10_000_000;
+
     public static final int MAX_RULE_COUNT = 500_000;
     public static final int MAX_SCAN_FIELD_LENGTH = 2_048;
     public static final int MAX_REQUEST_BYTES = 64 << 20;

@@ -17,6 +17,9 @@ final class JoinSlice implements Runnable {
 
     private static final int MAX_BLOCK_ROW_COUNT = 32;
 
+    /** Rows with this many matches are not cheap, whatever their estimate. */
+    private static final int MAX_BLOCK_MATCH_COUNT = 1_000;
+
     private final ActiveTask task;
     private final Processor processor;
     private final long joinCostNanos;
@@ -39,11 +42,13 @@ final class JoinSlice implements Runnable {
         long rowCpuNanos = task.request.getRowJoinWorkNanos();
         try {
             while (task.getUnjoinedRowCount() > 0 && cpuNanos < targetCpuNanos) {
-                int blockRowCount = Math.min(
+                int maxRowCount = Math.min(
                         task.getUnjoinedRowCount(),
                         Math.clamp(MIN_BLOCK_CPU_NANOS / (rowCpuNanos + 1), 1, MAX_BLOCK_ROW_COUNT));
-                for (int index = 0; index < blockRowCount; index++) {
-                    joinRow(output.getJoinedRowCount() + index);
+                int blockRowCount = 0;
+                int matchCount = 0;
+                while (blockRowCount < maxRowCount && matchCount < MAX_BLOCK_MATCH_COUNT) {
+                    matchCount += joinRow(output.getJoinedRowCount() + blockRowCount++);
                 }
                 long blockCpuNanos = processor.getCpuTimeNanos() - startCpuNanos - cpuNanos;
                 rowCpuNanos = blockCpuNanos / blockRowCount;
@@ -59,10 +64,11 @@ final class JoinSlice implements Runnable {
         }
     }
 
-    private void joinRow(int rowIndex) {
+    /** Returns the number of matching rules. */
+    private int joinRow(int rowIndex) {
         int[] scores = task.findScores(rowIndex);
         if (scores == null) {
-            return;
+            return 0;
         }
         ScanFields scan = parser.locateFields(task.payloads.get(rowIndex));
         StandInScorer.burnRowCost(processor, joinCostNanos, scan.getCostFactor());
@@ -75,6 +81,7 @@ final class JoinSlice implements Runnable {
                             match.verdict() == Verdict.BLOCK ? task.matcher.countBlockingRules(match.ruleIds()) : 0)
                     .addAllRuleIds(match.ruleIds()));
         }
+        return match.ruleIds().size();
     }
 
     long getCpuNanos() {

@@ -293,6 +293,19 @@ class HttpContractIT {
     }
 
     @Test
+    void refusesAScreenWithTooManyRuleMatches() {
+        String rule = "{\"id\": \"broad-%d\", \"action\": \"inspect\", \"keyword\": \"broad\"}";
+        changeRules("\"upsert\": [" + joinItems(2_001, rule::formatted) + "]").assertSuccess();
+
+        Outcome outcome = screen(joinItems(5_000, index -> formatScan(43, "" + index, ", \"description\": \"broad\"")));
+        changeRules("\"allow_mass_delete\": true, \"delete\": [" + joinItems(2_001, "\"broad-%d\""::formatted) + "]")
+                .assertSuccess();
+
+        outcome.assertError(413, "LIMIT_EXCEEDED");
+        assertThat(outcome.body().at("/error/message").asString()).contains("over 10000000 rule matches");
+    }
+
+    @Test
     void enforcesTheRolesOfATokenUntilItIsRevoked() throws Exception {
         String token = api.post("/v1/tokens/create", "{\"name\": \"belt\", \"roles\": [\"controller\"]}")
                 .assertSuccess()

@@ -34,6 +34,7 @@ final class RowPipeline implements AdmissionController.Candidate {
     private final Listener listener;
     private final List<StageExecution> stages;
     private final RowLedger ledger;
+    private final MatchPool matches;
     private final ScoreFailures scoreFailures;
     private final VerdictRebaser rebaser;
     private final long timeoutNanos;
@@ -67,6 +68,7 @@ final class RowPipeline implements AdmissionController.Candidate {
             Listener listener) {
         this.scheduler = scheduler;
         this.memory = memory;
+        this.matches = new MatchPool(memory);
         this.parser = parser;
         this.plan = plan;
         this.timeoutNanos = request.getTimeoutNanos();
@@ -168,7 +170,7 @@ final class RowPipeline implements AdmissionController.Candidate {
         if (hasVerdict) {
             DeltaIndex.CountedMatch match = results.getMatch(rowIndex);
             setMatch(row, match);
-            ledger.finishRow(row, match.match());
+            ledger.finishRow(row, requireNonNull(row.match));
             rebaser.addRow(row, attempt.snapshot.ruleVersion());
             scheduler.getAdmission().recordFinishedRow();
             attempt.history.committedRowCount++;
@@ -180,9 +182,7 @@ final class RowPipeline implements AdmissionController.Candidate {
     }
 
     void setMatch(Row row, DeltaIndex.CountedMatch match) {
-        memory.reserve(MemoryBudget.estimateMatchBytes(match.match())
-                - (row.match == null ? 0 : MemoryBudget.estimateMatchBytes(row.match)));
-        row.match = match.match();
+        row.match = matches.replaceMatch(row.match, match.match());
         row.blockingRuleCount = match.blockingRuleCount();
     }
 
