@@ -21,7 +21,6 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.RowCursor;
 import io.shunt.protocol.wire.RowQuery;
-import io.shunt.protocol.wire.ScanDigest;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.ScanSlice;
@@ -158,9 +157,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
 
     @Override
     public void read(ScanRange range, Consumer<ScanPage> onPage) {
-        readPage(
-                ScanSlice.newBuilder().setRange(range).build(),
-                page -> onPage.accept(convertPage(page, range.getDigestOnly())));
+        readPage(ScanSlice.newBuilder().setRange(range).build(), page -> onPage.accept(convertPage(page)));
     }
 
     @Override
@@ -290,21 +287,15 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         }
     }
 
-    private static ScanPage convertPage(Page page, boolean digestOnly) {
+    private static ScanPage convertPage(Page page) {
         ScanPage.Builder result = ScanPage.newBuilder().setStatus(page.status()).setNextCursor(page.nextCursor());
-        ScanDigest.Builder digest = ScanDigest.newBuilder();
-        page.rows().accept((keyHigh, keyLow, bytes, payloadOffset, payloadLength) -> {
-            digest.setRowCount(digest.getRowCount() + 1)
-                    .setKeyHighSum(digest.getKeyHighSum() + keyHigh)
-                    .setKeyLowSum(digest.getKeyLowSum() + keyLow);
-            if (!digestOnly) {
-                result.addRows(KeyedScan.newBuilder()
+
+        page.rows()
+                .accept((keyHigh, keyLow, bytes, payloadOffset, payloadLength) -> result.addRows(KeyedScan.newBuilder()
                         .setKeyHigh(keyHigh)
                         .setKeyLow(keyLow)
-                        .setPayload(UnsafeByteOperations.unsafeWrap(bytes, payloadOffset, payloadLength)));
-            }
-        });
-        return result.setDigest(digest).build();
+                        .setPayload(UnsafeByteOperations.unsafeWrap(bytes, payloadOffset, payloadLength))));
+        return result.build();
     }
 
     private static Page createEmptyPage(ScanPage.Status status) {

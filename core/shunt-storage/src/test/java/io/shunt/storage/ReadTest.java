@@ -71,31 +71,6 @@ class ReadTest {
         assertThat(listing.keys).containsAll(keys);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void digestEqualsAnotherReplicasOnlyIfTheyListTheSameRows(boolean cached) {
-        cluster.network.drop((_, _, envelope) -> envelope.getStorage().hasRepairRequest());
-        ScanRange range =
-                cluster.createRange(0, cluster.getTime(), cluster.getTime().plusSeconds(1));
-        cluster.store(cluster.createScans(3));
-        cluster.storeWithout(2, cluster.createScans(1));
-        cluster.storeWithout(3, cluster.createScans(1));
-        cluster.runFor(cached ? Duration.ofMillis(50) : CACHE_EXPIRY);
-        List<ScanPage> pages = new ArrayList<>();
-
-        for (int index = 0; index < 4; index++) {
-            cluster.get(index)
-                    .replica
-                    .read(range.toBuilder().setDigestOnly(index > 0).build(), pages::add);
-            cluster.runFor(Duration.ofMillis(10));
-        }
-
-        assertThat(pages).extracting(ScanPage::getRowsCount).containsExactly(5, 0, 0, 0);
-        assertThat(pages).extracting(page -> page.getDigest().getRowCount()).containsExactly(5L, 5L, 4L, 4L);
-        assertThat(pages.get(1).getDigest()).isEqualTo(pages.get(0).getDigest());
-        assertThat(pages.get(2).getDigest()).isNotEqualTo(pages.get(3).getDigest());
-    }
-
     @Test
     void readsRandomRangesOfRowsWithRandomDelaysFromDisk() {
         var random = new SplittableRandom(1);

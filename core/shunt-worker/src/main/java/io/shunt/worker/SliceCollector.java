@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.RowKeySet;
+import io.shunt.protocol.ScanFields;
 import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.SliceSource;
 import io.shunt.protocol.wire.KeyedScan;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the distinct rows of one slice after another, and lists their candidates. Not thread-safe. */
@@ -25,6 +27,7 @@ final class SliceCollector implements SliceSource.RowVisitor {
     private static final int MAX_CACHED_DELTA_COUNT = 16;
 
     private final ScanParser parser = new ScanParser();
+    private final PageFilter whereCache = new PageFilter();
     private final RowKeySet keys = new RowKeySet();
     private final List<KeyedScan> listedRows = new ArrayList<>();
 
@@ -33,6 +36,7 @@ final class SliceCollector implements SliceSource.RowVisitor {
 
     private SliceRequest request = SliceRequest.getDefaultInstance();
     private @Nullable DeltaIndex filter;
+    private @Nullable Predicate<ScanFields> where;
     private int listedBytes;
 
     private record DeltaKey(ByteString delta, List<String> scorerNames) {}
@@ -40,6 +44,7 @@ final class SliceCollector implements SliceSource.RowVisitor {
     void startSlice(SliceRequest newRequest) {
         request = newRequest;
         filter = request.hasDelta() ? getIndex(new DeltaKey(request.getDelta(), request.getScorerNamesList())) : null;
+        where = request.hasWhere() ? whereCache.getPredicate(request.getWhere()) : null;
         keys.clear();
         listedRows.clear();
         listedBytes = 0;
@@ -80,6 +85,10 @@ final class SliceCollector implements SliceSource.RowVisitor {
         return Optional.of(reply.build());
     }
 
+    private ScanFields locateFields(byte[] bytes, int offset, int length) {
+        return parser.locateFields(UnsafeByteOperations.unsafeWrap(bytes, offset, length));
+    }
+
     private boolean isFull() {
         return listedBytes > SliceSource.MAX_LISTED_BYTES;
     }
@@ -87,11 +96,10 @@ final class SliceCollector implements SliceSource.RowVisitor {
     @Override
     public void visitRow(long keyHigh, long keyLow, byte[] bytes, int payloadOffset, int payloadLength) {
         if (!isFull()
+                && (where == null || where.test(locateFields(bytes, payloadOffset, payloadLength)))
                 && keys.add(keyHigh, keyLow)
                 && request.getListsRows()
-                && (filter == null
-                        || filter.isCandidate(parser.locateFields(
-                                UnsafeByteOperations.unsafeWrap(bytes, payloadOffset, payloadLength))))) {
+                && (filter == null || filter.isCandidate(locateFields(bytes, payloadOffset, payloadLength)))) {
             listedRows.add(KeyedScan.newBuilder()
                     .setKeyHigh(keyHigh)
                     .setKeyLow(keyLow)

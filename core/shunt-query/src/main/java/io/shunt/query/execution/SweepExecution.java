@@ -36,12 +36,16 @@ public final class SweepExecution extends QueryExecution {
     /** Finished parts are kept this long for a client that finds the result too old, and repeats its call. */
     static final long PART_RETENTION_NANOS = MILLISECONDS.toNanos(500);
 
+    /** A sweep that ends sooner is far below the row limit. */
+    private static final long COUNT_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
     private final SweepQuery query;
     private final PinRounds pins;
     private final PartRouter router;
     private final PlanHistory history;
     private final List<ExchangeSource> sources = new ArrayList<>();
     private @Nullable Plan plan;
+    private boolean hasStartedCounting;
 
     /** Throws {@link ShuntException} if the window or the filter is invalid. */
     public SweepExecution(ClientRequest request, QueryTracker tracker, PinRounds pins, PartRouter router) {
@@ -156,6 +160,18 @@ public final class SweepExecution extends QueryExecution {
     @Override
     void onTick(long nowNanos) {
         sources.forEach(source -> source.restartIfIdle(nowNanos));
+        if (plan != null
+                && !hasStartedCounting
+                && !query.hasRecall()
+                && nowNanos - request.arrivalNanos() > COUNT_DELAY_NANOS) {
+            hasStartedCounting = true;
+            RowCounter.startCounting(
+                    this,
+                    plan.getSnapshot(),
+                    router.getTaskTracker(),
+                    router.getLayout().getTopology(),
+                    nowNanos);
+        }
     }
 
     @Override

@@ -10,7 +10,7 @@ import io.shunt.query.plan.Fragment;
 import java.util.Locale;
 
 /** A task that a worker answers with one {@link TaskOutput}. */
-abstract sealed class WorkerTask extends RemoteTask permits BatchTask, ReadTask, SliceTask {
+abstract sealed class WorkerTask extends RemoteTask permits BatchTask, RowCounter.CountTask, ReadTask, SliceTask {
     private TaskOutput.Rejection rejection = TaskOutput.Rejection.UNAVAILABLE;
 
     WorkerTask(TaskTracker tracker, Fragment fragment, Lane lane, NodeModel node, long nowNanos) {
