@@ -3,9 +3,13 @@ package io.shunt.coordinator;
 import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.protocol.Component;
 import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Task;
+import io.shunt.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,6 +91,31 @@ class AdmissionTest {
                 .extracting(id -> getFailure(id).getCode())
                 .containsOnly("", "OVERLOADED");
         assertThat(sweepIds).extracting(id -> getFailure(id).getMessage()).containsOnly("");
+    }
+
+    @Test
+    void answersASweepWhileAnotherCoordinatorKeepsScreensQueuedOnEveryWorker() {
+        SimulatedNode other = cluster.network.addNode("coordinator-1");
+        other.start(cluster.topology, new Component() {});
+        Task.Builder task = Task.newBuilder()
+                .setRuleVersion(1)
+                .setTimeoutNanos(Long.MAX_VALUE / 2)
+                .setTimeLimitNanos(Long.MAX_VALUE / 2);
+        createScans(25).forEach(scan -> task.addPayloads(scan.payload()).addScores(0));
+        // Each worker gets 3 s of work that is due at once.
+        other.getLoop()
+                .execute(() -> TestCluster.JOIN_IDS.forEach(workerId -> {
+                    for (int taskId = 0; taskId < 300; taskId++) {
+                        other.getPeer(workerId)
+                                .send(Envelope.newBuilder()
+                                        .setExecution(
+                                                ExecutionMessage.newBuilder().setTask(task.setId(taskId)))
+                                        .build());
+                    }
+                }));
+
+        assertThat(getFailure(cluster.sweep(2_000)).getMessage()).isEmpty();
+        assertThat(cluster.workers.get("rule-0").getTaskCount()).isGreaterThan(100);
     }
 
     @Test

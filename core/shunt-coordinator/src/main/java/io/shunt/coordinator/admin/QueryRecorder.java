@@ -32,6 +32,7 @@ final class QueryRecorder implements QueryObserver {
     private final QueryStatistics sweeps;
     private final HttpOutcomes httpOutcomes;
     private final TraceBuffer missedQueries = new TraceBuffer();
+    private final TraceBuffer missedParts = new TraceBuffer();
     private final TraceBuffer replannedQueries = new TraceBuffer();
     private int pendingLogCount;
     private long unloggedMissCount;
@@ -83,6 +84,9 @@ final class QueryRecorder implements QueryObserver {
         } else if (request.hasTraces()) {
             report.addAllQueries(missedQueries.findRecords(request.getTraces(), LISTED_COUNT_PER_KIND))
                     .addAllQueries(replannedQueries.findRecords(request.getTraces(), LISTED_COUNT_PER_KIND));
+            if (request.getTraces().hasQueryId()) {
+                report.addAllQueries(missedParts.findRecords(request.getTraces(), LISTED_COUNT_PER_KIND));
+            }
             httpOutcomes.findMisses(request.getTraces()).forEach(miss -> addHttpMiss(miss, report));
         }
     }
@@ -114,20 +118,24 @@ final class QueryRecorder implements QueryObserver {
     }
 
     private void recordMiss(EndedQuery query) {
+        TraceBuffer buffer = query.isPart() ? missedParts : missedQueries;
         if (pendingLogCount == MAX_PENDING_LOG_COUNT
-                || !missedQueries.tryAdmit(context.loop().nanoTime())) {
+                || !buffer.tryAdmit(context.loop().nanoTime())) {
             unloggedMissCount++;
             return;
         }
         QueryTrace trace = query.buildTrace();
         QueryRecord record = buildRecord(query, trace);
-        missedQueries.addRecord(record);
+        buffer.addRecord(record);
         long suppressedCount = unloggedMissCount;
         unloggedMissCount = 0;
         pendingLogCount++;
         background.submit(
                 () -> {
-                    LOG.warn("missed query {}", formatMiss(record, trace, suppressedCount));
+                    LOG.warn(
+                            "missed {} {}",
+                            query.isPart() ? "part" : "query",
+                            formatMiss(record, trace, suppressedCount));
                     return record;
                 },
                 _ -> pendingLogCount--,

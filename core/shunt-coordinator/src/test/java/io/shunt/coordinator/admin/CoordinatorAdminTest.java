@@ -210,6 +210,18 @@ class CoordinatorAdminTest {
     }
 
     @Test
+    void showsAMissedPartOnlyUnderTheIdOfItsQuery() {
+        startCluster(0);
+        admins.get(0).onQueryEnded(new TestQuery(7, 0, 0, ErrorCode.OVERLOADED));
+        admins.get(1).onQueryEnded(new TestQuery(7, 0, 0, ErrorCode.OVERLOADED, true));
+
+        assertThat(call(TRACES).getTraces().getQueriesList())
+                .extracting(QueryRecord::getCoordinator)
+                .containsExactly("coordinator-0");
+        assertThat(findTrace(7)).hasSize(2);
+    }
+
+    @Test
     void boundsTheRateAndNumberOfKeptTraces() {
         startCluster(0);
         for (int queryId = 0; queryId < 1_000; queryId++) {
@@ -280,8 +292,12 @@ class CoordinatorAdminTest {
         return response;
     }
 
-    private record TestQuery(long getQueryId, long getElapsedNanos, int getReplanCount, ErrorCode code)
+    private record TestQuery(long getQueryId, long getElapsedNanos, int getReplanCount, ErrorCode code, boolean isPart)
             implements EndedQuery {
+        TestQuery(long queryId, long elapsedNanos, int replanCount, ErrorCode code) {
+            this(queryId, elapsedNanos, replanCount, code, false);
+        }
+
         @Override
         public long getScorerDigest() {
             return 0;
