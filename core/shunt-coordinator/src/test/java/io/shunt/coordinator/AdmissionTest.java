@@ -99,6 +99,7 @@ class AdmissionTest {
         other.start(cluster.topology, new Component() {});
         Task.Builder task = Task.newBuilder()
                 .setRuleVersion(1)
+                .setRowJoinWorkNanos(400_000)
                 .setTimeoutNanos(Long.MAX_VALUE / 2)
                 .setTimeLimitNanos(Long.MAX_VALUE / 2);
         createScans(25).forEach(scan -> task.addPayloads(scan.payload()).addScores(0));
