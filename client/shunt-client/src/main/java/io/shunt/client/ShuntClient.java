@@ -1,5 +1,6 @@
 package io.shunt.client;
 
+import io.shunt.api.DecisionHistory;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
 import io.shunt.api.RecallRequest;
@@ -10,12 +11,15 @@ import io.shunt.api.ScreenRequest;
 import io.shunt.api.ShuntException;
 import io.shunt.api.SweepRequest;
 import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.DecisionCodec;
 import io.shunt.protocol.Metrics;
+import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.AdminResponse;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.DecisionsRequest;
 import io.shunt.protocol.wire.GetHistory;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.VersionInfo;
@@ -23,9 +27,11 @@ import io.shunt.transport.NettyEventLoop;
 import io.shunt.transport.NettyNetwork;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
@@ -214,6 +220,24 @@ public final class ShuntClient implements AutoCloseable {
     public CompletableFuture<Long> getActiveVersion(Duration timeout) {
         return callCatalog(CatalogRequest.newBuilder().setGetActiveVersion(true).build(), timeout)
                 .thenApply(CatalogResponse::getVersion);
+    }
+
+    /**
+     * Searches every coordinator's decision log for a parcel. What cannot be searched within {@code timeout} is a gap in
+     * the answer. The future completes on the common pool, which decodes the decisions.
+     *
+     * @param from omits earlier decisions; null searches the whole logs
+     */
+    public CompletableFuture<DecisionHistory> findDecisions(String parcel, @Nullable Instant from, Duration timeout) {
+        DecisionsRequest.Builder request = DecisionsRequest.newBuilder()
+                .setSearchId(ThreadLocalRandom.current().nextLong())
+                .setParcel(parcel);
+        if (from != null) {
+            request.setFrom(ScanCodec.encodeTime(from));
+        }
+        return callAdmin(AdminRequest.newBuilder().setDecisions(request).build(), timeout)
+                .thenApplyAsync(response ->
+                        DecisionCodec.mergeReports(response.getDecisions().getReportsList()));
     }
 
     /** Reads status, metrics or traces. */

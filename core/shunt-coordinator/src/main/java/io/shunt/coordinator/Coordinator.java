@@ -18,6 +18,7 @@ import io.shunt.protocol.ScanWriter;
 import io.shunt.protocol.Tokens;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.VersionPinner;
+import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
@@ -155,16 +156,41 @@ public final class Coordinator implements Component {
                         grant,
                         Math.max(0, remainingNanos),
                         response -> request.respond(Response.newBuilder().setCatalog(response)));
-            case ADMIN ->
-                admin.handle(
-                        message.getAdmin(),
-                        grant,
-                        Math.max(0, remainingNanos),
-                        response -> request.respond(Response.newBuilder().setAdmin(response)),
-                        request::fail);
+            case ADMIN -> {
+                if (message.getAdmin().hasDecisions()) {
+                    searchDecisions(request, grant);
+                } else {
+                    callAdmin(request, grant, remainingNanos);
+                }
+            }
             case DISCOVERY -> request.respond(Response.newBuilder().setDiscovery(describeCoordinators()));
             case KIND_NOT_SET -> throw ShuntException.invalidArgument("the request has no known kind");
         }
+    }
+
+    /** Decisions hold scans, so a search is authorized like a sweep: by its role, and against a pinned topology. */
+    private void searchDecisions(ClientRequest request, TokenGrant grant) {
+        requireController(grant);
+        catalog.forward(
+                CatalogRequest.newBuilder().setGetActiveVersion(true).build(),
+                grant,
+                Math.max(0, request.deadlineNanos() - loop.nanoTime()),
+                response -> {
+                    if (response.hasFailure()) {
+                        request.fail(response.getFailure());
+                    } else {
+                        callAdmin(request, grant, request.deadlineNanos() - loop.nanoTime());
+                    }
+                });
+    }
+
+    private void callAdmin(ClientRequest request, TokenGrant grant, long remainingNanos) {
+        admin.handle(
+                request.message().getAdmin(),
+                grant,
+                Math.max(0, remainingNanos),
+                response -> request.respond(Response.newBuilder().setAdmin(response)),
+                request::fail);
     }
 
     private static void requireController(TokenGrant grant) {

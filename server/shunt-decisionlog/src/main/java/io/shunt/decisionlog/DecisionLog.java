@@ -6,16 +6,20 @@ import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.RowMatcher;
+import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.wire.DecisionsRequest;
 import io.shunt.query.execution.EndedQuery;
 import io.shunt.query.execution.QueryObserver;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,11 +52,18 @@ public final class DecisionLog implements QueryObserver {
 
     private static final class Batch {
         final List<Entry> entries = new ArrayList<>();
+        /** They run once the batch is on the executor's queue. */
+        final List<Runnable> followers = new ArrayList<>();
+
+        long firstMillis = Long.MAX_VALUE;
         long screenRowCount;
         long sweepRowCount;
         long droppedRowCount;
         boolean hasLargeQuery;
     }
+
+    private final String nodeId;
+    private final Path directory;
 
     // Confined to the event loop.
     private final EventLoop loop;
@@ -69,12 +80,15 @@ public final class DecisionLog implements QueryObserver {
     private final LogFiles files;
     private RecordEncoder encoder;
     private long unreportedDropCount;
+    private long firstDropMillis;
 
     private final LongAdder writtenCount;
     private final LongAdder droppedCount;
 
     /** Keeps at most {@code maxBytes} in {@code directory}. The executor should run nothing else. */
     public DecisionLog(NodeContext context, BackgroundExecutor executor, Path directory, long maxBytes) {
+        this.nodeId = context.nodeId();
+        this.directory = directory;
         this.loop = context.loop();
         this.executor = executor;
         encoder = new RecordEncoder();
@@ -91,7 +105,7 @@ public final class DecisionLog implements QueryObserver {
                     json.writeNumberProperty("previous_file_bytes", previousFileSize);
                 }));
         long nowMillis = loop.wallTimeMillis();
-        runInBackground(() -> writeStart(directory, nowMillis), () -> {});
+        runInBackground(() -> writeStart(nowMillis), () -> {});
     }
 
     @Override
@@ -100,6 +114,7 @@ public final class DecisionLog implements QueryObserver {
         if (rowCount == 0) {
             return;
         }
+        batch.firstMillis = Math.min(batch.firstMillis, loop.wallTimeMillis());
         boolean isLarge = rowCount >= MAX_BATCH_ROW_COUNT;
         if ((query.isSweep() ? batch.sweepRowCount : batch.screenRowCount) >= MAX_BATCH_ROW_COUNT
                 || (isLarge && retainsLargeQuery)) {
@@ -139,6 +154,19 @@ public final class DecisionLog implements QueryObserver {
                 onClosed);
     }
 
+    /** Opens a search between two writes, so that it sees whole lines, and the records of every query that has ended. */
+    void openSearch(DecisionsRequest request, Consumer<DecisionSearch> onOpened, Consumer<Exception> onFailure) {
+        batch.followers.add(() -> executor.submit(
+                () -> new DecisionSearch(
+                        nodeId,
+                        directory,
+                        request.getParcel(),
+                        request.hasFrom() ? ScanCodec.decodeTime(request.getFrom()) : null),
+                onOpened,
+                onFailure));
+        scheduleFlush();
+    }
+
     private void takeInlineRecords() {
         if (inlineEncoder.getRecordCount() > 0) {
             batch.entries.add(takeRecords(inlineEncoder));
@@ -151,7 +179,9 @@ public final class DecisionLog implements QueryObserver {
     }
 
     private void scheduleFlush() {
-        if (!isFlushPending && batch.screenRowCount + batch.sweepRowCount + batch.droppedRowCount > 0) {
+        if (!isFlushPending
+                && (batch.screenRowCount + batch.sweepRowCount + batch.droppedRowCount > 0
+                        || !batch.followers.isEmpty())) {
             isFlushPending = true;
             flushTimer = loop.schedule(BATCH_DELAY_NANOS, this::flush);
         }
@@ -167,6 +197,7 @@ public final class DecisionLog implements QueryObserver {
             retainsLargeQuery = batch.hasLargeQuery;
             scheduleFlush();
         });
+        flushed.followers.forEach(Runnable::run);
     }
 
     private interface IoTask {
@@ -186,7 +217,7 @@ public final class DecisionLog implements QueryObserver {
                 });
     }
 
-    private void writeStart(Path directory, long nowMillis) throws IOException {
+    private void writeStart(long nowMillis) throws IOException {
         String lastLine = Files.isDirectory(directory) ? LogFiles.readLastLine(directory) : null;
         boolean isComplete = lastLine == null || lastLine.startsWith("{\"type\":\"stop\"");
         files.append(ByteBuffer.wrap(
@@ -200,6 +231,9 @@ public final class DecisionLog implements QueryObserver {
     }
 
     private void writeBatch(Batch written, long nowMillis) throws IOException {
+        if (unreportedDropCount == 0) {
+            firstDropMillis = written.firstMillis;
+        }
         unreportedDropCount += written.droppedRowCount;
         // An upper bound on the records, which is exact for screens.
         long unwrittenCount = written.screenRowCount + written.sweepRowCount;
@@ -249,8 +283,11 @@ public final class DecisionLog implements QueryObserver {
         if (unreportedDropCount > 0) {
             String reason = "a slow or failed disk lost up to " + unreportedDropCount + " records";
             LOG.warn("decision log: {}", reason);
-            files.append(ByteBuffer.wrap(
-                    RecordEncoder.encodeEvent("gap", nowMillis, json -> json.writeStringProperty("reason", reason))));
+            files.append(ByteBuffer.wrap(RecordEncoder.encodeEvent("gap", nowMillis, json -> {
+                json.writeStringProperty(
+                        "from", Instant.ofEpochMilli(firstDropMillis).toString());
+                json.writeStringProperty("reason", reason);
+            })));
             unreportedDropCount = 0;
         }
     }

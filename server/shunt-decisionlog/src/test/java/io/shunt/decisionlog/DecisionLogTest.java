@@ -2,7 +2,10 @@ package io.shunt.decisionlog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.shunt.api.Decision;
+import io.shunt.api.DecisionHistory;
 import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
@@ -10,6 +13,8 @@ import io.shunt.json.JsonOutput;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.RowMatcher;
+import io.shunt.protocol.wire.DecisionReport;
+import io.shunt.protocol.wire.DecisionsRequest;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.query.execution.EndedQuery;
@@ -33,6 +38,8 @@ import org.junit.jupiter.api.io.TempDir;
 class DecisionLogTest {
     private static final Match BLOCKED = new Match(Verdict.BLOCK, List.of("ivory", "z\"1"));
     private static final long MAX_BYTES = 1L << 30;
+    private static final DecisionsRequest REQUEST =
+            DecisionsRequest.newBuilder().setParcel("P").build();
 
     private final VirtualScheduler scheduler = new VirtualScheduler(1);
     private final SimulatedNode node = new SimulatedNetwork(scheduler).addNode("coordinator-0");
@@ -67,7 +74,8 @@ class DecisionLogTest {
         log.onQueryEnded(new Query(false, scan, BLOCKED, 2));
         settle();
 
-        DecisionRecord expected = new DecisionRecord(
+        Decision expected = new Decision(
+                directory.toString(),
                 "screen",
                 Instant.ofEpochMilli(VirtualScheduler.START_EPOCH_MILLIS),
                 "00000000000000ff",
@@ -77,7 +85,8 @@ class DecisionLogTest {
                 Map.of("risk", 412),
                 "00000000000000ab",
                 scan);
-        assertThat(search(parcel)).isEqualTo(new DecisionSearch(List.of(expected, expected), List.of()));
+        assertThat(search(parcel).decisions()).containsExactly(expected, expected);
+        assertThat(search(parcel).gaps()).isEmpty();
         assertThat(search("other").decisions()).isEmpty();
         assertThat(Files.readAllLines(LogFiles.list(directory).getFirst()))
                 .hasSize(4)
@@ -123,7 +132,7 @@ class DecisionLogTest {
         log.onQueryEnded(new Query(true, createScan("P"), Match.CLEAR, 1));
         log.onQueryEnded(new Query(true, createScan("P"), BLOCKED, 1));
         settle();
-        assertThat(search("P").decisions()).extracting(DecisionRecord::type).containsExactly("screen", "sweep");
+        assertThat(search("P").decisions()).extracting(Decision::type).containsExactly("screen", "sweep");
         assertThat(getDroppedCount()).isZero();
     }
 
@@ -139,7 +148,23 @@ class DecisionLogTest {
                         .sum())
                 .isBetween(24_000L, 32_000L);
         assertThat(search("P0").decisions()).isEmpty();
-        assertThat(search("P0").warnings()).singleElement().asString().contains("records before 20", "were deleted");
+        assertThat(search("P0").gaps()).singleElement().satisfies(gap -> {
+            assertThat(gap.from()).isNull();
+            assertThat(gap.to()).isEqualTo(search("P0").logs().getFirst().from());
+            assertThat(gap.reason()).contains("the earlier records were deleted");
+        });
+        for (int index = 280; index < 300; index++) {
+            Decision decision = search("P" + index).decisions().getFirst();
+            DecisionHistory recent = DecisionSearch.findByParcel(List.of(directory), "P" + index, decision.at());
+            assertThat(recent.decisions()).containsExactly(decision);
+            assertThat(recent.gaps()).isEmpty();
+            assertThat(DecisionSearch.findByParcel(
+                                    List.of(directory),
+                                    "P" + index,
+                                    decision.at().plusMillis(1))
+                            .decisions())
+                    .isEmpty();
+        }
         assertThat(search("P299").decisions()).hasSize(1);
     }
 
@@ -152,7 +177,9 @@ class DecisionLogTest {
         settle();
         assertThat(getDroppedCount()).isEqualTo(3);
         assertThat(search("P").decisions()).hasSize(1);
-        assertThat(search("P").warnings()).singleElement().asString().contains("lost up to 3 records");
+        assertThat(listGapReasons("P")).singleElement().asString().contains("lost up to 3 records");
+        assertThat(search("P").gaps().getFirst().from())
+                .isEqualTo(Instant.ofEpochMilli(VirtualScheduler.START_EPOCH_MILLIS));
     }
 
     @Test
@@ -180,7 +207,7 @@ class DecisionLogTest {
         log.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 1));
         settle();
         assertThat(search("P").decisions()).hasSize(1);
-        assertThat(search("P").warnings()).singleElement().asString().contains("lost up to 2 records");
+        assertThat(listGapReasons("P")).singleElement().asString().contains("lost up to 2 records");
     }
 
     @Test
@@ -192,25 +219,25 @@ class DecisionLogTest {
         openLog(MAX_BYTES);
         settle();
         assertThat(search("P").decisions()).hasSize(1);
-        assertThat(search("P").warnings()).isEmpty();
+        assertThat(listGapReasons("P")).isEmpty();
 
         Files.writeString(LogFiles.list(directory).getLast(), "{\"parcel\":\"P\",\"sh", StandardOpenOption.APPEND);
         openLog(MAX_BYTES);
         settle();
-        assertThat(search("P").warnings()).hasSize(2).last().asString().contains("crashed");
+        assertThat(listGapReasons("P")).hasSize(2).last().asString().contains("crashed");
     }
 
     @Test
     void reportsEachDamagedByteAndNeverReturnsAnAlteredRecord() throws IOException {
         Path file = writeRun(3);
-        List<DecisionRecord> original = search("P1").decisions();
+        List<Decision> original = search("P1").decisions();
         byte[] content = Files.readAllBytes(file);
         for (int index = 0; index < content.length; index++) {
             byte[] damaged = content.clone();
             damaged[index] ^= 1;
             Files.write(file, damaged);
 
-            assertThat(search("P1").warnings()).as("index=%d", index).isNotEmpty();
+            assertThat(listGapReasons("P1")).as("index=%d", index).isNotEmpty();
             assertThat(search("P1").decisions()).isSubsetOf(original);
         }
     }
@@ -222,24 +249,28 @@ class DecisionLogTest {
         Arrays.fill(content, 0, 4_096, (byte) 0);
         Files.write(file, content);
 
-        assertThat(search("P1").warnings()).first().asString().contains(file + ":1: the line is damaged");
+        assertThat(listGapReasons("P1")).first().asString().contains(file.getFileName() + ":1: the line is damaged");
         assertThat(search("P49").decisions()).hasSize(1);
     }
 
     @Test
     void reportsMissingLineAndTruncatedFileAndMissingFile() throws IOException {
         List<Path> files = List.of(writeRun(3), writeRun(3), writeRun(3), writeRun(3), writeRun(3));
-        assertThat(search("P1").warnings()).isEmpty();
+        assertThat(listGapReasons("P1")).isEmpty();
         Files.writeString(files.get(0), Files.readString(files.get(0)).replaceFirst(".*\"P1\".*\n", ""));
         Files.write(files.get(1), Files.readAllLines(files.get(1)).subList(0, 2));
         Files.delete(files.get(3));
 
-        assertThat(search("P1").warnings())
+        assertThat(listGapReasons("P1"))
                 .satisfiesExactly(
-                        warning -> assertThat(warning).contains(files.get(0) + ":4: the line is damaged, or"),
-                        warning -> assertThat(warning).contains(files.get(1) + ":1: the previous file has"),
-                        warning -> assertThat(warning).contains(files.get(2) + ":1: the previous file has"),
-                        warning -> assertThat(warning).contains(files.get(4) + ":1: the previous file is missing"));
+                        warning -> assertThat(warning)
+                                .contains(files.get(0).getFileName() + ":4: the line is damaged, or"),
+                        warning ->
+                                assertThat(warning).contains(files.get(1).getFileName() + ":1: the previous file has"),
+                        warning ->
+                                assertThat(warning).contains(files.get(2).getFileName() + ":1: the previous file has"),
+                        warning -> assertThat(warning)
+                                .contains(files.get(4).getFileName() + ":1: the previous file is missing"));
     }
 
     @Test
@@ -253,19 +284,91 @@ class DecisionLogTest {
         Path file = Files.writeString(Files.createDirectory(directory).resolve("decisions-0000000000.jsonl"), content);
         writeRun(2);
         assertThat(search("P1").decisions())
-                .extracting(DecisionRecord::matchingVersion)
+                .extracting(Decision::matchingVersion)
                 .containsExactlyInAnyOrder(1, RowMatcher.MATCHING_VERSION);
-        assertThat(search("P1").warnings()).isEmpty();
+        assertThat(listGapReasons("P1")).isEmpty();
 
         Files.writeString(file, content.replace("P1", "\0\0"));
-        assertThat(search("P1").warnings()).singleElement().asString().contains(":3: the line is damaged");
+        assertThat(listGapReasons("P1")).singleElement().asString().contains(":3: the line is damaged");
     }
 
     @Test
     void reportsDirectoryWithoutLogFiles() throws IOException {
         Files.createDirectory(directory);
 
-        assertThat(search("P").warnings()).containsExactly(directory + ": has no decision log file");
+        assertThat(listGapReasons("P")).containsExactly("there is no decision log file");
+    }
+
+    @Test
+    void boundsDamageByTheAdjacentIntactRecords() throws IOException {
+        DecisionLog log = openLog(MAX_BYTES);
+        for (String parcel : List.of("P0", "P1", "P2")) {
+            log.onQueryEnded(new Query(false, createScan(parcel), BLOCKED, 1));
+            settle();
+        }
+        Path file = LogFiles.list(directory).getFirst();
+        Files.writeString(file, Files.readString(file).replace("P1", "PX"));
+
+        assertThat(search("P1").gaps())
+                .extracting(DecisionHistory.Gap::from, DecisionHistory.Gap::to)
+                .containsExactly(tuple(
+                        search("P0").decisions().getFirst().at(),
+                        search("P2").decisions().getFirst().at()));
+    }
+
+    @Test
+    void scheduledSearchFindsQueuedRecordsAndReportsTheUnreadRest() {
+        DecisionLog log = openLog(MAX_BYTES);
+        log.onQueryEnded(new Query(false, createScan("other"), BLOCKED, 20_000));
+        log.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 1));
+        SearchScheduler searches = createSearchScheduler(log);
+
+        assertThat(searches.pollSearch(REQUEST).getGapsList())
+                .singleElement()
+                .matches(gap -> !gap.hasFrom() && !gap.hasTo());
+        // Without pauses, the 6 blocks would be read 160 ms after the first poll.
+        scheduler.runFor(Duration.ofMillis(250));
+        assertThat(searches.pollSearch(REQUEST).getGapsList())
+                .singleElement()
+                .matches(gap -> gap.hasFrom() && !gap.hasTo());
+        settle();
+        DecisionReport report = searches.pollSearch(REQUEST);
+        assertThat(report.getFinished()).isTrue();
+        assertThat(report.getEntriesList()).hasSize(1);
+        assertThat(report.getGapsList()).isEmpty();
+    }
+
+    @Test
+    void scheduledSearchEndsWithAGapAtItsSizeLimit() {
+        DecisionLog log = openLog(MAX_BYTES);
+        log.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 20_000));
+        SearchScheduler searches = createSearchScheduler(log);
+        searches.pollSearch(REQUEST);
+        settle();
+
+        DecisionReport report = searches.pollSearch(REQUEST);
+        assertThat(report.getFinished()).isTrue();
+        assertThat(report.getEntriesCount()).isBetween(1_000, 10_000);
+        assertThat(report.getGaps(0).getReason()).contains("size limit");
+    }
+
+    @Test
+    void boundsTheSearchesAndForgetsThoseThatAreNotPolled() {
+        SearchScheduler searches = createSearchScheduler(openLog(MAX_BYTES));
+        for (int id = 1; id <= SearchScheduler.MAX_SEARCH_COUNT; id++) {
+            searches.pollSearch(REQUEST.toBuilder().setSearchId(id).build());
+        }
+        assertThat(searches.pollSearch(REQUEST).getGaps(0).getReason()).contains("other searches");
+
+        scheduler.runFor(Duration.ofNanos(SearchScheduler.POLL_TIMEOUT_NANOS).plusSeconds(1));
+        searches.pollSearch(REQUEST);
+        settle();
+        assertThat(searches.pollSearch(REQUEST).getGapsList()).isEmpty();
+    }
+
+    private SearchScheduler createSearchScheduler(DecisionLog log) {
+        return new SearchScheduler(
+                context, new SimulatedBackgroundExecutor(node.getLoop(), () -> 10_000_000), log, /* cores= */ 1);
     }
 
     /** Logs the parcels P0, P1 and so on from a start to a clean stop, and returns their file. */
@@ -288,8 +391,12 @@ class DecisionLogTest {
         scheduler.runFor(Duration.ofSeconds(1));
     }
 
-    private DecisionSearch search(String parcel) throws IOException {
-        return DecisionSearch.findByParcel(List.of(directory), parcel);
+    private DecisionHistory search(String parcel) throws IOException {
+        return DecisionSearch.findByParcel(List.of(directory), parcel, null);
+    }
+
+    private List<String> listGapReasons(String parcel) throws IOException {
+        return search(parcel).gaps().stream().map(DecisionHistory.Gap::reason).toList();
     }
 
     private long getDroppedCount() {
@@ -337,9 +444,9 @@ class DecisionLogTest {
         }
 
         @Override
-        public Decision getDecision(int index) {
+        public EndedQuery.Decision getDecision(int index) {
             EncodedScan encoded = EncodedScan.of(scan);
-            return new Decision(encoded.key(), encoded.payload(), List.of(412), match);
+            return new EndedQuery.Decision(encoded.key(), encoded.payload(), List.of(412), match);
         }
 
         @Override

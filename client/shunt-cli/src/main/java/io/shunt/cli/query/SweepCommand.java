@@ -84,7 +84,7 @@ public final class SweepCommand implements Callable<Integer> {
         return 0;
     }
 
-    static Instant parseTime(String option, String text, Instant now) {
+    public static Instant parseTime(String option, String text, Instant now) {
         Instant time = text.matches("\\d{1,9}[smh]") ? now.minus(Duration.parse("PT" + text)) : Rfc3339.parseTime(text);
         if (time == null) {
             throw new IllegalArgumentException(

@@ -1,23 +1,28 @@
 package io.shunt.cli.rules;
 
+import io.shunt.api.Decision;
+import io.shunt.api.DecisionHistory;
+import io.shunt.api.Limits;
 import io.shunt.api.RuleMatcher.Match;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
+import io.shunt.cli.query.SweepCommand;
+import io.shunt.client.ShuntClient;
 import io.shunt.decisionlog.DecisionLog;
-import io.shunt.decisionlog.DecisionRecord;
 import io.shunt.decisionlog.DecisionSearch;
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ScanJson;
-import io.shunt.launcher.ClusterDirectory;
 import io.shunt.protocol.RowMatcher;
 import io.shunt.rules.RuleIndex;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -40,7 +45,8 @@ public final class DecisionsCommand implements Callable<Integer> {
     @Option(
             names = "--log",
             paramLabel = "DIRECTORY",
-            description = "A coordinator's data or log directory, or a copy. Repeatable. Default: those in --dir.")
+            description =
+                    "Reads a coordinator's data or log directory, or a copy, instead of asking the cluster. Repeatable.")
     private List<Path> logDirectories = new ArrayList<>();
 
     @Option(
@@ -49,43 +55,59 @@ public final class DecisionsCommand implements Callable<Integer> {
                     "Matches each logged scan and its scores against its rule version again, and fails on a difference.")
     private boolean reproduces;
 
+    @Option(
+            names = "--from",
+            paramLabel = "TIME",
+            description = "Omits earlier decisions: an RFC 3339 time, or an age such as 90s, 5m or 1h.")
+    private @Nullable String from;
+
     @Override
     public Integer call() throws IOException {
-        DecisionSearch search = DecisionSearch.findByParcel(findLogDirectories(), parcel);
+        DecisionHistory history = findHistory();
         PrintWriter errors = spec.commandLine().getErr();
-        search.warnings().forEach(warning -> errors.println("shunt: warning: " + TextTable.escapeText(warning)));
+        history.logs()
+                .forEach(log ->
+                        errors.println(TextTable.escapeText("Searched " + log.coordinator() + " from " + log.from())));
+        history.gaps().forEach(gap -> errors.println("shunt: warning: " + TextTable.escapeText(describeGap(gap))));
         errors.flush();
-        if (search.decisions().isEmpty()) {
-            throw new IllegalArgumentException(
-                    "the decision log has no record of parcel=" + TextTable.escapeText(parcel)
-                            + (search.warnings().isEmpty() ? "" : ", but the log is incomplete"));
+        if (history.decisions().isEmpty()) {
+            throw new IllegalArgumentException("the decision log has no record of parcel="
+                    + TextTable.escapeText(parcel) + (history.gaps().isEmpty() ? "" : ", but the log is incomplete"));
         }
-        search.decisions().forEach(this::printDecision);
+        history.decisions().forEach(this::printDecision);
         if (reproduces) {
-            reproduce(search.decisions());
+            reproduce(history.decisions());
         }
         return 0;
     }
 
-    private List<Path> findLogDirectories() throws IOException {
+    private DecisionHistory findHistory() throws IOException {
+        Instant fromTime = from == null ? null : SweepCommand.parseTime("--from", from, Instant.now());
         if (!logDirectories.isEmpty()) {
-            return logDirectories.stream()
-                    .map(path -> Files.isDirectory(path.resolve(DecisionLog.DIRECTORY_NAME))
-                            ? path.resolve(DecisionLog.DIRECTORY_NAME)
-                            : path)
-                    .toList();
+            return DecisionSearch.findByParcel(
+                    logDirectories.stream()
+                            .map(path -> Files.isDirectory(path.resolve(DecisionLog.DIRECTORY_NAME))
+                                    ? path.resolve(DecisionLog.DIRECTORY_NAME)
+                                    : path)
+                            .toList(),
+                    parcel,
+                    fromTime);
         }
-        if (connection.getDirectory() == null) {
-            throw new IllegalArgumentException("name the decision log with --dir or --log");
+        try (ShuntClient client = connection.createClient()) {
+            return client.findDecisions(parcel, fromTime, Limits.MAX_DEADLINE).join();
         }
-        ClusterDirectory cluster = ClusterDirectory.open(connection.getDirectory());
-        return cluster.getNodeIds().stream()
-                .map(nodeId -> cluster.getDataDirectory(nodeId).resolve(DecisionLog.DIRECTORY_NAME))
-                .filter(Files::isDirectory)
-                .toList();
     }
 
-    private void printDecision(DecisionRecord decision) {
+    private static String describeGap(DecisionHistory.Gap gap) {
+        return "%s was not searched%s%s: %s"
+                .formatted(
+                        gap.coordinator(),
+                        gap.from() == null ? "" : " from " + gap.from(),
+                        gap.to() == null ? "" : " up to " + gap.to(),
+                        gap.reason());
+    }
+
+    private void printDecision(Decision decision) {
         printLine("%s %s query_id=%s rule_version=%d: %s"
                 .formatted(
                         decision.at(),
@@ -98,11 +120,11 @@ public final class DecisionsCommand implements Callable<Integer> {
                 + JsonOutput.format(json -> ScanJson.write(json, decision.scan())));
     }
 
-    private void reproduce(List<DecisionRecord> decisions) throws IOException {
+    private void reproduce(List<Decision> decisions) throws IOException {
         try (Catalog catalog = new Catalog(connection)) {
             RuleIndex index = null;
             long indexedVersion = 0;
-            for (DecisionRecord decision : decisions) {
+            for (Decision decision : decisions) {
                 if (index == null || decision.ruleVersion() != indexedVersion) {
                     indexedVersion = decision.ruleVersion();
                     index = RuleIndex.build(
@@ -127,7 +149,7 @@ public final class DecisionsCommand implements Callable<Integer> {
         printLine("Reproduced %d of %<d verdicts".formatted(decisions.size()));
     }
 
-    private static String describeMatchingChange(DecisionRecord decision) {
+    private static String describeMatchingChange(Decision decision) {
         return decision.matchingVersion() == RowMatcher.MATCHING_VERSION
                 ? ""
                 : " with this release's matching=%d, but a release with matching=%d logged the verdict; reproduce it with that release's `shunt rules test --draft`"

@@ -206,8 +206,6 @@ class RulesCommandIT {
                 "r100", Action.INSPECT, "", Conditions.builder().origin("NA").build());
         TestCluster.publishRules(CLUSTER.getClient(), List.of(replacement));
 
-        TestCluster.waitUntilAsserted(() -> assertSucceeds(CLUSTER.run("decisions", "LOG-1")));
-
         assertThat(assertSucceeds(CLUSTER.run("decisions", "LOG-1", "--reproduce")))
                 .contains("rule_version=" + baseVersion + ": block (r100)", "Reproduced");
         String dataDirectory =

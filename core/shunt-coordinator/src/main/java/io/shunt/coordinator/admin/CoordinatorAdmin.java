@@ -9,6 +9,7 @@ import io.shunt.coordinator.admin.ReportCollector.Reply;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Component;
+import io.shunt.protocol.DecisionCodec;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.OutcomeRecorder;
@@ -20,6 +21,7 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeReport;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
@@ -49,10 +51,12 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
     private final QueryRecorder recorder;
     private final StatusReporter reporter;
     private final ReportCollector collector;
+    private final DecisionCollector decisionCollector;
     private final FleetStatusBuilder statusBuilder = new FleetStatusBuilder();
     private final Map<AdminRequest, CompletableFuture<AdminResponse>> responseByRequest = new HashMap<>();
     private Topology topology = new Topology(ClusterState.getDefaultInstance());
     private int waitingRequestCount;
+    private DecisionSource decisionSource;
 
     /** Reports the node as ready whenever {@code unreadyReason}, which runs on the event loop, returns null. */
     public CoordinatorAdmin(
@@ -60,8 +64,24 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
         this.context = context;
         this.background = background;
         this.recorder = new QueryRecorder(context, background);
-        this.reporter = new StatusReporter(context, unreadyReason, recorder::extendReport);
+        this.reporter = new StatusReporter(context, unreadyReason, this::extendReport);
         this.collector = new ReportCollector(context, reporter::buildReport);
+        this.decisionCollector = new DecisionCollector(context.loop(), collector);
+        this.decisionSource = _ -> DecisionCodec.createEmptyReport(context.nodeId(), "the decision log is turned off")
+                .setFinished(true)
+                .build();
+    }
+
+    public void setDecisionSource(DecisionSource decisionSource) {
+        this.decisionSource = decisionSource;
+    }
+
+    private void extendReport(AdminRequest request, NodeReport.Builder report) {
+        if (request.hasDecisions()) {
+            report.setDecisions(decisionSource.pollSearch(request.getDecisions()));
+        } else {
+            recorder.extendReport(request, report);
+        }
     }
 
     public OutcomeRecorder getHttpOutcomes() {
@@ -109,6 +129,10 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
         try {
             checkAdmission(request, grant);
             members = selectMembers(request);
+            if (request.hasDecisions()) {
+                decisionCollector.collectDecisions(request, members, timeoutNanos, onResponse);
+                return;
+            }
         } catch (ShuntException e) {
             onFailure.accept(Failures.fromException(e));
             return;
@@ -141,8 +165,7 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
     }
 
     private void checkAdmission(AdminRequest request, TokenGrant grant) {
-
-        if (!request.hasMetrics()
+        if ((request.hasStatus() || request.hasTraces())
                 && Collections.disjoint(grant.getRolesList(), List.of(TokenRole.OPERATOR, TokenRole.MONITOR))) {
             throw new ShuntException(
                     ErrorCode.PERMISSION_DENIED,
@@ -158,7 +181,7 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
         List<Member> members = topology.getState().getMembersList();
         return switch (request.getKindCase()) {
             case STATUS -> members;
-            case TRACES -> topology.getMembers(NodeRole.COORDINATOR);
+            case TRACES, DECISIONS -> topology.getMembers(NodeRole.COORDINATOR);
             case METRICS ->
                 members.stream()
                         .filter(member -> request.getMetrics().getAllNodes()

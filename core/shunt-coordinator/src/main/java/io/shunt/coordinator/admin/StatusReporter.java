@@ -77,7 +77,7 @@ public final class StatusReporter implements Component {
                 .setUnreadyReason(Objects.requireNonNullElse(unreadyReason.get(), ""))
                 .setTopologyEpoch(topologyEpoch)
                 .setUptimeMillis(NANOSECONDS.toMillis(context.loop().nanoTime() - startNanos));
-        if (!request.hasTraces()) {
+        if (request.hasStatus() || request.hasMetrics()) {
             context.metrics().takeSnapshot().forEach((name, value) -> {
                 if (request.hasMetrics() || FleetStatusBuilder.isStatusMetric(name)) {
                     report.addMetrics(Metric.newBuilder().setName(name).setValue(value));

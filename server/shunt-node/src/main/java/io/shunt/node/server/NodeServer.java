@@ -66,6 +66,7 @@ final class NodeServer implements AutoCloseable {
                             loop, metrics, coordinator, getTokenLease()::isTokenKnown, assembly::getUnreadyReason)));
             backend.ifPresent(present -> present.setOutcomeRecorder(
                     assembly.findComponent(CoordinatorAdmin.class).orElseThrow().getHttpOutcomes()));
+            assembly.findComponent(CoordinatorAdmin.class).ifPresent(admin -> resources.serveDecisions(context, admin));
             network.addComponent(assembly);
             assembly.start();
             return backend;

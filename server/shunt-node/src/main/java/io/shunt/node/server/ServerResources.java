@@ -3,7 +3,9 @@ package io.shunt.node.server;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.WitnessFile;
 import io.shunt.catalog.WitnessStore;
+import io.shunt.coordinator.admin.CoordinatorAdmin;
 import io.shunt.decisionlog.DecisionLog;
+import io.shunt.decisionlog.SearchScheduler;
 import io.shunt.node.FileScorerArchive;
 import io.shunt.node.ScorerArchive;
 import io.shunt.node.config.ClusterConfig;
@@ -90,6 +92,18 @@ final class ServerResources extends ThreadResources {
                 (long) config.decisionLogMib() << 20);
         observers.add(decisionLog);
         return observers;
+    }
+
+    /** Lets {@code admin} search the decision log, if there is one. */
+    void serveDecisions(NodeContext context, CoordinatorAdmin admin) {
+        if (decisionLog != null) {
+            Double cores = config.getMember(context.nodeId()).cores();
+            admin.setDecisionSource(new SearchScheduler(
+                    context,
+                    createExecutor("decision-search"),
+                    decisionLog,
+                    cores == null ? getProcessorCount() : cores));
+        }
     }
 
     /** Completes a coordinator's decision log after its last query. Only the event loop calls it. */

@@ -1,5 +1,6 @@
 package io.shunt.decisionlog;
 
+import io.shunt.api.Decision;
 import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
@@ -13,26 +14,11 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One logged verdict, with everything that determined it.
- *
- * @param type {@code screen} or {@code sweep}
- * @param matchingVersion the {@link io.shunt.protocol.RowMatcher#MATCHING_VERSION} of the release that decided
- * @param scores in the order of the cluster's scorers
- * @param scorerDigest null in a log of format 1
- */
-public record DecisionRecord(
-        String type,
-        Instant at,
-        String queryId,
-        long ruleVersion,
-        int matchingVersion,
-        Match match,
-        Map<String, Integer> scores,
-        @Nullable String scorerDigest,
-        Scan scan) {
+/** Parses the decision records of {@link RecordEncoder}. */
+final class RecordDecoder {
+    private RecordDecoder() {}
 
-    static DecisionRecord read(JsonInput input, int matchingVersion) {
+    static Decision readDecision(JsonInput input, String coordinator, int matchingVersion) {
         input.beginObject();
         String type = moveToField(input, "type").readRequiredString();
         Instant at = input.requireField("at", moveToField(input, "at").readTime());
@@ -61,7 +47,8 @@ public record DecisionRecord(
         if (input.nextField() != null) {
             throw input.createUnknownFieldError();
         }
-        return new DecisionRecord(
+        return new Decision(
+                coordinator,
                 type,
                 at,
                 queryId,

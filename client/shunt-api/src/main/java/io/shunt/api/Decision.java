@@ -1,0 +1,27 @@
+package io.shunt.api;
+
+import java.time.Instant;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One logged verdict, with everything that determined it.
+ *
+ * @param coordinator the coordinator whose log holds it
+ * @param type {@code screen} or {@code sweep}
+ * @param at when the query ended, on that coordinator's clock
+ * @param matchingVersion the version of text and code matching in the release that decided
+ * @param scores in the order of the cluster's scorers
+ * @param scorerDigest null in a log of format 1
+ */
+public record Decision(
+        String coordinator,
+        String type,
+        Instant at,
+        String queryId,
+        long ruleVersion,
+        int matchingVersion,
+        RuleMatcher.Match match,
+        Map<String, Integer> scores,
+        @Nullable String scorerDigest,
+        Scan scan) {}

@@ -1,0 +1,113 @@
+package io.shunt.coordinator.admin;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.DecisionCodec;
+import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.wire.AdminRequest;
+import io.shunt.protocol.wire.AdminResponse;
+import io.shunt.protocol.wire.DecisionReport;
+import io.shunt.protocol.wire.DecisionReports;
+import io.shunt.protocol.wire.Member;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Polls every coordinator's search for a parcel until all have finished or the deadline nears. The last report of each
+ * names what it has not searched. Only the event loop calls it.
+ */
+final class DecisionCollector {
+    private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
+    private static final int MAX_MISSED_POLL_COUNT = 3;
+    private static final int MAX_LOOKUP_COUNT = 32;
+
+    private final EventLoop loop;
+    private final ReportCollector collector;
+    private final Set<Lookup> lookups = new HashSet<>();
+
+    DecisionCollector(EventLoop loop, ReportCollector collector) {
+        this.loop = loop;
+        this.collector = collector;
+    }
+
+    /** Calls {@code onResponse} once within {@code timeoutNanos}, or throws {@link ShuntException}. */
+    void collectDecisions(
+            AdminRequest request, List<Member> coordinators, long timeoutNanos, Consumer<AdminResponse> onResponse) {
+        int parcelLength = request.getDecisions().getParcel().length();
+        if (parcelLength == 0 || parcelLength > Limits.MAX_SCAN_FIELD_LENGTH) {
+            throw ShuntException.invalidArgument(
+                    "parcel has length=%d, expected 1 to %d".formatted(parcelLength, Limits.MAX_SCAN_FIELD_LENGTH));
+        }
+        if (lookups.size() == MAX_LOOKUP_COUNT) {
+            throw new ShuntException(ErrorCode.OVERLOADED, lookups.size() + " decision searches are running");
+        }
+        Lookup lookup = new Lookup(request, coordinators, onResponse);
+        lookups.add(lookup);
+        lookup.deadlineTimer =
+                loop.schedule(timeoutNanos - Math.min(timeoutNanos / 4, SECONDS.toNanos(1)), lookup::finish);
+        lookup.pollCoordinators();
+    }
+
+    private final class Lookup {
+        private final AdminRequest request;
+        private final Consumer<AdminResponse> onResponse;
+        private final Map<String, DecisionReport> reportByNode = new LinkedHashMap<>();
+        /** The coordinators that are still polled, with their consecutive missed polls. */
+        private final Map<String, Integer> missCountByNode = new LinkedHashMap<>();
+
+        private Cancellable deadlineTimer = () -> {};
+
+        Lookup(AdminRequest request, List<Member> coordinators, Consumer<AdminResponse> onResponse) {
+            this.request = request;
+            this.onResponse = onResponse;
+            for (Member member : coordinators) {
+                reportByNode.put(
+                        member.getId(),
+                        DecisionCodec.createEmptyReport(member.getId(), "the coordinator did not answer")
+                                .build());
+                missCountByNode.put(member.getId(), 0);
+            }
+        }
+
+        void pollCoordinators() {
+            if (lookups.contains(this)) {
+                collector.collectReports(request, List.copyOf(missCountByNode.keySet()), this::onReplies);
+            }
+        }
+
+        private void onReplies(Map<String, ReportCollector.Reply> replyByNode) {
+            missCountByNode.replaceAll((nodeId, missCount) -> replyByNode.containsKey(nodeId) ? 0 : missCount + 1);
+            missCountByNode.values().removeIf(missCount -> missCount == MAX_MISSED_POLL_COUNT);
+            replyByNode.forEach((nodeId, reply) -> {
+                DecisionReport report = reply.report().getDecisions();
+                reportByNode.put(nodeId, report);
+                if (report.getFinished()) {
+                    missCountByNode.remove(nodeId);
+                }
+            });
+            if (missCountByNode.isEmpty()) {
+                finish();
+            } else {
+                loop.schedule(POLL_INTERVAL_NANOS, this::pollCoordinators);
+            }
+        }
+
+        void finish() {
+            deadlineTimer.cancel();
+            if (lookups.remove(this)) {
+                onResponse.accept(AdminResponse.newBuilder()
+                        .setDecisions(DecisionReports.newBuilder().addAllReports(reportByNode.values()))
+                        .build());
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.shunt.decisionlog;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.coordinator.admin.DecisionSource;
+import io.shunt.protocol.BackgroundExecutor;
+import io.shunt.protocol.DecisionCodec;
+import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.wire.DecisionReport;
+import io.shunt.protocol.wire.DecisionsRequest;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+
+/**
+ * Runs the searches of a coordinator's log in the background, a block of each in turn. It pauses between blocks, so
+ * that all searches together use at most a quarter of the coordinator's CPU. Only the event loop calls it.
+ */
+public final class SearchScheduler implements DecisionSource {
+    static final int MAX_SEARCH_COUNT = 128;
+    static final long POLL_TIMEOUT_NANOS = SECONDS.toNanos(4);
+    private static final double CPU_SHARE = 0.25;
+
+    /** A longer step has waited for the disk or through a stall, which used no CPU time. */
+    private static final long MAX_STEP_NANOS = MILLISECONDS.toNanos(20);
+
+    private static final class Job {
+        DecisionReport report;
+        long polledAtNanos;
+
+        Job(DecisionReport report) {
+            this.report = report;
+        }
+    }
+
+    private record Step(Job job, DecisionSearch search) {}
+
+    private final String nodeId;
+    private final EventLoop loop;
+    private final BackgroundExecutor executor;
+    private final DecisionLog log;
+    private final double pauseRatio;
+    private final Map<DecisionsRequest, Job> jobByRequest = new HashMap<>();
+    private final Queue<Step> steps = new ArrayDeque<>();
+    private boolean isRunning;
+
+    public SearchScheduler(NodeContext context, BackgroundExecutor executor, DecisionLog log, double cores) {
+        this.nodeId = context.nodeId();
+        this.loop = context.loop();
+        this.executor = executor;
+        this.log = log;
+        this.pauseRatio = Math.max(0, 1 / (CPU_SHARE * cores) - 1);
+    }
+
+    @Override
+    public DecisionReport pollSearch(DecisionsRequest request) {
+        removeAbandonedJobs();
+        if (jobByRequest.size() == MAX_SEARCH_COUNT && !jobByRequest.containsKey(request)) {
+            return DecisionCodec.createEmptyReport(
+                            nodeId, "the coordinator has " + MAX_SEARCH_COUNT + " other searches")
+                    .build();
+        }
+        Job job = jobByRequest.computeIfAbsent(request, this::startJob);
+        job.polledAtNanos = loop.nanoTime();
+        return job.report;
+    }
+
+    private void removeAbandonedJobs() {
+        jobByRequest.values().removeIf(job -> loop.nanoTime() - job.polledAtNanos > POLL_TIMEOUT_NANOS);
+    }
+
+    private Job startJob(DecisionsRequest request) {
+        Job job = new Job(DecisionCodec.createEmptyReport(nodeId, "the search did not start in time")
+                .build());
+        log.openSearch(
+                request,
+                search -> {
+                    steps.add(new Step(job, search));
+                    if (!isRunning) {
+                        runNextStep();
+                    }
+                },
+                failure -> failJob(job, failure));
+        return job;
+    }
+
+    private void runNextStep() {
+        removeAbandonedJobs();
+        steps.removeIf(step -> step.job().report.getFinished() || !jobByRequest.containsValue(step.job()));
+        isRunning = !steps.isEmpty();
+        if (!isRunning) {
+            return;
+        }
+        Step step = steps.remove();
+        long startNanos = loop.nanoTime();
+        executor.submit(
+                step.search()::searchBlock,
+                report -> {
+                    step.job().report = report;
+                    steps.add(step);
+                    long stepNanos = Math.min(loop.nanoTime() - startNanos, MAX_STEP_NANOS);
+                    loop.schedule((long) (stepNanos * pauseRatio), this::runNextStep);
+                },
+                failure -> {
+                    failJob(step.job(), failure);
+                    runNextStep();
+                });
+    }
+
+    private void failJob(Job job, Exception failure) {
+        job.report = DecisionCodec.createEmptyReport(nodeId, "the search failed: " + failure)
+                .setFinished(true)
+                .build();
+    }
+}
