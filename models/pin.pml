@@ -1,5 +1,5 @@
 /*
- * The version pin (QuorumPinner and CatalogReplica), and the handover (VersionHandover and Sweep).
+ * The version pin (QuorumPinner and CatalogReplica).
  *
  * The log is abstract: `committed` rises, and each replica applies it at its own pace. One replica may freeze for good,
  * after which nothing more is committed or applied, as during an election that has not finished.
@@ -11,28 +11,10 @@
  * round too, which starts from the version that the leader reported.
  * Liveness: every round ends, which spin checks as the absence of invalid end states.
  *
- * With HANDOVER, a replica that has applied a version may go on reporting the previous one for any time, and names the
- * new one as its successor. The end of its handover appears as a write-back. A sweep may use the successor, and returns
- * it after a later round has reached it. No clock is modelled, so any round may be the first after the successor's due
- * time; that round must reach the sweep's version.
- *
- * With CONSENT as well, replica 0 leads, and ends its handover early when the coordinator has answered its notice
- * (CatalogClient). Notices and consents take any time or are lost, and the other coordinators may have consented at any
- * time. P3 and P4 do not depend on the consent. Its own property is that an early end forces no rerun: from then on, the
- * coordinator runs no sweep on an earlier version, unless that handover had already ended elsewhere. A sweep whose
- * deadline is too near to use the successor, and a coordinator that the leader is not connected to, are not modelled.
- *
  * Variants that must fail:
  *   NO_WRITE_BACK     returns the maximum of the first majority at once
  *   WAIT_FOR_APPLY    waits until a majority has applied that maximum, without writing it back
  *   NO_START_BARRIER  a restarted replica answers before it has applied what was committed before its start
- *   EARLY_RESULT      with HANDOVER: a sweep returns the successor without waiting for a pin that reaches it
- *   RESTART_HANDOVER  with HANDOVER: a restarted replica has a handover for the versions that it catches up on
- *   NO_RAISE          with HANDOVER: a round after the due time does not write the successor back, so the sweep never ends
- *   NO_CONSENT        with CONSENT: the leader ends the handover without this coordinator's consent
- *   STALE_CONSENT     with CONSENT: the consent to one successor ends the handover to a later one
- *   EARLY_CONSENT     with CONSENT: the coordinator consents while a sweep on an earlier version runs
- *   NO_SUCCESSOR      with CONSENT: the coordinator consents without learning the successor from the notice
  */
 #ifndef N
 #define N 3
@@ -60,64 +42,10 @@ byte barrier[N]; /* what the entry proposed after the replica's start follows */
 byte frozen = N;
 byte returned;   /* the highest version that any round has returned */
 
-#ifdef CONSENT
-#define LEADER 0
-#define NO_SWEEP 255
-byte running_version = NO_SWEEP; /* that of one running sweep, which stands for any */
-byte noticed_version;            /* the successor in the coordinator's newest notice */
-byte consent_mask;               /* one bit for each version whose consent was sent */
-byte early_version;              /* the newest version whose handover the leader ended early */
-byte ended_version;              /* the newest version whose handover had ended elsewhere before its notice arrived */
-#define FORCES_NO_RERUN (running_version >= early_version || running_version < ended_version)
-
-#ifdef NO_CONSENT
-#define HAS_CONSENT true
-#elif defined(STALE_CONSENT)
-#define HAS_CONSENT (consent_mask != 0)
-#else
-#define HAS_CONSENT (consent_mask & (1 << applied[LEADER]))
-#endif
-
-#ifdef EARLY_CONSENT
-#define MAY_CONSENT(v) true
-#else
-#define MAY_CONSENT(v) (running_version >= v)
-#endif
-
-#ifdef NO_SUCCESSOR
-#define LEARN_SUCCESSOR(v) skip
-#else
-#define LEARN_SUCCESSOR(v) successor = (v > highest -> MAX(successor, v) : successor)
-#endif
-
-/* A notice is a pin reply that answers no round. */
-#define ANSWER_NOTICE(v) \
-    :: d_step { \
-        noticed_version < v && applied[LEADER] >= MAX(v, barrier[LEADER]) -> \
-        noticed_version = v; \
-        reported[LEADER] = MAX(reported[LEADER], MIN(known[LEADER], v - 1)); \
-        highest = MAX(highest, reported[LEADER]); \
-        ended_version = (highest >= v -> v : ended_version); \
-        LEARN_SUCCESSOR(v) \
-    } \
-    :: d_step { \
-        noticed_version >= v && !(consent_mask & (1 << v)) && MAY_CONSENT(v) -> \
-        consent_mask = consent_mask | (1 << v) \
-    }
-#endif
-
 #ifdef NO_START_BARRIER
 #define ANSWERS(r) (r != frozen)
 #else
 #define ANSWERS(r) (r != frozen && applied[r] >= barrier[r])
-#endif
-
-#ifndef HANDOVER
-#define DELAYS(r) false
-#elif defined(RESTART_HANDOVER)
-#define DELAYS(r) true
-#else
-#define DELAYS(r) (applied[r] > barrier[r])
 #endif
 
 active proctype Log() {
@@ -130,15 +58,9 @@ end:
         if
         :: applied[r] < committed ->
             applied[r]++;
-            if :: DELAYS(r) :: known[r] = MAX(known[r], applied[r]) fi
+            known[r] = MAX(known[r], applied[r])
 #if !defined(WAIT_FOR_APPLY) && !defined(NO_WRITE_BACK)
         :: ANSWERS(r) && known[r] < committed -> known[r]++
-#endif
-#ifdef CONSENT
-        :: r == LEADER && known[r] < applied[r] && HAS_CONSENT ->
-            known[r] = applied[r];
-            early_version = MAX(early_version, applied[r]);
-            assert(FORCES_NO_RERUN)
 #endif
         :: restart_count < RESTARTS ->
             restart_count++;
@@ -164,7 +86,6 @@ stopped:
         WRITE_BACK(r); \
         reported[r] = MAX(reported[r], known[r]); \
         highest = MAX(highest, known[r]); \
-        successor = (applied[r] > highest -> MAX(successor, applied[r]) : successor); \
         answer_count = answer_count + !has_target; \
         answered[r] = !has_target \
     }
@@ -191,26 +112,11 @@ stopped:
 #define IS_STABLE (COVERING_COUNT >= MAJORITY)
 #endif
 
-#ifdef NO_RAISE
-#define RAISE skip
-#else
-#define RAISE highest = MAX(highest, successor)
-#endif
-
-#ifdef EARLY_RESULT
-#define MAY_RESPOND true
-#else
-#define MAY_RESPOND (target >= sweep_version)
-#endif
-
 active proctype Coordinator() {
     byte reported[N]; /* kept from round to round */
     bool answered[N];
     bool has_target;
     byte highest, target, required, answer_count, round_count, i;
-    byte successor;
-    byte sweep_version; /* the successor that a waiting sweep uses, or 0 */
-    bool is_due;
     do
     :: round_count == ROUNDS -> break
     :: else ->
@@ -219,26 +125,15 @@ active proctype Coordinator() {
             required = returned;
             if
             :: for (i : 0 .. N - 1) { reported[i] = 0 }
-                i = 0; highest = 0; successor = 0; sweep_version = 0;
-#ifdef CONSENT
-                running_version = NO_SWEEP; noticed_version = 0; consent_mask = 0; early_version = 0; ended_version = 0
-#endif
+                i = 0; highest = 0
             :: skip
             fi;
-            if :: highest = committed :: skip fi;
-            if
-            :: successor > 0 -> is_due = true; RAISE; successor = 0
-            :: skip
-            fi
+            if :: highest = committed :: skip fi
         }
         do
         ASK(0) ASK(1) ASK(2)
 #if N == 5
         ASK(3) ASK(4)
-#endif
-#ifdef CONSENT
-        ANSWER_NOTICE(1) ANSWER_NOTICE(2)
-        :: d_step { running_version != NO_SWEEP -> running_version = NO_SWEEP }
 #endif
         :: d_step {
             !has_target && answer_count >= MAJORITY ->
@@ -250,18 +145,7 @@ active proctype Coordinator() {
             has_target && IS_STABLE ->
             assert(target >= required && target <= committed);
             returned = MAX(returned, target);
-            assert(!is_due || target >= sweep_version);
-            if :: sweep_version == 0 && successor > target -> sweep_version = successor :: skip fi;
-            assert(sweep_version <= committed);
-#ifdef CONSENT
-            if :: running_version = MAX(target, successor) :: skip fi;
-            assert(FORCES_NO_RERUN);
-#endif
-            if
-            :: MAY_RESPOND -> returned = MAX(returned, sweep_version); sweep_version = 0
-            :: else
-            fi;
-            has_target = false; is_due = false; target = 0; required = 0;
+            has_target = false; target = 0; required = 0;
             break
         }
         od

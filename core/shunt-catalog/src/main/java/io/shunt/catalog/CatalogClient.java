@@ -20,13 +20,11 @@ import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.Envelope;
-import io.shunt.protocol.wire.PinReply;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +41,6 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     /** The limit of a request without its rules, which travel as a blob. */
     private static final int MAX_HEADER_BYTES = 64 << 10;
 
-    private static final long SWEEP_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
-
     private final NodeContext context;
     private final Consumer<Topology> onNewTopology;
     private final BlobTransfers blobs;
@@ -53,7 +49,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     private @Nullable QuorumPinner pinner;
     private @Nullable RelayedPinner relayedPinner;
     private @Nullable RequestForwarder forwarder;
-    private LongPredicate hasSweepBefore = _ -> true;
+
     private boolean isRefreshing;
     private boolean reachesCatalog;
     private Cancellable refreshTimeout = () -> {};
@@ -92,17 +88,12 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     }
 
     @Override
-    public Cancellable requestPin(long handoverNanos, Consumer<Pin> onPinned) {
-        requireNonNull(pinner).setHandoverNanos(handoverNanos);
+    public Cancellable requestPin(Consumer<Pin> onPinned) {
+
         return startRound(pin -> {
             hasPinnedSinceRefresh = true;
             onPinned.accept(pin);
         });
-    }
-
-    @Override
-    public void setSweepMonitor(LongPredicate monitor) {
-        hasSweepBefore = monitor;
     }
 
     @Override
@@ -139,7 +130,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         switch (message.getKindCase()) {
             case PIN_REQUEST -> relay.onRequest(sender, message.getPinRequest());
             case PIN_REPLY -> requireNonNull(relayedPinner).onReply(sender, message.getPinReply());
-            case HANDOVER_NOTICE -> onHandoverNotice(sender, message.getHandoverNotice());
+
             case FORWARDED_REPLY -> requireNonNull(forwarder).onReply(sender, message.getForwardedReply());
             default -> blobs.onMessage(sender, message);
         }
@@ -161,28 +152,9 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
                 : "waiting for a majority of catalog replicas";
     }
 
-    /** The pinner learns the successor first, so that no later sweep needs the handover. */
-    private void onHandoverNotice(Peer leader, PinReply notice) {
-        requireNonNull(pinner).onReply(leader, notice);
-        requireNonNull(forwarder).onLeader(leader.getId());
-        consentAfterSweeps(
-                leader, notice.getSuccessor().getVersion(), context.loop().nanoTime() + notice.getHandoverNanos());
-    }
-
-    private void consentAfterSweeps(Peer leader, long successorVersion, long handoverEndNanos) {
-        if (!hasSweepBefore.test(successorVersion)) {
-            CatalogMessages.send(leader, CatalogMessage.newBuilder().setHandoverConsent(successorVersion));
-        } else if (context.loop().nanoTime() < handoverEndNanos) {
-            context.loop()
-                    .schedule(
-                            SWEEP_POLL_INTERVAL_NANOS,
-                            () -> consentAfterSweeps(leader, successorVersion, handoverEndNanos));
-        }
-    }
-
     private void refresh() {
         if (!isRefreshing && !hasPinnedSinceRefresh) {
-            requireNonNull(pinner).setHandoverNanos(0);
+
             isRefreshing = true;
             EventLoop loop = context.loop();
             refreshTimeout = loop.schedule(

@@ -16,7 +16,6 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.PinReply;
 import io.shunt.protocol.wire.PinRequest;
-import io.shunt.protocol.wire.VersionId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,11 +45,8 @@ public final class CatalogReplica implements Component {
     private final Map<String, Peer> subscriberById = new LinkedHashMap<>();
     private final LongAdder pinCounter;
 
-    /** The maximum of the applied state, apart from a version in handover, and of what coordinators wrote back. */
+    /** The maximum of the applied state and of what coordinators wrote back. */
     private Pin known = Positions.EMPTY;
-
-    /** The version of the applied state, without a topology. */
-    private CatalogPosition applied = CatalogPosition.getDefaultInstance();
 
     private int addressHash;
     private boolean isCurrent;
@@ -71,9 +67,8 @@ public final class CatalogReplica implements Component {
                 background,
                 new RuleTable(),
                 new BlobTransfers(context.loop()),
-                new VersionHandover(context.loop(), this::update),
                 new CatalogRecovery(context, log, stateMachine, this::update));
-        requestServer = new RequestServer(replica, () -> known.ruleVersion());
+        requestServer = new RequestServer(replica);
         versionServer = new VersionServer(replica);
         activator = new Activator(replica);
         slowLeaderDetector = new SlowLeaderDetector(replica, requestServer::hasLargeRequest);
@@ -119,7 +114,7 @@ public final class CatalogReplica implements Component {
         CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
         switch (message.getKindCase()) {
             case PIN_REQUEST -> answerPin(sender, message.getPinRequest());
-            case HANDOVER_CONSENT -> replica.handover().onConsent(sender, message.getHandoverConsent());
+
             case FORWARDED_REQUEST -> requestServer.onRequest(sender, message.getForwardedRequest());
             case FETCH_VERSION -> versionServer.onFetch(sender, message.getFetchVersion());
             case READINESS -> activator.onReadiness(sender.getId(), message.getReadiness());
@@ -149,7 +144,7 @@ public final class CatalogReplica implements Component {
     @Override
     public void onDisconnect(Peer peer) {
         subscriberById.remove(peer.getId(), peer);
-        replica.handover().onDisconnect(peer);
+
         subscription.onDisconnect(peer);
         log.onDisconnect(peer);
     }
@@ -178,30 +173,11 @@ public final class CatalogReplica implements Component {
         pinCounter.increment();
         CatalogPosition position = request.getPosition();
         learn(position);
-        replica.handover().recordRequest(coordinator, request.getHandoverNanos());
-        learnAppliedVersion();
-        PinReply.Builder reply = createPinReply(
-                        Positions.encode(known, position.getActiveVersion(), position.getEpoch()))
+        PinReply.Builder reply = PinReply.newBuilder()
+                .setAddressHash(addressHash)
+                .setPosition(Positions.encode(known, position.getActiveVersion(), position.getEpoch()))
                 .setSequence(request.getSequence());
         CatalogMessages.send(coordinator, CatalogMessage.newBuilder().setPinReply(reply));
-    }
-
-    private PinReply.Builder createPinReply(CatalogPosition position) {
-        PinReply.Builder reply = PinReply.newBuilder().setPosition(position).setAddressHash(addressHash);
-        if (applied.getActiveVersion() > known.ruleVersion()) {
-            reply.setSuccessor(VersionId.newBuilder()
-                            .setVersion(applied.getActiveVersion())
-                            .setContentHash(applied.getContentHash()))
-                    .setHandoverNanos(replica.handover().getRemainingNanos());
-        }
-        return reply;
-    }
-
-    /** The notice omits the topology, and therefore the epoch, which is valid only together with it. */
-    private PinReply createHandoverNotice() {
-        CatalogPosition position = Positions.encode(
-                known, /* receiverVersion= */ 0, known.topology().getEpoch());
-        return createPinReply(position.toBuilder().clearEpoch().build()).build();
     }
 
     private void learn(CatalogPosition position) {
@@ -209,36 +185,6 @@ public final class CatalogReplica implements Component {
         known = Positions.merge(known, position);
         if (known.topology().getEpoch() > previousEpoch) {
             onNewTopology.accept(known.topology());
-        }
-    }
-
-    private void learnAppliedVersion() {
-        if (!replica.handover().isRunning()) {
-            learn(applied);
-        }
-    }
-
-    /** A replica that is catching up may have reported the version before it restarted, so it has no handover. */
-    private void learnAppliedState(CatalogState state, boolean wasCurrent) {
-        learnAppliedVersion();
-        boolean isNewVersion = state.activeVersion() > applied.getActiveVersion();
-        if (!wasCurrent) {
-            replica.handover().cancel();
-        } else if (isNewVersion) {
-            // A follower learns of an early end only by a write-back. Its timer would cut the next handover short.
-            if (!replica.isLeader() && known.ruleVersion() >= applied.getActiveVersion()) {
-                replica.handover().cancel();
-            }
-            replica.handover().start(state.activeVersion());
-        }
-        CatalogPosition position = state.getPosition(known.topology().getEpoch());
-        applied = position.toBuilder().clearTopology().build();
-        if (isCurrent || hasOwnAddress(position.getTopology())) {
-            learn(position.toBuilder().clearActiveVersion().build());
-        }
-        learnAppliedVersion();
-        if (isNewVersion && replica.handover().isRunning() && replica.isLeader()) {
-            replica.handover().requestConsent(createHandoverNotice());
         }
     }
 
@@ -255,7 +201,11 @@ public final class CatalogReplica implements Component {
         boolean wasCurrent = isCurrent;
         isCurrent = replica.isCurrent();
         CatalogState state = replica.getState();
-        learnAppliedState(state, wasCurrent);
+        CatalogPosition position = state.getPosition(known.topology().getEpoch());
+        learn(
+                isCurrent || hasOwnAddress(position.getTopology())
+                        ? position
+                        : position.toBuilder().clearTopology().build());
 
         if (isCurrent && (!wasCurrent || state.topology().getEpoch() > announcedEpoch)) {
             announcedEpoch = state.topology().getEpoch();

@@ -17,8 +17,8 @@ final class HeldVersions {
     private static final long RETENTION_NANOS =
             Limits.MAX_DEADLINE.plusSeconds(5).toNanos();
 
-    /** Pins return a superseded version until its handover ends. */
-    private static final long MIN_RETENTION_NANOS = VersionHandover.MAX_DURATION_NANOS + SECONDS.toNanos(1);
+    /** Most queries that pinned a version have ended this long after it was superseded. */
+    static final long MIN_RETENTION_NANOS = SECONDS.toNanos(3);
 
     /** An index shares its unchanged rules with its predecessor, so old versions cost about the size of the changes. */
     private static final long MAX_SUPERSEDED_BYTES = 16 << 20;

@@ -1,7 +1,5 @@
 package io.shunt.catalog;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
@@ -10,7 +8,6 @@ import io.shunt.protocol.Pin;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogPosition;
-import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.PinReply;
 import io.shunt.protocol.wire.PinRequest;
 import java.util.ArrayDeque;
@@ -29,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * A replica that reports less is told the maximum, which is safe because it is committed. See models/pin.pml.
  */
 final class QuorumPinner {
-    private static final long HANDOVER_BROADCAST_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
-    /** In a larger fleet each coordinator broadcasts less often, because a replica hears the others too. */
-    private static final int MAX_BROADCASTING_COORDINATOR_COUNT = 32;
 
     private final NodeContext context;
     private final EventLoop loop;
@@ -53,10 +47,6 @@ final class QuorumPinner {
     /** The maximum that a majority reported. */
     private Pin stable;
 
-    private Pin.@Nullable Successor successor;
-    private long handoverNanos;
-    private long nextBroadcastNanos;
-    private int coordinatorCount;
     private boolean hasSeenOtherCatalog;
 
     private static final class Replica {
@@ -115,39 +105,21 @@ final class QuorumPinner {
         writeBackCounter = context.metrics().getCounter("pin_write_backs_total");
     }
 
-    /** Sets the duration of a handover that later rounds request. */
-    void setHandoverNanos(long durationNanos) {
-        handoverNanos = durationNanos;
-    }
-
     Cancellable startRound(Consumer<Pin> onPinned) {
         return startRound(majority, onPinned);
     }
 
     private Round startRound(int minReplicaCount, Consumer<Pin> onPinned) {
-        if (successor != null && loop.nanoTime() >= successor.dueNanos()) {
-            // The replica that named the successor may have frozen before any other applied it.
-            raise(CatalogPosition.newBuilder()
-                    .setActiveVersion(successor.ruleVersion())
-                    .setContentHash(successor.contentHash())
-                    .build());
-            successor = null;
-        }
+
         Round round = new Round(onPinned);
         rounds.add(round);
-        // A replica that has not heard the requested duration has no handover, and ends that of the others.
-        boolean asksAll = handoverNanos > 0 && loop.nanoTime() >= nextBroadcastNanos;
-        if (asksAll) {
-            nextBroadcastNanos = loop.nanoTime()
-                    + HANDOVER_BROADCAST_INTERVAL_NANOS
-                            * Math.ceilDiv(coordinatorCount, MAX_BROADCASTING_COORDINATOR_COUNT);
-        }
-        replicas.stream().limit(asksAll ? replicas.size() : minReplicaCount).forEach(this::ask);
+
+        replicas.stream().limit(minReplicaCount).forEach(this::ask);
         scheduleRetry(round, hedgeDelay.getDelayNanos());
         return round;
     }
 
-    /** Establishes {@code position} on a majority. It asks every replica, so that each learns that a handover has ended. */
+    /** Establishes {@code position} on a majority. It asks every replica, so that a slow one delays no acknowledgement. */
     Cancellable startWriteBack(CatalogPosition position, Consumer<Pin> onPinned) {
         raise(position);
         return startRound(replicas.size(), onPinned);
@@ -188,15 +160,6 @@ final class QuorumPinner {
             return;
         }
         raise(position);
-        if (reply.getSuccessor().getVersion() > (successor == null ? highest.ruleVersion() : successor.ruleVersion())) {
-            long dueNanos = loop.nanoTime() + reply.getHandoverNanos();
-            if (successor != null && successor.ruleVersion() > highest.ruleVersion()) {
-                // Sweeps already rely on the due time of the earlier successor.
-                dueNanos = Math.min(dueNanos, successor.dueNanos());
-            }
-            successor = new Pin.Successor(
-                    reply.getSuccessor().getVersion(), reply.getSuccessor().getContentHash(), dueNanos);
-        }
         if (reply.getAddressHash() == replica.addressHash) {
             replica.answeredSequence = Math.max(replica.answeredSequence, reply.getSequence());
             replica.version = Math.max(replica.version, position.getActiveVersion());
@@ -226,11 +189,7 @@ final class QuorumPinner {
                 round = rounds.peek()) {
             round.cancel();
             raiseStable(round.target);
-            boolean hasSuccessor = successor != null && successor.ruleVersion() > stable.ruleVersion();
-            round.onPinned.accept(
-                    hasSuccessor
-                            ? new Pin(stable.ruleVersion(), stable.contentHash(), stable.topology(), successor)
-                            : stable);
+            round.onPinned.accept(stable);
         }
     }
 
@@ -293,15 +252,13 @@ final class QuorumPinner {
         long assumedEpoch = Math.max(replica.epoch, stable.topology().getEpoch());
         PinRequest.Builder request = PinRequest.newBuilder()
                 .setSequence(sequence)
-                .setHandoverNanos(handoverNanos)
                 .setPosition(Positions.encode(highest, replica.version, assumedEpoch));
         CatalogMessages.send(replica.peer, CatalogMessage.newBuilder().setPinRequest(request));
     }
 
     /** A replaced replica may be needed for the majority that makes its own new address stable. */
     private void updateAddresses() {
-        coordinatorCount =
-                Math.max(1, highest.topology().getMembers(NodeRole.COORDINATOR).size());
+
         for (Replica replica : replicas) {
             String address = CatalogMessages.getAddress(highest.topology(), replica.peer.getId());
             if (address.hashCode() != replica.addressHash) {

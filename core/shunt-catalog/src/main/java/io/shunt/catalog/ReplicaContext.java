@@ -12,7 +12,7 @@ record ReplicaContext(
         BackgroundExecutor background,
         RuleTable table,
         BlobTransfers blobs,
-        VersionHandover handover,
+
         CatalogRecovery recovery) {
     EventLoop getLoop() {
         return node.loop();

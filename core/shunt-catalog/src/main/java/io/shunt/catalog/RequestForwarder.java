@@ -48,7 +48,7 @@ final class RequestForwarder {
     private final Map<Long, Call> callById = new HashMap<>();
     private long payloadBytes;
 
-    /** The replica that last accepted a write or announced a handover, which is probably the leader. */
+    /** The replica that last accepted a write, which is probably the leader. */
     private String preferredReplicaId;
 
     RequestForwarder(NodeContext context, QuorumPinner pinner, BlobTransfers blobs, List<String> replicaIds) {
@@ -86,12 +86,6 @@ final class RequestForwarder {
         Call call = callById.get(reply.getId());
         if (call != null && !call.hasResponse) {
             call.onReply(sender, reply);
-        }
-    }
-
-    void onLeader(String leaderId) {
-        if (replicaIds.contains(leaderId)) {
-            preferredReplicaId = leaderId;
         }
     }
 

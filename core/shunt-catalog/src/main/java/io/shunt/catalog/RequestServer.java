@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,11 +35,11 @@ final class RequestServer {
     private static final int MAX_UNFINISHED_CALL_COUNT = 256;
     private static final long RESPONSE_LIFETIME_NANOS = SECONDS.toNanos(3);
 
-    /** Workers hold every version that pins have not reached, so later writes wait when there are this many. */
+    /** Workers hold every version that is not active yet, so later writes wait when there are this many. */
     private static final int MAX_PENDING_VERSION_COUNT = 16;
 
     private final ReplicaContext replica;
-    private final LongSupplier pinnedVersion;
+
     private final RequestEvaluator evaluator;
     private final Map<Long, Call> unfinishedCallById = new LinkedHashMap<>();
     private final Map<Long, ForwardedReply> replyById = new HashMap<>();
@@ -51,7 +50,7 @@ final class RequestServer {
         final ForwardedRequest forwarded;
         Peer coordinator;
 
-        /** Held until {@link #awaitedVersion} is active and no handover is running, unless that version is 0. */
+        /** Held until {@link #awaitedVersion} is active. */
         @Nullable
         CatalogResponse heldResponse;
 
@@ -65,8 +64,7 @@ final class RequestServer {
 
     private record Write(Call call, Request request) {}
 
-    RequestServer(ReplicaContext replica, LongSupplier pinnedVersion) {
-        this.pinnedVersion = pinnedVersion;
+    RequestServer(ReplicaContext replica) {
         this.replica = replica;
         evaluator = new RequestEvaluator(replica.table(), replica.getLoop());
     }
@@ -97,11 +95,9 @@ final class RequestServer {
 
     /** Called after each change of the state or of the leader. */
     void update() {
-        // The coordinator writes a response's version back, which would cut a handover short.
-        long maxVersion =
-                replica.handover().isRunning() ? 0 : replica.getState().activeVersion();
+        long activeVersion = replica.getState().activeVersion();
         for (Call call : List.copyOf(unfinishedCallById.values())) {
-            if (call.heldResponse != null && call.awaitedVersion <= maxVersion) {
+            if (call.heldResponse != null && call.awaitedVersion <= activeVersion) {
                 finish(call, call.heldResponse);
             } else if (CatalogCodec.isWrite(call.forwarded.getRequest()) && !replica.isLeader()) {
                 forget(call);
@@ -110,7 +106,7 @@ final class RequestServer {
         writeQueue.removeIf(write -> !isUnfinished(write.call()));
         if (!isWriting
                 && !writeQueue.isEmpty()
-                && replica.getState().getPublishedVersion() - pinnedVersion.getAsLong() < MAX_PENDING_VERSION_COUNT) {
+                && replica.getState().getPublishedVersion() - activeVersion < MAX_PENDING_VERSION_COUNT) {
             isWriting = true;
             evaluateWrite(writeQueue.remove(), false);
         }
@@ -211,9 +207,7 @@ final class RequestServer {
                 .setPayload(replica.blobs().offer(replica.getLoop().random().nextLong(), response.getPayload()));
         if (CatalogCodec.isWrite(call.forwarded.getRequest())) {
             builder.setPosition(replica.getState().getPosition(call.forwarded.getPinnedEpoch()));
-            if (replica.handover().isRunning()) {
-                builder.getPositionBuilder().clearActiveVersion().clearContentHash();
-            }
+
             replyById.put(id, builder.build());
             replica.getLoop().schedule(RESPONSE_LIFETIME_NANOS, () -> replyById.remove(id));
         }

@@ -120,10 +120,8 @@ class PinTest {
                 .isLessThan(Duration.ofMillis(10));
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {0, 250_000_000})
-    void restartedReplicaAnswersOnlyAfterApplyingEarlierCommits(long handoverNanos) {
-        cluster.handoverNanos = handoverNanos;
+    @Test
+    void restartedReplicaAnswersOnlyAfterApplyingEarlierCommits() {
         cluster.upsert("first");
         cluster.getLog(2).holdApply();
         Cancellable isolation = cluster.network.isolate("catalog-2");
@@ -204,7 +202,7 @@ class PinTest {
         cluster.getLoop("coordinator-0")
                 .execute(() -> cluster.clientById
                         .get("coordinator-0")
-                        .requestPin(0, pins::add)
+                        .requestPin(pins::add)
                         .cancel());
 
         cluster.pin("coordinator-0");
@@ -251,7 +249,7 @@ class PinTest {
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16})
     void keepsVersionOrderUnderRandomFaults(long seed) {
         TestCluster faulty = new TestCluster(5, 3, seed);
-        faulty.handoverNanos = seed > 8 ? Duration.ofMillis(200).toNanos() : 0;
+
         faulty.network.setLossProbability(0.05);
         faulty.network.setDuplicationProbability(0.05);
         faulty.network.setReordering(0.1, Duration.ofMillis(30));

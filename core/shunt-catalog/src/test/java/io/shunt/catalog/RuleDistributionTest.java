@@ -338,7 +338,7 @@ class RuleDistributionTest {
     }
 
     @Test
-    void largeChangesEvictAllButPredecessorOfActiveVersionAfterTheLongestHandover() {
+    void largeChangesEvictAllButPredecessorOfActiveVersionAfterTheMinimumRetention() {
         HeldVersions held = new HeldVersions();
         RuleIndex index = RuleIndex.build(List.of(), List.of());
         for (long version = 1; version <= 4; version++) {
@@ -351,10 +351,10 @@ class RuleDistributionTest {
 
         assertThat(held.getMask()).isEqualTo(0b1111);
 
-        held.evict(3, VersionHandover.MAX_DURATION_NANOS);
+        held.evict(3, HeldVersions.MIN_RETENTION_NANOS - 1);
         assertThat(held.getMask()).isEqualTo(0b1111);
 
-        held.evict(3, 2 * VersionHandover.MAX_DURATION_NANOS);
+        held.evict(3, HeldVersions.MIN_RETENTION_NANOS + 1);
         assertThat(held.getMask()).isEqualTo(0b111);
     }
 

@@ -64,9 +64,8 @@ final class TestCluster {
             ClusterState.newBuilder().addScorerNames("risk").addTokens(ADMIN);
 
     /** What the pins of this class request. */
-    long handoverNanos;
-
     private final Set<TokenGrant> usedGrants = new HashSet<>(Set.of(ADMIN));
+
     private final Map<ByteString, RuleIndex> indexByHash = new HashMap<>();
     private final IndexCache indexCache = (hash, build) -> indexByHash.computeIfAbsent(hash, _ -> build.get());
 
@@ -202,7 +201,7 @@ final class TestCluster {
 
     CompletableFuture<Pin> startPin(String coordinatorId) {
         CompletableFuture<Pin> pin = new CompletableFuture<>();
-        getLoop(coordinatorId).execute(() -> clientById.get(coordinatorId).requestPin(handoverNanos, pin::complete));
+        getLoop(coordinatorId).execute(() -> clientById.get(coordinatorId).requestPin(pin::complete));
         return pin;
     }
 

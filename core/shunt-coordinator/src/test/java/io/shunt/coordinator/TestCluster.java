@@ -197,7 +197,7 @@ final class TestCluster {
             }
 
             @Override
-            public Cancellable requestPin(long handoverNanos, Consumer<Pin> onPinned) {
+            public Cancellable requestPin(Consumer<Pin> onPinned) {
                 return loop.schedule(1_000_000, () -> {
                     pinRoundCount++;
 

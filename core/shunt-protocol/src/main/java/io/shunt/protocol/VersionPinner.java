@@ -1,7 +1,6 @@
 package io.shunt.protocol;
 
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 
 /** Reads the active rule version from a majority of catalog replicas. Only the event loop calls it. */
 public interface VersionPinner {
@@ -9,17 +8,8 @@ public interface VersionPinner {
      * Starts a round now; the caller paces the rounds. The callback runs at most once and never within this call, with
      * a version that satisfies P3 and P4 for every query that arrived before this call. The pinner retries until the
      * round succeeds or is cancelled.
-     *
-     * @param handoverNanos how long a new version should remain a {@link Pin.Successor}
      */
-    Cancellable requestPin(long handoverNanos, Consumer<Pin> onPinned);
-
-    /**
-     * Lets a handover end early. Without this call, it lasts as long as requested.
-     *
-     * @param hasSweepBefore tests whether a running sweep uses a version below the given one
-     */
-    default void setSweepMonitor(LongPredicate hasSweepBefore) {}
+    Cancellable requestPin(Consumer<Pin> onPinned);
 
     /** Returns {@link TokenLease#isValid}. Without a lease, a request must store nothing before its pin. */
     boolean hasTokenLease();

@@ -9,6 +9,8 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.FailedRow;
 import io.shunt.api.OnScoreError;
 import io.shunt.api.QueryResult;
+import io.shunt.api.RecallRequest;
+import io.shunt.api.ResultRow;
 import io.shunt.api.RowKey;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
@@ -16,6 +18,7 @@ import io.shunt.api.RuleSet;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.SweepRequest;
+import io.shunt.api.Verdict;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -209,6 +212,56 @@ class HistoryCheckerTest {
                 .complete(31, createResultWithoutVerdicts(FakeEngine.SCORER_DIGEST, "LF1", "LF1"));
         checker.startSweep(0, 40, sweep).complete(41, createResultWithoutVerdicts(FakeEngine.SCORER_DIGEST));
         assertThat(getViolatedPromises(checker)).containsExactly(Promise.P5, Promise.P8);
+    }
+
+    /** Version 2 blocks the scan, version 3 does not, and version 4 does again. */
+    @ParameterizedTest
+    @CsvSource({
+        "1, 1, CLEAR, ",
+        "1, 1, BLOCK, P1",
+        "2, 1, BLOCK, ",
+        "2, 0, , P8",
+        "4, 1, , ",
+        "4, 0, , P8",
+        "4, 2, , P5"
+    })
+    void comparesARecallWithEveryVersionSince(
+            long sinceVersion, long rowCount, Verdict previousVerdict, Promise expected) {
+        publish(createChange("second", "GB"), 2, 3);
+        publish(createChange("second", "SE"), 4, 5);
+        publish(createChange("second", "GB"), 6, 7);
+        List<ResultRow> rows = engine.screen(List.of(SCAN)).rows().stream()
+                .filter(_ -> previousVerdict != null)
+                .map(row -> new ResultRow(
+                        row.rowKey(),
+                        row.station(),
+                        row.id(),
+                        row.parcel(),
+                        row.verdict(),
+                        row.ruleIds(),
+                        row.scores(),
+                        null,
+                        previousVerdict))
+                .toList();
+        HistoryChecker checker = createChecker(0);
+        checker.startStore(0, 10, List.of(SCAN)).confirm(11);
+        checker.startRecall(0, 20, new RecallRequest(sinceVersion, DEADLINE))
+                .complete(
+                        21,
+                        new QueryResult(
+                                "query",
+                                4,
+                                rowCount,
+                                0,
+                                Map.of(),
+                                Map.of(),
+                                rows,
+                                null,
+                                FakeEngine.SCORER_DIGEST,
+                                List.of()));
+
+        assertThat(getViolatedPromises(checker))
+                .isEqualTo(Stream.ofNullable(expected).toList());
     }
 
     @Test

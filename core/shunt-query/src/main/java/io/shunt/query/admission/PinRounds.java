@@ -69,7 +69,7 @@ public final class PinRounds {
             Round round = new Round(loop.nanoTime(), unsentCallers);
             unsentCallers = new LinkedHashSet<>();
             runningRounds.add(round);
-            round.request = pinner.requestPin(0, pin -> finish(round, pin));
+            round.request = pinner.requestPin(pin -> finish(round, pin));
         }
     }
 

@@ -30,7 +30,7 @@ class PinRoundsTest {
                 }
 
                 @Override
-                public Cancellable requestPin(long handoverNanos, Consumer<Pin> onPinned) {
+                public Cancellable requestPin(Consumer<Pin> onPinned) {
                     sentRounds.add(onPinned);
                     return () -> {};
                 }
