@@ -39,12 +39,18 @@ public final class SweepExecution extends QueryExecution {
     /** A sweep that ends sooner is far below the row limit. */
     private static final long COUNT_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
+    /** Workers hold the newest 64 versions, so a long sweep is rebased before it falls that far behind. */
+    private static final int MAX_VERSION_LAG = 16;
+
+    private static final long VERSION_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
     private final SweepQuery query;
     private final PinRounds pins;
     private final PartRouter router;
     private final PlanHistory history;
     private final List<ExchangeSource> sources = new ArrayList<>();
     private @Nullable Plan plan;
+    private long versionCheckedNanos;
     private boolean hasStartedCounting;
 
     /** Throws {@link ShuntException} if the window or the filter is invalid. */
@@ -81,6 +87,7 @@ public final class SweepExecution extends QueryExecution {
 
     @Override
     void start(long nowNanos) {
+        versionCheckedNanos = nowNanos;
         requestPin(pins, this::onPinned);
     }
 
@@ -159,6 +166,14 @@ public final class SweepExecution extends QueryExecution {
 
     @Override
     void onTick(long nowNanos) {
+        if (plan != null && !query.hasRecall() && nowNanos - versionCheckedNanos > VERSION_CHECK_INTERVAL_NANOS) {
+            versionCheckedNanos = nowNanos;
+            pins.add(pin -> runStep(() -> {
+                if (!isResponding() && pin.ruleVersion() > getRuleVersion() + MAX_VERSION_LAG) {
+                    onPinned(pin);
+                }
+            }));
+        }
         sources.forEach(source -> source.restartIfIdle(nowNanos));
         if (plan != null
                 && !hasStartedCounting
