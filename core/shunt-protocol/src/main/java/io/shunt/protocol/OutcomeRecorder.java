@@ -12,16 +12,16 @@ public interface OutcomeRecorder {
     /** For a server outside a coordinator. */
     OutcomeRecorder NONE = new OutcomeRecorder() {
         @Override
-        public long createQueryId() {
-            return ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-        }
+        public long createQueryId(long randomBits) {
+ return Math.max(1, randomBits >>> 1);
+}
 
         @Override
         public void recordOutcome(long queryId, boolean isSweep, long elapsedNanos, @Nullable Failure failure) {}
     };
 
     /** Returns the id of a new query, whose outcome counts only through {@link #recordOutcome}. */
-    long createQueryId();
+    long createQueryId(long randomBits);
 
     /** Records an answer if {@code failure} is null. */
     void recordOutcome(long queryId, boolean isSweep, long elapsedNanos, @Nullable Failure failure);

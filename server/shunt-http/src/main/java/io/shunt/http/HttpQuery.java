@@ -1,5 +1,9 @@
 package io.shunt.http;
 
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.Sha256;
+import java.util.concurrent.ThreadLocalRandom;
+
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.shunt.api.ErrorCode;
@@ -17,11 +21,17 @@ record HttpQuery(long id, boolean isSweep, long arrivalNanos, OutcomeRecorder re
     static @Nullable HttpQuery createFor(HttpRequest head, long arrivalNanos, OutcomeRecorder recorder) {
         boolean isSweep = head.uri().contains(QueryRoutes.SWEEP_PATH);
         return head.method().equals(HttpMethod.POST) && (isSweep || head.uri().contains(QueryRoutes.SCREEN_PATH))
-                ? new HttpQuery(recorder.createQueryId(), isSweep, arrivalNanos, recorder)
+                ? new HttpQuery(recorder.createQueryId(createIdBits(head, isSweep)), isSweep, arrivalNanos, recorder)
                 : null;
     }
 
-    void recordReply(Reply reply) {
+    /** The repetitions of one sweep have one id, so they share the parts that are running. */
+private static long createIdBits(HttpRequest head, boolean isSweep) {
+String key = isSweep ? head.headers().get("Idempotency-Key") : null;
+return key == null ? ThreadLocalRandom.current().nextLong() : Sha256.hash(ByteString.copyFromUtf8(key)).asReadOnlyByteBuffer().getLong();
+}
+
+void recordReply(Reply reply) {
         Failure failure = reply.failure();
         // REQUEST_TIMEOUT exists only in HTTP.
         boolean isUploadTimeout = reply.status() == 408;

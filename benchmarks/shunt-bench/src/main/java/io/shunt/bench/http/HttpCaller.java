@@ -1,5 +1,9 @@
 package io.shunt.bench.http;
 
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.concurrent.ThreadLocalRandom;
+
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.handler.codec.http.HttpMethod;
@@ -62,9 +66,10 @@ record HttpCaller(EventLoop loop, Supplier<List<HttpEndpoint>> routes) implement
 
     private CompletableFuture<JsonNode> postRequest(
             String path, Consumer<JsonGenerator> fieldWriter, long startNanos, Duration deadline) {
-        List<HedgedCall.Attempt> attempts = routes.get().stream()
+        HttpHeaders headers = new DefaultHttpHeaders().set("Idempotency-Key", Long.toHexString(ThreadLocalRandom.current().nextLong()));
+List<HedgedCall.Attempt> attempts = routes.get().stream()
                 .<HedgedCall.Attempt>map(endpoint -> remainingNanos -> endpoint.sendRequest(
-                        HttpMethod.POST, path, QueryJson.encodeRequest(remainingNanos, fieldWriter)))
+                        HttpMethod.POST, path, headers, QueryJson.encodeRequest(remainingNanos, fieldWriter)))
                 .toList();
         return HedgedCall.start(loop, attempts, startNanos, deadline.toNanos());
     }

@@ -3,6 +3,7 @@ package io.shunt.bench.http;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -79,7 +80,7 @@ public final class ReadyCoordinators {
 
     private void pollReadiness(NettyEventLoop loop, List<HttpEndpoint> endpoints) {
         List<CompletableFuture<HttpEndpoint.Response>> responses = endpoints.stream()
-                .map(endpoint -> endpoint.sendRequest(HttpMethod.GET, "/health/ready", new byte[0]))
+                .map(endpoint -> endpoint.sendRequest(HttpMethod.GET, "/health/ready", EmptyHttpHeaders.INSTANCE, new byte[0]))
                 .toList();
         loop.schedule(PROPAGATION_DELAY_NANOS, () -> {
             responses.forEach(response -> response.cancel(false));

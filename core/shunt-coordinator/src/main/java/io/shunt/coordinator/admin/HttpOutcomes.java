@@ -24,9 +24,7 @@ final class HttpOutcomes implements OutcomeRecorder {
     private final QueryStatistics sweeps;
     private final Deque<QueryRecord> newestMissFirst = new ArrayDeque<>();
 
-    // Consecutive ids tell these queries from those of Java clients, whose ids are random. No simulation uses them.
-    private final long firstQueryId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
-    private final AtomicLong nextQueryId = new AtomicLong(firstQueryId);
+    
 
     HttpOutcomes(NodeContext context, QueryStatistics screens, QueryStatistics sweeps) {
         this.context = context;
@@ -34,13 +32,14 @@ final class HttpOutcomes implements OutcomeRecorder {
         this.sweeps = sweeps;
     }
 
-    @Override
-    public long createQueryId() {
-        return nextQueryId.getAndIncrement();
-    }
+    /** The sign tells these queries from those of Java clients. */
+@Override
+public long createQueryId(long randomBits) {
+return randomBits | Long.MIN_VALUE;
+}
 
     boolean isHttpQuery(long queryId) {
-        return queryId >= firstQueryId && queryId < nextQueryId.get();
+        return queryId < 0;
     }
 
     @Override

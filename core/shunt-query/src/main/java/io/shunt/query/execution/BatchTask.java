@@ -1,5 +1,7 @@
 package io.shunt.query.execution;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.shunt.api.ErrorCode;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.wire.Task;
@@ -15,7 +17,13 @@ import java.util.List;
 
 /** Rows of one or more queries, shipped to one worker for the same stages. */
 final class BatchTask extends WorkerTask {
-    private final Snapshot snapshot;
+    /**
+ * Batches that are due within this time of each other share a worker's window. If each more urgent one had its own, a
+ * backlog would move to the workers. A much more urgent one does, so that a long sweep cannot hold the window.
+ */
+private static final long SAME_URGENCY_NANOS = MILLISECONDS.toNanos(250);
+
+private final Snapshot snapshot;
     private final int stageIndex;
     private final int scorerCount;
     private final long dueNanos;
@@ -165,11 +173,11 @@ final class BatchTask extends WorkerTask {
     /** The worker runs the earliest due task first, and each lane has a window of its own. */
     @Override
     public double getDelayNanos(Lane otherLane, long otherDueNanos, long nowNanos) {
-        boolean precedes = otherLane == getLane() && dueNanos - otherDueNanos <= STACK;
+        boolean precedes = otherLane == getLane() && dueNanos - otherDueNanos <= SAME_URGENCY_NANOS;
         return isReplaced() || (precedes && isOverdue(nowNanos))
                 ? Double.POSITIVE_INFINITY
                 : precedes ? getRunNanos() : 0;
     }
 
-    static final long STACK = 250_000_000;
+    
 }

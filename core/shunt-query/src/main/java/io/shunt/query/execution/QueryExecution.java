@@ -56,7 +56,7 @@ public abstract sealed class QueryExecution implements EndedQuery
                 ? request.message().getSweep().getQueryId()
                 : request.message().getScreen().getQueryId();
         this.queryId =
-                requestedId != 0 ? requestedId : tracker.getLoop().random().nextLong();
+                requestedId != 0 ? requestedId : tracker.getLoop().random().nextLong(1, Long.MAX_VALUE);
         this.progressSentNanos = request.getSentNanos();
     }
 
