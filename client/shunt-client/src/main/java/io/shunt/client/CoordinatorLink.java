@@ -26,6 +26,7 @@ final class CoordinatorLink {
     private static final int MAX_LOST_RACE_COUNT = 4;
 
     private static final long MAX_AVOIDANCE_NANOS = SECONDS.toNanos(4);
+private static final long STATUS_LIFETIME_NANOS = SECONDS.toNanos(1);
 
     enum Connection {
         /** It has not answered yet. */
@@ -44,7 +45,8 @@ final class CoordinatorLink {
     private int lostRaceCount;
     private long avoidanceNanos;
     private long avoidedUntilNanos;
-    private long heardAtNanos;
+    private long statusNanos;
+private long heardAtNanos;
     private long nextPingNanos;
 
     CoordinatorLink(Peer peer) {
@@ -86,6 +88,7 @@ final class CoordinatorLink {
     void recordStatus(CoordinatorStatus newStatus, long delayNanos, long nowNanos) {
         connection = Connection.CONNECTED;
         status = newStatus;
+statusNanos = nowNanos;
         refusal = null;
         if (delayNanos <= MAX_PROMPT_DELAY_NANOS) {
             silent &= nowNanos < avoidedUntilNanos;
@@ -140,7 +143,12 @@ final class CoordinatorLink {
                 + (silent ? CoordinatorRouting.SILENT_LOAD : 0);
     }
 
-    /** Asks for the coordinator's status, unless it was asked lately. */
+    /** Returns whether the coordinator has lately reported that it has no spare capacity. */
+boolean isFull(long nowNanos) {
+return status.getLoad() >= CoordinatorRouting.FULL_LOAD && nowNanos - statusNanos < STATUS_LIFETIME_NANOS;
+}
+
+/** Asks for the coordinator's status, unless it was asked lately. */
     void refreshStatus(long nowNanos) {
         if (nowNanos >= Math.max(nextPingNanos, heardAtNanos + PING_INTERVAL_NANOS)) {
             sendPing(nowNanos);

@@ -262,7 +262,7 @@ abstract class RoutedCall<T> extends Call<T> {
                 && countRunningAttempts() < MAX_RUNNING_ATTEMPT_COUNT
                 && deadline.endNanos() - nanoTime() >= MIN_RETRY_TIME_NANOS;
         CoordinatorLink link = isAllowed ? context.getCoordinators().select(this) : null;
-        if (link == null || (needsRetryBudget() && !context.tryAcquireRetry())) {
+        if (link == null || (reason != AttemptReason.UNAVAILABLE && link.isFull(nanoTime())) || (needsRetryBudget() && !context.tryAcquireRetry())) {
             return false;
         }
         send(link, reason);
@@ -290,10 +290,11 @@ abstract class RoutedCall<T> extends Call<T> {
 
     final void cancelAttempts() {
         for (Attempt attempt : attempts) {
-            attempt.cancel();
-            context.removeAttempt(attempt);
-        }
-        attempts.clear();
+            // At the deadline the coordinator stops by itself.
+if (nanoTime() < deadline.endNanos()) {
+attempt.cancel();
+}
+context.removeAttempt(attempt); } attempts.clear();
     }
 
     private void send(CoordinatorLink link, AttemptReason reason) {

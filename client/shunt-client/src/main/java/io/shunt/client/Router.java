@@ -89,7 +89,7 @@ final class Router {
             if (attempt.getLink().equals(link)) {
                 retryLoad = Math.max(
                         retryLoad,
-                        attempt.isRunning() ? Double.POSITIVE_INFINITY : 2 * CoordinatorRouting.FAILED_RACK_LOAD);
+                        attempt.isRunning() ? Double.POSITIVE_INFINITY : 3 * CoordinatorRouting.FAILED_RACK_LOAD);
             } else if (attempt.getLink().sharesRackWith(link)) {
                 retryLoad = Math.max(retryLoad, CoordinatorRouting.FAILED_RACK_LOAD);
             }

@@ -16,10 +16,14 @@ public final class LoadMeter {
     /** Stalls for this share of the time count as a full load, because a slowed loop stalls long before it is full. */
     private static final double FULL_LOAD_STALL_SHARE = 0.3;
 
-    private static final double MAX_LOAD = 2;
+    /** One pause, however long, says little about the time after it. */
+private static final long MAX_LONE_STALL_NANOS = MILLISECONDS.toNanos(20);
+
+private static final double MAX_LOAD = 2;
 
     private final EventLoop loop;
-    private long sampledAtNanos;
+    private long stallEndNanos;
+private long sampledAtNanos;
     private long sampledBusyNanos;
     private double busyShare;
     private double stallShare;
@@ -31,7 +35,10 @@ public final class LoadMeter {
     }
 
     public void recordStall(long stallNanos) {
-        stallShare += stallNanos / MEMORY_NANOS;
+        long nowNanos = loop.nanoTime();
+boolean followsStall = nowNanos - stallNanos - stallEndNanos < MAX_LONE_STALL_NANOS;
+stallShare += (followsStall ? stallNanos : Math.min(stallNanos, MAX_LONE_STALL_NANOS)) / MEMORY_NANOS;
+stallEndNanos = nowNanos;
     }
 
     /** Sets the load that stands for trouble outside the event loop, such as an unreachable catalog. */

@@ -1,5 +1,7 @@
 package io.shunt.query.execution;
 
+import io.shunt.protocol.CoordinatorRouting;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -70,7 +72,7 @@ final class ExchangeSource {
 
     void onTaskReplaced(PartTask task, Trigger trigger, String reason, long nowNanos) {
         NodeModel node = selectCoordinator(nowNanos);
-        if (!isObsolete() && node.isUsable() && countRunningTasks() < MAX_RUNNING_TASK_COUNT) {
+        if (!isObsolete() && hasSpareCapacity(node) && countRunningTasks() < MAX_RUNNING_TASK_COUNT) {
             history.addRevision(trigger, reason, task.history, 0, nowNanos);
             startTask(node, nowNanos);
         }
@@ -78,17 +80,39 @@ final class ExchangeSource {
 
     /** Starts a task once a coordinator is usable, if none was when the last task failed. */
     void restartIfIdle(long nowNanos) {
+cancelSurplusTask(nowNanos);
         if (isObsolete() || tasks.getLast().isResponsible()) {
             return;
         }
         NodeModel node = selectCoordinator(nowNanos);
-        if (node.isUsable() || (countRunningTasks() == 0 && !node.isSuspect())) {
+        if (hasSpareCapacity(node) || (countRunningTasks() == 0 && !node.isSuspect())) {
             // On a coordinator that still runs the part, the new task attaches to it.
             startTask(node, nowNanos);
         }
     }
 
-    private long countRunningTasks() {
+    /** Keeps only the copy that has run longer, once a replaced task's coordinator has recovered. */
+private void cancelSurplusTask(long nowNanos) {
+if (tasks.size() < 2) {
+return;
+}
+PartTask original = tasks.get(tasks.size() - 2);
+PartTask copy = tasks.getLast();
+if (original.getState() == TaskStatus.State.RUNNING && copy.isResponsible() && hasSpareCapacity(original.getNode())) {
+boolean isCopyAhead = nowNanos - copy.sentNanos > copy.sentNanos - original.sentNanos;
+if (!isCopyAhead && !copy.getNode().equals(original.getNode())) {
+copy.tracker.cancelTask(copy, nowNanos);
+startTask(original.getNode(), nowNanos);
+}
+original.tracker.cancelTask(original, nowNanos);
+}
+}
+
+private static boolean hasSpareCapacity(NodeModel node) {
+return node.isUsable() && node.getLoad().getUtilization() < CoordinatorRouting.FULL_LOAD;
+}
+
+private long countRunningTasks() {
         return tasks.stream()
                 .filter(task -> task.getState() == TaskStatus.State.RUNNING)
                 .count();
