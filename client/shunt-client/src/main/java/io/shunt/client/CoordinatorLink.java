@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The client's view of one coordinator: its running attempts, its own last report, and whether it has fallen silent. */
 final class CoordinatorLink {
     /** A message that took this much longer than usual does not show that the coordinator answers now. */
-    private static final long MAX_PROMPT_DELAY_NANOS = MILLISECONDS.toNanos(15);
+    static final long MAX_PROMPT_DELAY_NANOS = MILLISECONDS.toNanos(15);
 
     static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
     /** A slow worker makes a few screens of any coordinator lose to their hedges. */

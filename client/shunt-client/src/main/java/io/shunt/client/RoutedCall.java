@@ -37,6 +37,7 @@ abstract class RoutedCall<T> extends Call<T> {
     private int refusalCount;
     private @Nullable Failure lastRefusal;
     private long quietSinceNanos;
+private long hedgeDelayNanos;
 
     RoutedCall(CallContext context, Request request, Deadline deadline, @Nullable String station) {
         super(context, deadline);
@@ -183,6 +184,7 @@ abstract class RoutedCall<T> extends Call<T> {
 
     /** Sets the timer that follows the start of an attempt. */
     void onAttemptStarted() {
+hedgeDelayNanos = Math.max(MIN_RETRY_TIME_NANOS, getHedgeDelayNanos());
         scheduleHedge();
     }
 
@@ -311,13 +313,18 @@ context.removeAttempt(attempt); } attempts.clear();
                         .setId(attempt.getId())
                         .setTimeoutMicros(NANOSECONDS.toMicros(timeoutNanos))
                         .setProgressIntervalMicros(
-                                needsProgress() ? Math.max(1, NANOSECONDS.toMicros(getHedgeDelayNanos()) / 2) : 0)));
+                                NANOSECONDS.toMicros(getProgressIntervalNanos()))));
     }
 
-    private void scheduleHedge() {
-        quietSinceNanos = nanoTime();
-        awaitHedge(quietSinceNanos + Math.max(MIN_RETRY_TIME_NANOS, getHedgeDelayNanos()));
-    }
+    /** A healthy coordinator replans late work itself, so its report arrives just in time to prevent a hedge. */
+private long getProgressIntervalNanos() {
+return needsProgress() ? hedgeDelayNanos / 2 : Math.max(hedgeDelayNanos / 2, hedgeDelayNanos - CoordinatorLink.MAX_PROMPT_DELAY_NANOS);
+}
+
+private void scheduleHedge() {
+quietSinceNanos = nanoTime();
+awaitHedge(quietSinceNanos + hedgeDelayNanos);
+}
 
     private void awaitHedge(long hedgeNanos) {
         long checkNanos = nanoTime() + getPingIntervalNanos();

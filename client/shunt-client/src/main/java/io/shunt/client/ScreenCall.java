@@ -16,10 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class ScreenCall extends QueryCall<ScreenResult> {
     private static final long STORE_WAIT_MARGIN_NANOS = MILLISECONDS.toNanos(25);
 
-    // A small screen is hedged after a third of its remaining time, within these multiples of the usual latency. With
-    // less, a busy cluster that makes every screen late would get twice the load, and stay that way.
-    private static final double MIN_HEDGE_LATENCY_RATIO = 1.8;
-    private static final double MAX_HEDGE_LATENCY_RATIO = 3;
+    /** Most screens are answered within this multiple of the usual latency, and so cost no progress report. */
+private static final double HEDGE_LATENCY_RATIO = 3;
     /** Covers a young collection, or a coordinator's own replan. */
     private static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(30);
 
@@ -68,17 +66,9 @@ final class ScreenCall extends QueryCall<ScreenResult> {
         if (needsProgress()) {
             return Math.min(deadline.getTimeoutNanos() / 3, MAX_QUERY_HEDGE_DELAY_NANOS);
         }
-        double latencyNanos = Math.max(
-                context.getScreenLatencyNanos(),
-                getAttempts().getLast().getLink().getScreenLatencyNanos());
-        double maxDelayNanos = Math.max(MAX_HEDGE_LATENCY_RATIO * latencyNanos, (double)
-                Math.clamp(deadline.getTimeoutNanos() / 10, MIN_HEDGE_DELAY_NANOS, MAX_QUERY_HEDGE_DELAY_NANOS));
-        // A first hedge has shown that this screen is unusually late.
-        return (long) Math.clamp(
-                (double) super.getHedgeDelayNanos(),
-                (getAttempts().size() == 1 ? MIN_HEDGE_LATENCY_RATIO : 1) * latencyNanos,
-                maxDelayNanos);
-    }
+        long usualDelayNanos = Math.max((long) (HEDGE_LATENCY_RATIO * context.getScreenLatencyNanos()), Math.clamp(deadline.getTimeoutNanos() / 10, MIN_HEDGE_DELAY_NANOS, MAX_QUERY_HEDGE_DELAY_NANOS));
+return Math.min(super.getHedgeDelayNanos(), usualDelayNanos);
+}
 
     @Override
     boolean needsRetryBudget() {
