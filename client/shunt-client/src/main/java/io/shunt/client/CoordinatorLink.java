@@ -1,6 +1,5 @@
 package io.shunt.client;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -26,7 +25,7 @@ final class CoordinatorLink {
     private static final int MAX_LOST_RACE_COUNT = 4;
 
     private static final long MAX_AVOIDANCE_NANOS = SECONDS.toNanos(4);
-private static final long STATUS_LIFETIME_NANOS = SECONDS.toNanos(1);
+    private static final long STATUS_LIFETIME_NANOS = SECONDS.toNanos(1);
 
     enum Connection {
         /** It has not answered yet. */
@@ -46,7 +45,7 @@ private static final long STATUS_LIFETIME_NANOS = SECONDS.toNanos(1);
     private long avoidanceNanos;
     private long avoidedUntilNanos;
     private long statusNanos;
-private long heardAtNanos;
+    private long heardAtNanos;
     private long nextPingNanos;
 
     CoordinatorLink(Peer peer) {
@@ -88,7 +87,7 @@ private long heardAtNanos;
     void recordStatus(CoordinatorStatus newStatus, long delayNanos, long nowNanos) {
         connection = Connection.CONNECTED;
         status = newStatus;
-statusNanos = nowNanos;
+        statusNanos = nowNanos;
         refusal = null;
         if (delayNanos <= MAX_PROMPT_DELAY_NANOS) {
             silent &= nowNanos < avoidedUntilNanos;
@@ -103,10 +102,6 @@ statusNanos = nowNanos;
                 attempt.getCall().onDisconnect(attempt);
             }
         }
-    }
-
-    double getScreenLatencyNanos() {
-        return (double) MICROSECONDS.toNanos(status.getScreenLatencyMicros());
     }
 
     long getHeardAtNanos() {
@@ -144,11 +139,11 @@ statusNanos = nowNanos;
     }
 
     /** Returns whether the coordinator has lately reported that it has no spare capacity. */
-boolean isFull(long nowNanos) {
-return status.getLoad() >= CoordinatorRouting.FULL_LOAD && nowNanos - statusNanos < STATUS_LIFETIME_NANOS;
-}
+    boolean isFull(long nowNanos) {
+        return status.getLoad() >= CoordinatorRouting.FULL_LOAD && nowNanos - statusNanos < STATUS_LIFETIME_NANOS;
+    }
 
-/** Asks for the coordinator's status, unless it was asked lately. */
+    /** Asks for the coordinator's status, unless it was asked lately. */
     void refreshStatus(long nowNanos) {
         if (nowNanos >= Math.max(nextPingNanos, heardAtNanos + PING_INTERVAL_NANOS)) {
             sendPing(nowNanos);

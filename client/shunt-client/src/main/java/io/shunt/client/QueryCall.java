@@ -50,6 +50,7 @@ abstract class QueryCall<T> extends RoutedCall<T> {
     /** An attempt that reports progress has taken over, so the earlier ones are no longer needed. */
     @Override
     void onProgress(Attempt attempt, Progress progress) {
+        scheduleHedge();
         if (attempt.equals(getAttempts().getLast())) {
             getAttempts().subList(0, getAttempts().size() - 1).forEach(Attempt::cancel);
             newestAttemptVersion = Math.max(newestAttemptVersion, progress.getRuleVersion());

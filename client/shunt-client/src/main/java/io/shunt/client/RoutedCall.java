@@ -37,7 +37,7 @@ abstract class RoutedCall<T> extends Call<T> {
     private int refusalCount;
     private @Nullable Failure lastRefusal;
     private long quietSinceNanos;
-private long hedgeDelayNanos;
+    private long hedgeDelayNanos;
 
     RoutedCall(CallContext context, Request request, Deadline deadline, @Nullable String station) {
         super(context, deadline);
@@ -77,7 +77,7 @@ private long hedgeDelayNanos;
         return false;
     }
 
-    /** Returns whether the coordinator has to report progress, because the request is too costly to repeat on suspicion. */
+    /** Returns whether the request is costly to repeat, so that its coordinator has to report progress with a wide margin. */
     boolean needsProgress() {
         return false;
     }
@@ -115,7 +115,6 @@ private long hedgeDelayNanos;
         } else if (message.hasProgress()) {
             if (attempt.isRunning()) {
 
-                scheduleHedge();
                 onProgress(attempt, message.getProgress());
             }
         } else {
@@ -184,7 +183,7 @@ private long hedgeDelayNanos;
 
     /** Sets the timer that follows the start of an attempt. */
     void onAttemptStarted() {
-hedgeDelayNanos = Math.max(MIN_RETRY_TIME_NANOS, getHedgeDelayNanos());
+        hedgeDelayNanos = Math.max(MIN_RETRY_TIME_NANOS, getHedgeDelayNanos());
         scheduleHedge();
     }
 
@@ -264,7 +263,9 @@ hedgeDelayNanos = Math.max(MIN_RETRY_TIME_NANOS, getHedgeDelayNanos());
                 && countRunningAttempts() < MAX_RUNNING_ATTEMPT_COUNT
                 && deadline.endNanos() - nanoTime() >= MIN_RETRY_TIME_NANOS;
         CoordinatorLink link = isAllowed ? context.getCoordinators().select(this) : null;
-        if (link == null || (reason != AttemptReason.UNAVAILABLE && link.isFull(nanoTime())) || (needsRetryBudget() && !context.tryAcquireRetry())) {
+        if (link == null
+                || (reason != AttemptReason.UNAVAILABLE && link.isFull(nanoTime()))
+                || (needsRetryBudget() && !context.tryAcquireRetry())) {
             return false;
         }
         send(link, reason);
@@ -292,11 +293,13 @@ hedgeDelayNanos = Math.max(MIN_RETRY_TIME_NANOS, getHedgeDelayNanos());
 
     final void cancelAttempts() {
         for (Attempt attempt : attempts) {
-            // At the deadline the coordinator stops by itself.
-if (nanoTime() < deadline.endNanos()) {
-attempt.cancel();
-}
-context.removeAttempt(attempt); } attempts.clear();
+            // A cancellation costs the coordinator more than the rest of an expired small request does.
+            if (needsProgress() || nanoTime() < deadline.endNanos()) {
+                attempt.cancel();
+            }
+            context.removeAttempt(attempt);
+        }
+        attempts.clear();
     }
 
     private void send(CoordinatorLink link, AttemptReason reason) {
@@ -312,19 +315,20 @@ context.removeAttempt(attempt); } attempts.clear();
                 .setRequest(getRequest().toBuilder()
                         .setId(attempt.getId())
                         .setTimeoutMicros(NANOSECONDS.toMicros(timeoutNanos))
-                        .setProgressIntervalMicros(
-                                NANOSECONDS.toMicros(getProgressIntervalNanos()))));
+                        .setProgressIntervalMicros(NANOSECONDS.toMicros(getProgressIntervalNanos()))));
     }
 
     /** A healthy coordinator replans late work itself, so its report arrives just in time to prevent a hedge. */
-private long getProgressIntervalNanos() {
-return needsProgress() ? hedgeDelayNanos / 2 : Math.max(hedgeDelayNanos / 2, hedgeDelayNanos - CoordinatorLink.MAX_PROMPT_DELAY_NANOS);
-}
+    private long getProgressIntervalNanos() {
+        return needsProgress()
+                ? hedgeDelayNanos / 2
+                : Math.max(hedgeDelayNanos / 2, hedgeDelayNanos - CoordinatorLink.MAX_PROMPT_DELAY_NANOS);
+    }
 
-private void scheduleHedge() {
-quietSinceNanos = nanoTime();
-awaitHedge(quietSinceNanos + hedgeDelayNanos);
-}
+    final void scheduleHedge() {
+        quietSinceNanos = nanoTime();
+        awaitHedge(quietSinceNanos + hedgeDelayNanos);
+    }
 
     private void awaitHedge(long hedgeNanos) {
         long checkNanos = nanoTime() + getPingIntervalNanos();

@@ -3,8 +3,8 @@ package io.shunt.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.QueryResult;
-import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.Progress;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.StoreOutcome;
@@ -17,11 +17,15 @@ final class ScreenCall extends QueryCall<ScreenResult> {
     private static final long STORE_WAIT_MARGIN_NANOS = MILLISECONDS.toNanos(25);
 
     /** Most screens are answered within this multiple of the usual latency, and so cost no progress report. */
-private static final double HEDGE_LATENCY_RATIO = 3;
+    private static final double HEDGE_LATENCY_RATIO = 3;
     /** Covers a young collection, or a coordinator's own replan. */
     private static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(30);
 
+    /** A screen up to this size is cheap to repeat, and takes about as long as any other. */
+    private static final int MAX_SMALL_SCREEN_SCAN_COUNT = 16;
+
     private @Nullable StoreCall store;
+    private boolean hasPostponedHedge;
 
     ScreenCall(CallContext context, Request request, Deadline deadline, @Nullable String station) {
         super(context, request, deadline, station);
@@ -55,10 +59,21 @@ private static final double HEDGE_LATENCY_RATIO = 3;
         var _ = store.getFuture().whenComplete((_, _) -> context.getLoop().execute(this::releaseIfPending));
     }
 
+    /** A report postpones the hedge of a small screen once, so a coordinator that misjudges itself still loses it. */
+    @Override
+    void onProgress(Attempt attempt, Progress progress) {
+        if (needsProgress()) {
+            super.onProgress(attempt, progress);
+        } else if (!hasPostponedHedge) {
+            hasPostponedHedge = true;
+            scheduleHedge();
+        }
+    }
+
     /** A small screen is cheap to repeat, and its lateness alone points at its coordinator. */
     @Override
     boolean needsProgress() {
-        return getRequest().getScreen().getScansCount() > CoordinatorRouting.MAX_SMALL_SCREEN_SCAN_COUNT;
+        return getRequest().getScreen().getScansCount() > MAX_SMALL_SCREEN_SCAN_COUNT;
     }
 
     @Override
@@ -66,9 +81,11 @@ private static final double HEDGE_LATENCY_RATIO = 3;
         if (needsProgress()) {
             return Math.min(deadline.getTimeoutNanos() / 3, MAX_QUERY_HEDGE_DELAY_NANOS);
         }
-        long usualDelayNanos = Math.max((long) (HEDGE_LATENCY_RATIO * context.getScreenLatencyNanos()), Math.clamp(deadline.getTimeoutNanos() / 10, MIN_HEDGE_DELAY_NANOS, MAX_QUERY_HEDGE_DELAY_NANOS));
-return Math.min(super.getHedgeDelayNanos(), usualDelayNanos);
-}
+        long usualDelayNanos = Math.max(
+                (long) (HEDGE_LATENCY_RATIO * context.getScreenLatencyNanos()),
+                Math.clamp(deadline.getTimeoutNanos() / 10, MIN_HEDGE_DELAY_NANOS, MAX_QUERY_HEDGE_DELAY_NANOS));
+        return Math.min(super.getHedgeDelayNanos(), usualDelayNanos);
+    }
 
     @Override
     boolean needsRetryBudget() {

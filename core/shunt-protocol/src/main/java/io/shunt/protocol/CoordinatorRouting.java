@@ -13,9 +13,9 @@ import java.util.function.ToDoubleFunction;
  */
 public final class CoordinatorRouting {
     /** Work is repeated only on a coordinator below this load, or an overload would multiply itself. */
-public static final double FULL_LOAD = 1;
+    public static final double FULL_LOAD = 1;
 
-/** Above this load, a coordinator's running work is better off elsewhere too. */
+    /** Above this load, a coordinator's running work is better off elsewhere too. */
     public static final double STALLING_LOAD = 1.5;
     /** Added for the rack of a coordinator that has failed the same call, since racks fail together. */
     public static final double FAILED_RACK_LOAD = 1;
@@ -23,18 +23,12 @@ public static final double FULL_LOAD = 1;
     public static final double DRAINING_LOAD = 4;
     public static final double SILENT_LOAD = 8;
 
-    /** A screen up to this size is cheap to repeat, and takes about as long as any other. */
-    public static final int MAX_SMALL_SCREEN_SCAN_COUNT = 16;
-
     /** Up to this load a coordinator keeps all its work. */
     private static final double BUSY_LOAD = 0.65;
     /** Over this range of excess load, a coordinator loses from none to all of its new work. */
     private static final double DIVERSION_RANGE = 0.2;
 
-    /** Diverted work shares fewer packets, so it costs this many times as much. */
-private static final double DIVERSION_COST_RATIO = 3;
-
-private CoordinatorRouting() {}
+    private CoordinatorRouting() {}
 
     /** Returns the coordinators in the order that every caller derives alike. */
     public static List<Member> listCoordinators(ClusterState state) {
@@ -44,20 +38,20 @@ private CoordinatorRouting() {}
     }
 
     /**
-     * Returns the index of the first candidate that is not busy. The busier even the least loaded one is, the more
- * load is tolerated, so nothing is diverted when all are overloaded.
+     * Returns the index of the first candidate that is not busy, or is hardly busier than the least loaded one.
+     * So nothing is diverted when all are overloaded alike.
      *
      * @param tolerance a random number from 0 to 1
      */
     public static <T> int selectIndex(List<T> candidates, ToDoubleFunction<T> getLoad, double tolerance) {
-        
+
         double minLoad = Double.POSITIVE_INFINITY;
         for (int index = 0; index < candidates.size() && minLoad > BUSY_LOAD; index++) {
             minLoad = Math.min(minLoad, getLoad.applyAsDouble(candidates.get(index)));
         }
-        double maxLoad = Math.max(BUSY_LOAD, minLoad) + DIVERSION_COST_RATIO * (Math.clamp(minLoad, BUSY_LOAD, FULL_LOAD) - BUSY_LOAD) + tolerance * DIVERSION_RANGE;
-int index = 0;
-while (getLoad.applyAsDouble(candidates.get(index)) > maxLoad) {
+        double maxLoad = Math.max(BUSY_LOAD, minLoad) + tolerance * DIVERSION_RANGE;
+        int index = 0;
+        while (getLoad.applyAsDouble(candidates.get(index)) > maxLoad) {
             index++;
         }
         return index;

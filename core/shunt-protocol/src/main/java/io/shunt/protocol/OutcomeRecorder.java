@@ -1,7 +1,6 @@
 package io.shunt.protocol;
 
 import io.shunt.protocol.wire.Failure;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +12,8 @@ public interface OutcomeRecorder {
     OutcomeRecorder NONE = new OutcomeRecorder() {
         @Override
         public long createQueryId(long randomBits) {
- return Math.max(1, randomBits >>> 1);
-}
+            return Math.max(1, randomBits >>> 1);
+        }
 
         @Override
         public void recordOutcome(long queryId, boolean isSweep, long elapsedNanos, @Nullable Failure failure) {}

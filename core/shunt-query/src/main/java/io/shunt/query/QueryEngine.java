@@ -150,16 +150,7 @@ public final class QueryEngine implements Component {
 
     /** Starts an authorized screen, sweep or store. Throws {@link ShuntException} if it is refused at once. */
     public void submit(ClientRequest request) {
-        try {
-            shedder.checkWait(
-                    request.arrivalNanos() - request.getSentNanos(),
-                    request.getTimeoutNanos(),
-                    isPartitionedFromCatalog(),
-                    request.arrivalNanos());
-        } catch (ShuntException e) {
-            queries.reportRefusal(request);
-            throw e;
-        }
+        checkWait(request);
         long delayNanos = batcher.computeDelayNanos(request.getTimeoutNanos(), queries.getRunningCount());
         // Input waits for the tick only while that is a small part of the wait for a batch.
         defersInput = delayNanos >= 4 * config.tickNanos;
@@ -174,6 +165,19 @@ public final class QueryEngine implements Component {
         } else {
             batcher.requestFlush(delayNanos);
             new StoreExecution(request, loop, screens, pins, batcher).start();
+        }
+    }
+
+    private void checkWait(ClientRequest request) {
+        try {
+            shedder.checkWait(
+                    request.arrivalNanos() - request.getSentNanos(),
+                    request.getTimeoutNanos(),
+                    isPartitionedFromCatalog(),
+                    request.arrivalNanos());
+        } catch (ShuntException e) {
+            queries.reportRefusal(request);
+            throw e;
         }
     }
 
@@ -200,6 +204,7 @@ public final class QueryEngine implements Component {
 
     private void startPart(ClientRequest request) {
         try {
+            checkWait(request);
             queries.startQuery(new PartSubscription(request, queries, parts, pins));
         } catch (ShuntException e) {
             request.fail(Failures.fromException(e));
@@ -286,7 +291,6 @@ public final class QueryEngine implements Component {
                     .setLoad((float) loadMeter.getLoad(nowNanos))
                     .setDraining(draining || !hasPinned() || (member != null && member.getDraining()))
                     .setTopologyEpoch(topologyEpoch)
-                    .setScreenLatencyMicros((int) (queries.getScreenLatencyNanos() / 1_000))
                     .build();
         }
         return status;

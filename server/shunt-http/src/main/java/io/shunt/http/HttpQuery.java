@@ -1,15 +1,14 @@
 package io.shunt.http;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Sha256;
-import java.util.concurrent.ThreadLocalRandom;
-
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.shunt.api.ErrorCode;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.OutcomeRecorder;
+import io.shunt.protocol.Sha256;
 import io.shunt.protocol.wire.Failure;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** A screen or sweep as its caller sees it. It has an id from its headers on, so that every refusal can name it. */
@@ -26,12 +25,16 @@ record HttpQuery(long id, boolean isSweep, long arrivalNanos, OutcomeRecorder re
     }
 
     /** The repetitions of one sweep have one id, so they share the parts that are running. */
-private static long createIdBits(HttpRequest head, boolean isSweep) {
-String key = isSweep ? head.headers().get("Idempotency-Key") : null;
-return key == null ? ThreadLocalRandom.current().nextLong() : Sha256.hash(ByteString.copyFromUtf8(key)).asReadOnlyByteBuffer().getLong();
-}
+    private static long createIdBits(HttpRequest head, boolean isSweep) {
+        String key = isSweep ? head.headers().get("Idempotency-Key") : null;
+        return key == null
+                ? ThreadLocalRandom.current().nextLong()
+                : Sha256.hash(ByteString.copyFromUtf8(key))
+                        .asReadOnlyByteBuffer()
+                        .getLong();
+    }
 
-void recordReply(Reply reply) {
+    void recordReply(Reply reply) {
         Failure failure = reply.failure();
         // REQUEST_TIMEOUT exists only in HTTP.
         boolean isUploadTimeout = reply.status() == 408;

@@ -1,11 +1,9 @@
 package io.shunt.bench.http;
 
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.netty.handler.codec.http.HttpHeaders;
-import java.util.concurrent.ThreadLocalRandom;
-
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.shunt.api.QueryResult;
 import io.shunt.api.Scan;
@@ -18,6 +16,7 @@ import io.shunt.workload.load.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tools.jackson.core.JsonGenerator;
@@ -66,8 +65,11 @@ record HttpCaller(EventLoop loop, Supplier<List<HttpEndpoint>> routes) implement
 
     private CompletableFuture<JsonNode> postRequest(
             String path, Consumer<JsonGenerator> fieldWriter, long startNanos, Duration deadline) {
-        HttpHeaders headers = new DefaultHttpHeaders().set("Idempotency-Key", Long.toHexString(ThreadLocalRandom.current().nextLong()));
-List<HedgedCall.Attempt> attempts = routes.get().stream()
+        HttpHeaders headers = new DefaultHttpHeaders()
+                .set(
+                        "Idempotency-Key",
+                        Long.toHexString(ThreadLocalRandom.current().nextLong()));
+        List<HedgedCall.Attempt> attempts = routes.get().stream()
                 .<HedgedCall.Attempt>map(endpoint -> remainingNanos -> endpoint.sendRequest(
                         HttpMethod.POST, path, headers, QueryJson.encodeRequest(remainingNanos, fieldWriter)))
                 .toList();

@@ -80,7 +80,8 @@ public final class ReadyCoordinators {
 
     private void pollReadiness(NettyEventLoop loop, List<HttpEndpoint> endpoints) {
         List<CompletableFuture<HttpEndpoint.Response>> responses = endpoints.stream()
-                .map(endpoint -> endpoint.sendRequest(HttpMethod.GET, "/health/ready", EmptyHttpHeaders.INSTANCE, new byte[0]))
+                .map(endpoint ->
+                        endpoint.sendRequest(HttpMethod.GET, "/health/ready", EmptyHttpHeaders.INSTANCE, new byte[0]))
                 .toList();
         loop.schedule(PROPAGATION_DELAY_NANOS, () -> {
             responses.forEach(response -> response.cancel(false));

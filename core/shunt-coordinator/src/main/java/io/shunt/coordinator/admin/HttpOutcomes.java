@@ -8,8 +8,6 @@ import io.shunt.protocol.wire.TracesRequest;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the outcomes of a coordinator's HTTP queries, and keeps a summary of each recent miss, since few have a trace. */
@@ -24,8 +22,6 @@ final class HttpOutcomes implements OutcomeRecorder {
     private final QueryStatistics sweeps;
     private final Deque<QueryRecord> newestMissFirst = new ArrayDeque<>();
 
-    
-
     HttpOutcomes(NodeContext context, QueryStatistics screens, QueryStatistics sweeps) {
         this.context = context;
         this.screens = screens;
@@ -33,10 +29,10 @@ final class HttpOutcomes implements OutcomeRecorder {
     }
 
     /** The sign tells these queries from those of Java clients. */
-@Override
-public long createQueryId(long randomBits) {
-return randomBits | Long.MIN_VALUE;
-}
+    @Override
+    public long createQueryId(long randomBits) {
+        return randomBits | Long.MIN_VALUE;
+    }
 
     boolean isHttpQuery(long queryId) {
         return queryId < 0;

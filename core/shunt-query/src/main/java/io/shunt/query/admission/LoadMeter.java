@@ -17,13 +17,13 @@ public final class LoadMeter {
     private static final double FULL_LOAD_STALL_SHARE = 0.3;
 
     /** One pause, however long, says little about the time after it. */
-private static final long MAX_LONE_STALL_NANOS = MILLISECONDS.toNanos(20);
+    private static final long MAX_LONE_STALL_NANOS = MILLISECONDS.toNanos(20);
 
-private static final double MAX_LOAD = 2;
+    private static final double MAX_LOAD = 2;
 
     private final EventLoop loop;
     private long stallEndNanos;
-private long sampledAtNanos;
+    private long sampledAtNanos;
     private long sampledBusyNanos;
     private double busyShare;
     private double stallShare;
@@ -36,9 +36,9 @@ private long sampledAtNanos;
 
     public void recordStall(long stallNanos) {
         long nowNanos = loop.nanoTime();
-boolean followsStall = nowNanos - stallNanos - stallEndNanos < MAX_LONE_STALL_NANOS;
-stallShare += (followsStall ? stallNanos : Math.min(stallNanos, MAX_LONE_STALL_NANOS)) / MEMORY_NANOS;
-stallEndNanos = nowNanos;
+        boolean followsStall = nowNanos - stallNanos - stallEndNanos < MAX_LONE_STALL_NANOS;
+        stallShare += (followsStall ? stallNanos : Math.min(stallNanos, MAX_LONE_STALL_NANOS)) / MEMORY_NANOS;
+        stallEndNanos = nowNanos;
     }
 
     /** Sets the load that stands for trouble outside the event loop, such as an unreachable catalog. */

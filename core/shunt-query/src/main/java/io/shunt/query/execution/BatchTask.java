@@ -18,12 +18,12 @@ import java.util.List;
 /** Rows of one or more queries, shipped to one worker for the same stages. */
 final class BatchTask extends WorkerTask {
     /**
- * Batches that are due within this time of each other share a worker's window. If each more urgent one had its own, a
- * backlog would move to the workers. A much more urgent one does, so that a long sweep cannot hold the window.
- */
-private static final long SAME_URGENCY_NANOS = MILLISECONDS.toNanos(250);
+     * Batches that are due within this time of each other share a worker's window. If each more urgent one had its own, a
+     * backlog would move to the workers. A much more urgent one does, so that a long sweep cannot hold the window.
+     */
+    private static final long SAME_URGENCY_NANOS = MILLISECONDS.toNanos(250);
 
-private final Snapshot snapshot;
+    private final Snapshot snapshot;
     private final int stageIndex;
     private final int scorerCount;
     private final long dueNanos;
@@ -178,6 +178,4 @@ private final Snapshot snapshot;
                 ? Double.POSITIVE_INFINITY
                 : precedes ? getRunNanos() : 0;
     }
-
-    
 }

@@ -1,10 +1,9 @@
 package io.shunt.query.execution;
 
-import io.shunt.protocol.CoordinatorRouting;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.ResultPages;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.QueryTrace;
@@ -80,7 +79,7 @@ final class ExchangeSource {
 
     /** Starts a task once a coordinator is usable, if none was when the last task failed. */
     void restartIfIdle(long nowNanos) {
-cancelSurplusTask(nowNanos);
+        cancelSurplusTask(nowNanos);
         if (isObsolete() || tasks.getLast().isResponsible()) {
             return;
         }
@@ -92,27 +91,29 @@ cancelSurplusTask(nowNanos);
     }
 
     /** Keeps only the copy that has run longer, once a replaced task's coordinator has recovered. */
-private void cancelSurplusTask(long nowNanos) {
-if (tasks.size() < 2) {
-return;
-}
-PartTask original = tasks.get(tasks.size() - 2);
-PartTask copy = tasks.getLast();
-if (original.getState() == TaskStatus.State.RUNNING && copy.isResponsible() && hasSpareCapacity(original.getNode())) {
-boolean isCopyAhead = nowNanos - copy.sentNanos > copy.sentNanos - original.sentNanos;
-if (!isCopyAhead && !copy.getNode().equals(original.getNode())) {
-copy.tracker.cancelTask(copy, nowNanos);
-startTask(original.getNode(), nowNanos);
-}
-original.tracker.cancelTask(original, nowNanos);
-}
-}
+    private void cancelSurplusTask(long nowNanos) {
+        if (tasks.size() < 2) {
+            return;
+        }
+        PartTask original = tasks.get(tasks.size() - 2);
+        PartTask copy = tasks.getLast();
+        if (original.getState() == TaskStatus.State.RUNNING
+                && copy.isResponsible()
+                && hasSpareCapacity(original.getNode())) {
+            boolean isCopyAhead = nowNanos - copy.sentNanos > copy.sentNanos - original.sentNanos;
+            if (!isCopyAhead && !copy.getNode().equals(original.getNode())) {
+                copy.tracker.cancelTask(copy, nowNanos);
+                startTask(original.getNode(), nowNanos);
+            }
+            original.tracker.cancelTask(original, nowNanos);
+        }
+    }
 
-private static boolean hasSpareCapacity(NodeModel node) {
-return node.isUsable() && node.getLoad().getUtilization() < CoordinatorRouting.FULL_LOAD;
-}
+    private static boolean hasSpareCapacity(NodeModel node) {
+        return node.isUsable() && node.getLoad().getUtilization() < CoordinatorRouting.FULL_LOAD;
+    }
 
-private long countRunningTasks() {
+    private long countRunningTasks() {
         return tasks.stream()
                 .filter(task -> task.getState() == TaskStatus.State.RUNNING)
                 .count();

@@ -189,7 +189,7 @@ public final class HealthMonitor {
     /** Records the latency of a reply to a message of {@code sentNanos}, less the time that the node held it. */
     void recordRoundTrip(NodeModel node, long sentNanos, long heldNanos, long nowNanos, long delayNanos) {
         // A coordinator is probed only when it is late, so its samples would all be outliers.
-if (sentNanos >= stallEndNanos && node.getMember().getRole() != NodeRole.COORDINATOR) {
+        if (sentNanos >= stallEndNanos && node.getMember().getRole() != NodeRole.COORDINATOR) {
             // A reply waits up to a tick here.
             node.recordRoundTrip(nowNanos - sentNanos - heldNanos - Math.min(delayNanos, config.tickNanos));
         }

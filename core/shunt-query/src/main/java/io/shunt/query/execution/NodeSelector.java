@@ -45,7 +45,8 @@ public final class NodeSelector {
         NodeModel previousNode = replacedAttempt == null ? null : replacedAttempt.task.getNode();
         double maxResponseNanos =
                 config.maxSlowdown * (pool.getRoundTripNanos() + config.tickNanos + pool.predictRunNanos(work))
-                        + Math.min(backlogNanos, (pipeline.getDeadlineNanos() - nowNanos) / 4.0) + head.getWaitNanos(nowNanos);
+                        + Math.min(backlogNanos, (pipeline.getDeadlineNanos() - nowNanos) / 4.0)
+                        + head.getWaitNanos(nowNanos);
         // If every scorer is broken, rows must still be tried in order to fail with that cause.
         boolean needsScorer =
                 fragment.getScorerCount() > 0 && model.hasWorkingScorer(snapshot.scorerDigest(), nowNanos);

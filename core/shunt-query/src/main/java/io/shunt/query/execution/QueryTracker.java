@@ -2,7 +2,6 @@ package io.shunt.query.execution;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
-import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
@@ -11,7 +10,6 @@ import io.shunt.protocol.wire.CoordinatorStatus;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.ProbeReply;
-import io.shunt.query.cost.LatencyEstimator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +22,7 @@ public final class QueryTracker {
     private final List<QueryObserver> observers;
     private final SchedulerMetrics metrics;
     private final Map<ClientRequest.Key, QueryExecution> queryByKey = new LinkedHashMap<>();
-    private final LatencyEstimator screenLatency = new LatencyEstimator();
+
     private final RowVerdictCodec rowCodec = new RowVerdictCodec();
 
     public QueryTracker(NodeContext context, List<QueryObserver> observers, SchedulerMetrics metrics) {
@@ -48,10 +46,6 @@ public final class QueryTracker {
 
     Aggregation aggregateRows(RowPipeline pipeline) {
         return new RowAggregation(pipeline, rowCodec);
-    }
-
-    public double getScreenLatencyNanos() {
-        return screenLatency.getMeanNanos();
     }
 
     public int getRunningCount() {
@@ -115,11 +109,7 @@ public final class QueryTracker {
                 observers.forEach(observer -> observer.onSlowRequest(timeline));
             }
         }
-        if (query.getFailure() == null
-                && !query.isSweep()
-                && query.getDecisionCount() <= CoordinatorRouting.MAX_SMALL_SCREEN_SCAN_COUNT) {
-            screenLatency.record((double) query.getElapsedNanos());
-        }
+
         if (!query.isCancelled()) {
             for (QueryObserver observer : observers) {
                 observer.onQueryEnded(query);
