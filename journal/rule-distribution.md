@@ -58,7 +58,7 @@ the three were not separated.
 ## Acknowledgement under CPU limits
 
 **Problem.** T5 asks for 250 ms and 2 s with replicas and workers at half a core, under C1, and the workers half busy. The runs below use the
-command in [rules.md](../docs/rules.md#acknowledgement-times), with temporary trace points. Its import falls inside a slow rack, as in the full
+command in [rule-index.md](rule-index.md#acknowledgement-times), with temporary trace points. Its import falls inside a slow rack, as in the full
 workload, and its revert outside. Each column is one run, so a difference under about 50 ms means nothing.
 
 | Step of the import (revert), ms | Start | A to E, seed 1 | With F, seed 2 | With G, seed 2 |

@@ -235,7 +235,7 @@ class DiskFaultTest {
     }
 
     @Test
-    void boundsItsMemoryWhileASyncIsStuckAndRepairsWhatItDropped() {
+    void boundsItsMemoryWhileASyncIsBlockedAndRepairsWhatItDropped() {
         Intake intake = cluster.get(0);
         intake.syncNanos = SECONDS.toNanos(20);
         int rowCount = 0;

@@ -55,7 +55,7 @@ class ReadTest {
     }
 
     @Test
-    void answersARecentRangeWithinTheCallWhileASyncIsStuck() {
+    void answersARecentRangeWithinTheCallWhileASyncIsBlocked() {
         List<RowKey> keys = cluster.store(cluster.createScans(3));
         cluster.runFor(Duration.ofMillis(20));
         cluster.get(0).syncNanos = SECONDS.toNanos(60);
