@@ -3,6 +3,7 @@ package io.shunt.coordinator;
 import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.protocol.Component;
@@ -18,6 +19,7 @@ import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ProbeReply;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
+import io.shunt.protocol.wire.ResultPage;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.RowVerdict;
 import io.shunt.testkit.SimulatedNode;
@@ -206,6 +208,26 @@ class SweepRootTest {
                 .forEach(part -> part.sendResult(part.createResult().setRowCount(Limits.MAX_ROWS_PER_SWEEP / 2 + 1)));
 
         assertPromptFailure(ErrorCode.LIMIT_EXCEEDED, parts);
+    }
+
+    @Test
+    void refusesResultsThatTogetherExceedItsHeap() {
+        // The simulated network passes the row by reference.
+        List<ByteString> rows = List.of(ByteString.copyFrom(new byte[16 << 20]));
+        for (int index = 0;
+                index < Runtime.getRuntime().maxMemory() / rows.getFirst().size();
+                index++) {
+            Part part = parts.get(index % 3);
+            part.sendMessage(ClientMessage.newBuilder()
+                    .setResultPage(ResultPage.newBuilder()
+                            .setRequestId(part.request().getId())
+                            .setPageIndex(index / 3)
+                            .addAllRows(rows)));
+        }
+
+        assertPromptFailure(ErrorCode.LIMIT_EXCEEDED, parts);
+        assertThat(cluster.coordinatorNode.getContext().metrics().takeSnapshot())
+                .containsEntry("buffered_row_bytes", 0.0);
     }
 
     private void assertPromptFailure(ErrorCode expectedCode, List<Part> cancelledParts) {

@@ -157,7 +157,7 @@ public final class QueryEngine implements Component {
         scheduleDispatch();
         if (request.message().hasSweep()) {
             // Sweeps are few, and cannot read before their pin.
-            queries.startQuery(new SweepExecution(request, queries, pins, router));
+            queries.startQuery(new SweepExecution(request, queries, sweeps, pins, router));
             loop.execute(pins::flush);
         } else if (request.message().hasScreen()) {
             long flushNanos = Math.max(request.arrivalNanos(), batcher.requestFlush(delayNanos));

@@ -21,6 +21,7 @@ final class PartTask extends RemoteTask {
     final ResultPages result = new ResultPages();
     final PlanHistory.Entry history;
     private final ExchangeSource source;
+    private long receivedBytes;
 
     PartTask(
             TaskTracker tracker,
@@ -61,12 +62,17 @@ final class PartTask extends RemoteTask {
             return;
         }
         result.add(message);
+        receivedBytes += message.getSerializedSize();
         ResultSummary summary = result.findCompleteSummary();
         if (summary != null) {
             history.rowCount = (int) summary.getRowCount();
             tracker.endTask(this, State.COMPLETED, nowNanos);
             source.onResult(this);
         }
+    }
+
+    long getReceivedBytes() {
+        return receivedBytes;
     }
 
     @Override

@@ -73,6 +73,15 @@ final class PlanHistory {
                 .forEach(entry -> entry.committedRowCount = 0);
     }
 
+    /** Returns the size of the results that the tasks for parts hold, including those that have lost. */
+    long sumPartResultBytes() {
+        long bytes = 0;
+        for (Entry entry : entries) {
+            bytes += entry.task instanceof PartTask part ? part.getReceivedBytes() : 0;
+        }
+        return bytes;
+    }
+
     int getReplanCount() {
         return revisions.size();
     }

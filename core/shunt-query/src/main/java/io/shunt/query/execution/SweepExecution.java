@@ -17,6 +17,7 @@ import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.SweepQuery;
+import io.shunt.query.admission.MemoryBudget;
 import io.shunt.query.admission.PinRounds;
 import io.shunt.query.plan.Plan;
 import io.shunt.query.plan.PlanNode;
@@ -49,17 +50,21 @@ public final class SweepExecution extends QueryExecution {
     private final PartRouter router;
     private final PlanHistory history;
     private final List<ExchangeSource> sources = new ArrayList<>();
+    private final MemoryBudget.Reservation memory;
+    private long reservedBytes;
     private @Nullable Plan plan;
     private long versionCheckedNanos;
     private boolean hasStartedCounting;
 
     /** Throws {@link ShuntException} if the window or the filter is invalid. */
-    public SweepExecution(ClientRequest request, QueryTracker tracker, PinRounds pins, PartRouter router) {
+    public SweepExecution(
+            ClientRequest request, QueryTracker tracker, PipelineFactory pipelines, PinRounds pins, PartRouter router) {
         super(request, tracker);
         this.query = request.message().getSweep();
         this.pins = pins;
         this.router = router;
         this.history = tracker.createHistory();
+        this.memory = pipelines.createReservation(getQueryId());
         Instant from = ScanCodec.decodeTime(query.getFrom());
         Instant to = ScanCodec.decodeTime(query.getTo());
         if (to.isBefore(from)) {
@@ -137,6 +142,12 @@ public final class SweepExecution extends QueryExecution {
                 .build();
     }
 
+    private void reserveResultBytes() {
+        long resultBytes = history.sumPartResultBytes();
+        memory.reserve(resultBytes - reservedBytes);
+        reservedBytes = resultBytes;
+    }
+
     void onPartResult() {
         Snapshot snapshot = requireNonNull(plan).getSnapshot();
         List<ResultPages> results = new ArrayList<>(sources.size());
@@ -166,6 +177,7 @@ public final class SweepExecution extends QueryExecution {
 
     @Override
     void onTick(long nowNanos) {
+        reserveResultBytes();
         if (plan != null && !query.hasRecall() && nowNanos - versionCheckedNanos > VERSION_CHECK_INTERVAL_NANOS) {
             versionCheckedNanos = nowNanos;
             pins.add(pin -> runStep(() -> {
@@ -191,6 +203,7 @@ public final class SweepExecution extends QueryExecution {
 
     @Override
     void onEnded(long nowNanos) {
+        memory.release();
         if (getFailure() != null || request.message().getProgressIntervalMicros() == 0) {
             sources.forEach(source -> source.release(nowNanos));
         } else if (request.deadlineNanos() - nowNanos > PART_RETENTION_NANOS) {
