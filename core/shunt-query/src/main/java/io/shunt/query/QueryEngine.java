@@ -102,7 +102,7 @@ public final class QueryEngine implements Component {
         var metrics = new SchedulerMetrics(context.metrics());
         tasks = new TaskTracker(config, model, health, new Reoptimizer(policy.rules()), metrics, loop.random());
         queries = new QueryTracker(context, observers, metrics);
-        scoreRecovery = new ScoreRecovery(context, health::isResponsive);
+        scoreRecovery = new ScoreRecovery(context, model);
         memory = new MemoryBudget(maxHeapBytes / 2);
         var selector = new NodeSelector(config, model, policy.ranking(), health, loop.random());
         screens = new PipelineFactory(
@@ -132,7 +132,6 @@ public final class QueryEngine implements Component {
             health.setLayout(layout);
             router.setLayout(layout);
             sweeps.getScheduler().getAdmission().setExpectedShare(layout.getWorkerShare());
-            scoreRecovery.onTopology(topology);
         }
     }
 

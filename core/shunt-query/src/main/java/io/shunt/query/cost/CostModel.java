@@ -1,5 +1,8 @@
 package io.shunt.query.cost;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * Everything that one coordinator has learned about workers and rows, and the one objective that decides fusion and
  * batch size: the predicted wall time, plus the worker time that rows and packets take at the price of their pool.
@@ -27,6 +30,12 @@ public final class CostModel {
 
     public RowCostModel getJoinCosts() {
         return joinCosts;
+    }
+
+    /** Returns the workers of every shard. */
+    public List<NodeModel> listWorkers() {
+        return Stream.concat(intakePool.getAllNodes().stream(), joinPool.getAllNodes().stream())
+                .toList();
     }
 
     public NodePool getIntakePool() {

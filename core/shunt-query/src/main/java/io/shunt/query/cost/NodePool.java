@@ -66,6 +66,10 @@ public final class NodePool {
         return nodes;
     }
 
+    List<NodeModel> getAllNodes() {
+        return allNodes;
+    }
+
     boolean hasWorkingScorer(long scorerDigest, long nowNanos) {
         for (NodeModel node : nodes) {
             if (node.isUsable() && node.canScore(scorerDigest, nowNanos)) {

@@ -143,11 +143,6 @@ public final class HealthMonitor {
         return link != null && link.peer.equals(peer) ? link.node : null;
     }
 
-    public boolean isResponsive(String nodeId) {
-        NodeModel node = findNode(nodeId);
-        return node != null && !node.isSuspect();
-    }
-
     /** Returns whether a worker that this coordinator needs has never replied. */
     public boolean hasUnreachedWorker() {
         return streamSuspectWorkers().anyMatch(link -> !link.hasReplied);

@@ -8,20 +8,24 @@ import io.shunt.protocol.Component;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
-import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.ScoreReply;
 import io.shunt.protocol.wire.ScoreRequest;
+import io.shunt.query.cost.CostModel;
+import io.shunt.query.cost.NodeModel;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,17 +59,16 @@ public final class ScoreRecovery implements Component {
 
     private final NodeContext context;
     private final EventLoop loop;
-    private final ScoringWorkers workers;
+    private final CostModel model;
     private final Quarantine quarantine;
     private final Map<Long, Recovery> recoveryById = new HashMap<>();
     private final LongAdder retryCounter;
     private final LongAdder failedRowCounter;
 
-    /** {@code isResponsive} tests a worker's id. The others are tried later. */
-    public ScoreRecovery(NodeContext context, Predicate<String> isResponsive) {
+    public ScoreRecovery(NodeContext context, CostModel model) {
         this.context = context;
         loop = context.loop();
-        workers = new ScoringWorkers(loop, isResponsive);
+        this.model = model;
         quarantine = new Quarantine(loop);
         retryCounter = context.metrics().getCounter("score_retries_total");
         failedRowCounter = context.metrics().getCounter("score_failed_rows_total");
@@ -149,7 +152,9 @@ public final class ScoreRecovery implements Component {
         /** Returns false if the worker has only repeated itself. */
         boolean recordFailure(String workerId, ScoreFailure failure) {
             if (!countsAgainstRow(failure)) {
-                workers.avoidWorker(workerId, row.stage().scorerDigest());
+                model.listWorkers().stream()
+                        .filter(worker -> worker.getId().equals(workerId))
+                        .forEach(worker -> worker.recordScorerFault(row.stage().scorerDigest(), loop.nanoTime()));
             }
             ScoreFailure previous = failureByWorkerId.put(workerId, failure);
             return previous == null || previous.getCause() != failure.getCause();
@@ -160,10 +165,10 @@ public final class ScoreRecovery implements Component {
                     .filter(workerId -> hasCause(failureByWorkerId.get(workerId), ScoreFailure.Cause.BROKEN))
                     .count();
             boolean isAtLimit = countRowFailures() + lastResortFailureCount >= MAX_FAILURE_COUNT;
-            String workerId =
-                    isAtLimit ? null : workers.chooseWorker(row.stage().scorerDigest(), failureByWorkerId.keySet());
-            if (workerId != null) {
-                if (workers.isAvoided(workerId, row.stage().scorerDigest())) {
+            NodeModel worker = isAtLimit ? null : chooseWorker();
+            if (worker != null) {
+                String workerId = worker.getId();
+                if (!canScore(worker)) {
                     lastResortIds.add(workerId);
                 }
                 failureByWorkerId.put(workerId, null);
@@ -177,11 +182,27 @@ public final class ScoreRecovery implements Component {
             replyTimer.cancel();
             replyTimer = loop.schedule(replyTimeoutNanos, () -> {
                 replyTimeoutNanos *= 2;
-                if (workerId == null) {
+                if (worker == null) {
                     repeatOpenRequests();
                 }
                 tryNextWorker();
             });
+        }
+
+        /** Returns a random one of the best workers that were not asked yet, or null if there is none. */
+        private @Nullable NodeModel chooseWorker() {
+            List<NodeModel> workers = new ArrayList<>(model.listWorkers());
+            Collections.shuffle(workers, loop.random());
+            return workers.stream()
+                    .filter(worker ->
+                            !worker.getMember().getDraining() && !failureByWorkerId.containsKey(worker.getId()))
+                    .min(Comparator.comparing((NodeModel worker) -> !canScore(worker))
+                            .thenComparing(NodeModel::isSuspect))
+                    .orElse(null);
+        }
+
+        private boolean canScore(NodeModel worker) {
+            return worker.canScore(row.stage().scorerDigest(), loop.nanoTime());
         }
 
         /** Asks the workers that may still score the row. The request attaches to an overdue call, and gets its outcome. */
@@ -255,11 +276,6 @@ public final class ScoreRecovery implements Component {
 
     private static boolean hasCause(@Nullable ScoreFailure failure, ScoreFailure.Cause cause) {
         return failure != null && failure.getCause() == cause;
-    }
-
-    @Override
-    public void onTopology(Topology topology) {
-        workers.setTopology(topology);
     }
 
     @Override
