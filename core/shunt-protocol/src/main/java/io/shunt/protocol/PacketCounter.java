@@ -20,12 +20,14 @@ public final class PacketCounter {
 
     public void countPacket(Envelope firstMessage) {
         totalCount.increment();
-        countByKind
-                .computeIfAbsent(getKind(firstMessage), kind -> {
-                    String purpose = (firstMessage.getKindCase() + "." + kind).toLowerCase(Locale.ROOT);
-                    return metrics.getCounter("transport_packets_total{purpose=\"" + purpose + "\"}");
-                })
-                .increment();
+        Enum<?> kind = getKind(firstMessage);
+        LongAdder count = countByKind.get(kind);
+        if (count == null) {
+            String purpose = (firstMessage.getKindCase() + "." + kind).toLowerCase(Locale.ROOT);
+            count = metrics.getCounter("transport_packets_total{purpose=\"" + purpose + "\"}");
+            countByKind.put(kind, count);
+        }
+        count.increment();
     }
 
     private static Enum<?> getClientKind(ClientMessage message) {

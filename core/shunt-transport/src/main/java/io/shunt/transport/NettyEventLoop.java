@@ -212,8 +212,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         for (int count = 0; !flushes.isEmpty() && (count < FLUSH_BATCH_SIZE || closed); count++) {
             runGuarded(flushes.remove());
         }
-        deferredFlushes.addAll(flushes);
-        flushes.clear();
+        while (!flushes.isEmpty()) {
+            deferredFlushes.add(flushes.remove());
+        }
         int batchSize = closed ? Integer.MAX_VALUE : Math.max(FLUSH_BATCH_SIZE, deferredFlushes.size() / 16);
         for (int count = 0; !deferredFlushes.isEmpty() && count < batchSize; count++) {
             runGuarded(deferredFlushes.remove());

@@ -17,6 +17,7 @@ public final class PipelineFactory {
     private final DeltaService deltas;
     private final ScanParser parser = new ScanParser();
     private @Nullable Plan screenPlan;
+    private @Nullable Pin lastPin;
 
     public PipelineFactory(RowScheduler scheduler, MemoryBudget memory, ScoreRecovery recovery, DeltaService deltas) {
         this.deltas = deltas;
@@ -33,7 +34,12 @@ public final class PipelineFactory {
     }
 
     /** Returns the plan that all screens with this pin share. */
+    @SuppressWarnings("ReferenceEquality") // The screens of a batch have one pin, and comparing snapshots is slow.
     Plan getScreenPlan(Pin pin) {
+        if (screenPlan != null && pin == lastPin) {
+            return screenPlan;
+        }
+        lastPin = pin;
         Snapshot snapshot = Snapshot.of(pin);
         if (screenPlan == null || !screenPlan.getSnapshot().equals(snapshot)) {
             screenPlan = Planner.planScreen(snapshot);
