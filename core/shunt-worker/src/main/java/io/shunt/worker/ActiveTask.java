@@ -16,6 +16,9 @@ final class ActiveTask {
     /** Task ids are unique for each coordinator. */
     record Key(Peer coordinator, long taskId) {}
 
+    /** Bounds the time for which one output occupies the event loops of the worker and of the coordinator. */
+    static final int MAX_MATCH_COUNT = 40_000;
+
     final Key key;
     final Task request;
     final long arrivalNanos;
@@ -35,6 +38,8 @@ final class ActiveTask {
     TaskScores scores;
     /** The wall time of the task's slices so far. */
     long joinNanos;
+    /** The rule ids in the output. */
+    int matchCount;
 
     ActiveTask(Peer coordinator, Task request, long arrivalNanos, long delayNanos, long sequence) {
         this.key = new Key(coordinator, request.getId());
@@ -56,10 +61,11 @@ final class ActiveTask {
         return payloads.size() - output.getJoinedRowCount();
     }
 
-    /** Returns whether the join has ended, or has reached the time limit with too much left to just finish it. */
+    /** Returns whether the join has ended, has a full output, or has reached the time limit with too much left to just finish it. */
     boolean isJoinOver() {
         return getUnjoinedRowCount() == 0
                 || output.getRejection() != TaskOutput.Rejection.NONE
+                || matchCount >= MAX_MATCH_COUNT
                 || (joinNanos > request.getTimeLimitNanos() && 4 * getUnjoinedRowCount() > output.getJoinedRowCount());
     }
 

@@ -41,7 +41,9 @@ final class JoinSlice implements Runnable {
         long startCpuNanos = processor.getCpuTimeNanos();
         long rowCpuNanos = task.request.getRowJoinWorkNanos();
         try {
-            while (task.getUnjoinedRowCount() > 0 && cpuNanos < targetCpuNanos) {
+            while (task.getUnjoinedRowCount() > 0
+                    && cpuNanos < targetCpuNanos
+                    && task.matchCount < ActiveTask.MAX_MATCH_COUNT) {
                 int maxRowCount = Math.min(
                         task.getUnjoinedRowCount(),
                         Math.clamp(MIN_BLOCK_CPU_NANOS / (rowCpuNanos + 1), 1, MAX_BLOCK_ROW_COUNT));
@@ -58,6 +60,7 @@ final class JoinSlice implements Runnable {
                 output.setJoinedRowCount(output.getJoinedRowCount() + blockRowCount);
                 cpuNanos += blockCpuNanos;
                 rowCount += blockRowCount;
+                task.matchCount += matchCount;
             }
         } catch (RuntimeException e) {
             output.clear().setRejection(TaskOutput.Rejection.FAILED).setFailureMessage(e.toString());

@@ -8,10 +8,15 @@ import org.jspecify.annotations.Nullable;
 final class RowIndex {
     private static final int INITIAL_SLOT_COUNT = 32;
 
+    /** A larger index is split into tables that grow at different times, because one rehash would stall the event loop. */
+    private static final int SPLIT_ROW_COUNT = 1 << 14;
+
+    private static final int SPLIT_TABLE_COUNT = 64;
+
     private final List<Row> rows;
 
-    /** An open-addressing table. A slot has 32 bits of the key, and then the row's index plus 1. 0 is a free slot. */
-    private long[] slots = new long[INITIAL_SLOT_COUNT];
+    /** Bits of the key select the table. */
+    private Table[] tables = createTables(1);
 
     private int rowCount;
 
@@ -21,6 +26,7 @@ final class RowIndex {
 
     @Nullable
     Row findRow(RowKey key) {
+        long[] slots = getTable((int) key.high()).slots;
         int mask = slots.length - 1;
         for (int index = (int) key.high() & mask; slots[index] != 0; index = (index + 1) & mask) {
             if (slots[index] >> Integer.SIZE == (int) key.high()) {
@@ -35,29 +41,68 @@ final class RowIndex {
 
     /** Indexes the row that was last appended to the query's rows. */
     void addLastRow() {
-        if (++rowCount > slots.length / 2) {
-            long[] oldSlots = slots;
-            slots = new long[2 * oldSlots.length];
-            for (long slot : oldSlots) {
-                if (slot != 0) {
-                    insertSlot(slot);
-                }
-            }
+        if (++rowCount == SPLIT_ROW_COUNT) {
+            long[] slots = tables[0].slots;
+            tables = createTables(SPLIT_TABLE_COUNT);
+            addSlots(slots);
         }
-        insertSlot(rows.getLast().keyHigh << Integer.SIZE | rows.size());
+        addSlot(rows.getLast().keyHigh << Integer.SIZE | rows.size());
     }
 
     void clear() {
-        slots = new long[INITIAL_SLOT_COUNT];
+        tables = createTables(1);
         rowCount = 0;
     }
 
-    private void insertSlot(long slot) {
-        int mask = slots.length - 1;
-        int index = (int) (slot >> Integer.SIZE) & mask;
-        while (slots[index] != 0) {
-            index = (index + 1) & mask;
+    /** The load factors span one doubling. */
+    private Table[] createTables(int count) {
+        Table[] newTables = new Table[count];
+        for (int index = 0; index < count; index++) {
+            newTables[index] = new Table(0.7 - 0.35 * (index + 0.5) / count);
         }
-        slots[index] = slot;
+        return newTables;
+    }
+
+    private Table getTable(int hash) {
+        return tables[(hash >>> 24) & (tables.length - 1)];
+    }
+
+    private void addSlots(long[] slots) {
+        for (long slot : slots) {
+            if (slot != 0) {
+                addSlot(slot);
+            }
+        }
+    }
+
+    private void addSlot(long slot) {
+        getTable((int) (slot >> Integer.SIZE)).insertSlot(slot);
+    }
+
+    /** An open-addressing table. A slot has 32 bits of the key, and then the row's index plus 1. 0 is a free slot. */
+    private final class Table {
+        private final double loadFactor;
+        private long[] slots = new long[INITIAL_SLOT_COUNT];
+        private int usedSlotCount;
+
+        Table(double loadFactor) {
+            this.loadFactor = loadFactor;
+        }
+
+        void insertSlot(long slot) {
+            if (usedSlotCount >= loadFactor * slots.length) {
+                long[] oldSlots = slots;
+                slots = new long[2 * oldSlots.length];
+                usedSlotCount = 0;
+                addSlots(oldSlots);
+            }
+            int mask = slots.length - 1;
+            int index = (int) (slot >> Integer.SIZE) & mask;
+            while (slots[index] != 0) {
+                index = (index + 1) & mask;
+            }
+            slots[index] = slot;
+            usedSlotCount++;
+        }
     }
 }

@@ -49,7 +49,10 @@ public final class NodeMain {
                 reportReadiness(server, options, stopRequested);
                 var heapLimiter = new HeapLimiter();
                 while (!stopRequested.await(HeapLimiter.CHECK_INTERVAL.toSeconds(), SECONDS)) {
-                    heapLimiter.collectIfOversized();
+                    // A full collection would free none of these rows, and stall screens while it visits them.
+                    if (!server.holdsManyRows()) {
+                        heapLimiter.collectIfOversized();
+                    }
                 }
                 server.drain();
             }

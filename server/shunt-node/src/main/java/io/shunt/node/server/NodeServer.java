@@ -39,6 +39,8 @@ final class NodeServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
+    private static final int MANY_ROWS_BYTES = 32 << 20;
+
     private final Metrics metrics = new Metrics();
     private final NettyEventLoop loop = new NettyEventLoop("event-loop", metrics);
     private final ServerResources resources;
@@ -105,6 +107,13 @@ final class NodeServer implements AutoCloseable {
     /** Returns {@link StatusFile#READY}, or what the node waits for. */
     String readStatus() throws IOException {
         return EventLoops.call(loop, () -> Objects.requireNonNullElse(assembly.getUnreadyReason(), StatusFile.READY));
+    }
+
+    boolean holdsManyRows() throws IOException {
+        return EventLoops.call(
+                loop,
+                () -> assembly.findComponent(Coordinator.class).isPresent()
+                        && metrics.takeSnapshot().getOrDefault("buffered_row_bytes", 0.0) > MANY_ROWS_BYTES);
     }
 
     /** Directs new work to other nodes, and waits for the accepted work to end. */
