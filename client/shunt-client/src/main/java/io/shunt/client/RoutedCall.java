@@ -153,7 +153,11 @@ abstract class RoutedCall<T> extends Call<T> {
         }
 
         boolean allowed = reason == AttemptReason.UNAVAILABLE || retriesWhenOverloaded();
-        lastRefusal = failure;
+        // A retry has little time left, so its failure must not hide what was unavailable.
+        Failure refusal = lastRefusal != null && findRetryReason(lastRefusal) == AttemptReason.UNAVAILABLE
+                ? lastRefusal
+                : failure;
+        lastRefusal = refusal;
         if (hasRunningAttempt()) {
             return;
         }
@@ -161,9 +165,9 @@ abstract class RoutedCall<T> extends Call<T> {
             return;
         }
         if (attemptCount > 1) {
-            failWithUnknownOutcome(failure);
+            failWithUnknownOutcome(refusal);
         } else {
-            fail(failure);
+            fail(refusal);
         }
     }
 

@@ -195,6 +195,17 @@ class FailoverTest {
     }
 
     @Test
+    void reportsUnavailableInputAlthoughTheRetryTimesOut() {
+        cluster.setHandler(exchange -> exchange.fail(
+                cluster.exchanges.size() == 1 ? ErrorCode.INPUT_UNAVAILABLE : ErrorCode.DEADLINE_EXCEEDED));
+        var future = cluster.sweep();
+
+        cluster.waitFor(future);
+        assertThat(getErrorCode(future)).isEqualTo(ErrorCode.INPUT_UNAVAILABLE);
+        assertThat(cluster.exchanges).hasSizeGreaterThan(1);
+    }
+
+    @Test
     void doesNotRetryOverloadedSweep() {
         cluster.setHandler(exchange -> exchange.fail(ErrorCode.OVERLOADED));
         var future = cluster.sweep();
