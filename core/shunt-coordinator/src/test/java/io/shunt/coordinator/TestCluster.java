@@ -122,6 +122,7 @@ final class TestCluster {
         final TreeSet<Long> versions = new TreeSet<>(List.of(1L));
         final Map<Long, Scorer> scorerByDigest = new HashMap<>();
         SimulatedNode node;
+        Worker component;
         TimerProcessor processor;
         ScanPage.Status refusal;
         double cores = 1;
@@ -318,17 +319,16 @@ final class TestCluster {
                         : null,
                 2 * scoreCostNanos,
                 1);
-        worker.node.start(
-                topology,
-                new Worker(
-                        worker.node.getContext(),
-                        settings,
-                        processor,
-                        intake
-                                ? new FilteredScanSource(
-                                        worker, new SimulatedBackgroundExecutor(worker.node.getLoop(), () -> 0))
-                                : null,
-                        intake ? null : worker));
+        worker.component = new Worker(
+                worker.node.getContext(),
+                settings,
+                processor,
+                intake
+                        ? new FilteredScanSource(
+                                worker, new SimulatedBackgroundExecutor(worker.node.getLoop(), () -> 0))
+                        : null,
+                intake ? null : worker);
+        worker.node.start(topology, worker.component);
     }
 
     private ScanWriter createWriter(EventLoop loop) {
