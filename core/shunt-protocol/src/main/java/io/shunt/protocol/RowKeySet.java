@@ -11,8 +11,8 @@ public final class RowKeySet {
     /** The halves of each key, in order of insertion. */
     private long[] keys = new long[256];
 
-    /** An open-addressing table of indexes into {@link #keys}, plus 1. It is at most half full. */
-    private int[] slots = new int[keys.length];
+    /** An open-addressing table of indexes into {@link #keys}, plus 1. It is at most a quarter full. */
+    private int[] slots = new int[2 * keys.length];
 
     private int wordCount;
 
@@ -20,7 +20,7 @@ public final class RowKeySet {
     public boolean add(long keyHigh, long keyLow) {
         if (wordCount == keys.length) {
             keys = Arrays.copyOf(keys, 2 * wordCount);
-            slots = new int[keys.length];
+            slots = new int[2 * keys.length];
             for (int index = 0; index < wordCount; index += 2) {
                 slots[findSlot(keys[index], keys[index + 1])] = index + 1;
             }
@@ -56,17 +56,16 @@ public final class RowKeySet {
         return UnsafeByteOperations.unsafeWrap(buffer.array());
     }
 
+    /** The digest has no sum of the low halves, which the index of a scan store lacks. */
     public ScanDigest computeDigest() {
         long keyHighSum = 0;
-        long keyLowSum = 0;
+
         for (int index = 0; index < wordCount; index += 2) {
             keyHighSum += keys[index];
-            keyLowSum += keys[index + 1];
         }
         return ScanDigest.newBuilder()
                 .setRowCount(size())
                 .setKeyHighSum(keyHighSum)
-                .setKeyLowSum(keyLowSum)
                 .build();
     }
 

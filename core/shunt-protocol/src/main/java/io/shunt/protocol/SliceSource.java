@@ -1,10 +1,12 @@
 package io.shunt.protocol;
 
 import com.google.protobuf.ByteString;
+import io.shunt.protocol.wire.ScanDigest;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanSlice;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads an intake node's scans in bulk, without an object for each row. Only the event loop calls it. */
 public interface SliceSource {
@@ -21,6 +23,13 @@ public interface SliceSource {
 
     /** Like {@link ScanSource#read}. */
     void readPage(ScanSlice slice, Consumer<Page> onPage);
+
+    /**
+     * Returns the digest of the rows that {@link #readPage} would list, or null if only reading them can tell. It equals
+     * {@link RowKeySet#computeDigest} unless a row would be listed twice.
+     */
+    @Nullable
+    ScanDigest findDigest(ScanSlice slice);
 
     /** Returns disjoint slices that cover {@code slice}. All but the last have about {@code maxRowCount} rows at most. */
     List<ScanSlice> splitSlice(ScanSlice slice, int maxRowCount);

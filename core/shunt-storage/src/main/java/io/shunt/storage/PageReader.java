@@ -204,7 +204,9 @@ final class PageReader {
 
     /** Runs on the executor's thread. */
     private ByteString readRanges(List<SegmentRange> ranges, RowFilter filter) throws CorruptionException {
-        var output = new RowBuffer();
+        var output = new RowBuffer(ranges.stream()
+                .mapToInt(range -> range.endOffset() - range.startOffset())
+                .sum());
         for (SegmentRange range : ranges) {
             try {
                 readRange(range, filter, output);

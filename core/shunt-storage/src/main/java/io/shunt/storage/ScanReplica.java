@@ -21,6 +21,7 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.RowCursor;
 import io.shunt.protocol.wire.RowQuery;
+import io.shunt.protocol.wire.ScanDigest;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.ScanSlice;
@@ -191,6 +192,37 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                         visitor -> Rows.visitRows(page.getRows().toByteArray(), visitor)));
             }
         });
+    }
+
+    /** The index has a digest of the durable rows of each second, for all stations together. */
+    @Override
+    public @Nullable ScanDigest findDigest(ScanSlice slice) {
+        ScanRange range = slice.getRange();
+        GroupReplica replica = replicaByGroupId.get(range.getGroupId());
+        if (replica == null
+                || !replica.isReady()
+                || slice.getPartitionMask() != 0
+                || range.getFrom().getNano() != 0
+                || range.getTo().getNano() != 0
+                || !range.getStationsList().containsAll(replica.group.getStationsList())
+                || range.getFrom().getEpochSecond()
+                        <= Rows.toEpochSecond(getAcceptedRange().getFromNanos())) {
+            return null;
+        }
+        var total = new Bucket();
+        for (Bucket bucket : store.index
+                .getBuckets(range.getGroupId())
+                .subMap(range.getFrom().getEpochSecond(), range.getTo().getEpochSecond())
+                .values()) {
+            if (bucket.cachedRows != null) {
+                return null;
+            }
+            total.merge(bucket);
+        }
+        return ScanDigest.newBuilder()
+                .setRowCount(total.rowCount)
+                .setKeyHighSum(total.keySum)
+                .build();
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.SliceSource;
+import io.shunt.protocol.wire.ScanDigest;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.SliceReply;
@@ -64,6 +65,14 @@ public final class SliceReader {
         // The margin accepts a slice that was cut by a replica with fewer rows.
         if (source.splitSlice(request.getSlice(), 2 * TARGET_ROW_COUNT).size() > 1) {
             onReply.accept(splitSlice(request, TARGET_ROW_COUNT));
+            return;
+        }
+        ScanDigest digest = request.getListsRows() ? null : source.findDigest(request.getSlice());
+        if (digest != null) {
+            onReply.accept(SliceReply.newBuilder()
+                    .setStatus(ScanPage.Status.COMPLETE)
+                    .setDigest(digest)
+                    .build());
             return;
         }
         reads.add(new Read(request, isCancelled, onReply));

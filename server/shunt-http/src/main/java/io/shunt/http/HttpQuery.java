@@ -18,7 +18,8 @@ record HttpQuery(long id, boolean isSweep, long arrivalNanos, OutcomeRecorder re
 
     /** Returns null for any other kind of request. */
     static @Nullable HttpQuery createFor(HttpRequest head, long arrivalNanos, OutcomeRecorder recorder) {
-        boolean isSweep = head.uri().contains(QueryRoutes.SWEEP_PATH);
+        boolean isSweep =
+                head.uri().contains(QueryRoutes.SWEEP_PATH) || head.uri().contains(QueryRoutes.RECALL_PATH);
         return head.method().equals(HttpMethod.POST) && (isSweep || head.uri().contains(QueryRoutes.SCREEN_PATH))
                 ? new HttpQuery(recorder.createQueryId(createIdBits(head, isSweep)), isSweep, arrivalNanos, recorder)
                 : null;

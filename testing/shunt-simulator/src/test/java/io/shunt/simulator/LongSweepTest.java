@@ -3,9 +3,14 @@ package io.shunt.simulator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.api.Action;
+import io.shunt.api.Conditions;
+import io.shunt.api.OnScoreError;
 import io.shunt.api.QueryResult;
+import io.shunt.api.RecallRequest;
 import io.shunt.api.ResultRow;
 import io.shunt.api.Rule;
+import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.SweepRequest;
@@ -84,6 +89,31 @@ class LongSweepTest {
     @Test
     void outlastsTheVersionsThatWorkersHold() {
         assertEqualsWholeEvaluation(simulation.await(startSweep()));
+    }
+
+    @Test
+    void recallReportsTheRowsThatItHasRead() {
+        var rule = new Rule(
+                "all", Action.INSPECT, "", Conditions.builder().minScore(0).build());
+        long version = simulation.await(
+                client.api().changeRules(RuleChange.of(List.of(rule), List.of()), Duration.ofSeconds(5)));
+        List<Long> readRowCounts = new ArrayList<>();
+        var request = new RecallRequest(
+                version - 1,
+                FROM,
+                FROM.plusMillis(3_000),
+                null,
+                Duration.ofSeconds(20),
+                false,
+                false,
+                OnScoreError.FAIL,
+                null);
+
+        assertThat(simulation
+                        .await(client.api().recall(request, readRowCounts::add))
+                        .rows())
+                .hasSize(3_000);
+        assertThat(readRowCounts).isSorted().endsWith(3_000L);
     }
 
     private Scan createScan(int index) {

@@ -19,8 +19,10 @@ import io.shunt.checker.CheckerSettings;
 import io.shunt.checker.ClientClocks;
 import io.shunt.checker.HistoryChecker;
 import io.shunt.cli.TestCluster;
+import io.shunt.json.ResultJson;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.workload.generator.ScanGenerator;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Recalls on real processes, which the checker compares with whole evaluations under every version. */
 class RecallIT {
@@ -132,6 +135,33 @@ class RecallIT {
             CLUSTER.getProcesses().resume("intake-0");
             CLUSTER.start("intake-2");
         }
+    }
+
+    @Test
+    void answersAlikeOverHttpAndTheCommandLine() throws IOException {
+        ApiCaller api = ApiCaller.create(CLUSTER, "coordinator-0");
+        List<String> expectedRows = startRecall(3).join().rows().stream()
+                .filter(row -> row.station().equals("intake-1"))
+                .map(row -> row.parcel() + ResultJson.formatVerdict(row.previousVerdict()))
+                .toList();
+
+        for (JsonNode result : List.of(
+                api.post("/v1/recall", "{\"since_version\": 3, \"stations\": [\"intake-1\"]}")
+                        .assertSuccess(),
+                ApiCaller.JSON.readTree(CLUSTER.run("recall", "--since-version", "3", "--station", "intake-1", "--json")
+                        .output()))) {
+            assertThat(result.get("row_count").asInt()).isEqualTo(Math.ceilDiv(SCANS.size(), 9));
+            assertThat(result.has("verdict_counts")).isFalse();
+            assertThat(result.get("rows")
+                            .valueStream()
+                            .map(row -> row.get("parcel").asString()
+                                    + row.get("previous_verdict").asString()))
+                    .isNotEmpty()
+                    .containsExactlyInAnyOrderElementsOf(expectedRows);
+        }
+        api.post("/v1/recall", "{}").assertError(400, "INVALID_ARGUMENT");
+        api.post("/v1/recall", "{\"since_version\": 3, \"from\": \"2020-01-01T00:00:00Z\"}")
+                .assertError(400, "OUTSIDE_RETENTION");
     }
 
     @ParameterizedTest

@@ -160,6 +160,10 @@ final class ExchangeSource {
         return winner == null ? null : winner.result;
     }
 
+    long getReadRowCount() {
+        return tasks.stream().mapToLong(task -> task.readRowCount).max().orElse(0);
+    }
+
     String getCoordinatorId() {
         return requireNonNullElse(winner, tasks.getLast()).getNode().getId();
     }

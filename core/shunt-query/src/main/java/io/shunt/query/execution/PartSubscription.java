@@ -65,6 +65,11 @@ public final class PartSubscription extends QueryExecution {
     }
 
     @Override
+    long getReadRowCount() {
+        return part == null ? 0 : part.getReadRowCount();
+    }
+
+    @Override
     Failure describeDelay() {
         return requireNonNull(part).describeDelay();
     }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class PartTask extends RemoteTask {
     final ResultPages result = new ResultPages();
     final PlanHistory.Entry history;
+    long readRowCount;
+
     private final ExchangeSource source;
     private long receivedBytes;
 
@@ -61,6 +63,7 @@ final class PartTask extends RemoteTask {
             source.onFailure(this, message.getResponse().getFailure());
             return;
         }
+        readRowCount = Math.max(readRowCount, message.getProgress().getReadRowCount());
         result.add(message);
         receivedBytes += message.getSerializedSize();
         ResultSummary summary = result.findCompleteSummary();

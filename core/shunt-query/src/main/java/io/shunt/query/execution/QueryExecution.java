@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.api.Decision;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.Cancellable;
@@ -159,7 +160,13 @@ public abstract sealed class QueryExecution implements EndedQuery
                 .setProgress(Progress.newBuilder()
                         .setRequestId(request.key().requestId())
                         .setRuleVersion(getRuleVersion())
+                        .setReadRowCount(getReadRowCount())
                         .addAllPartCoordinators(listPartCoordinators())));
+    }
+
+    /** Returns how many stored scans the query is known to have read. */
+    long getReadRowCount() {
+        return 0;
     }
 
     List<String> listPartCoordinators() {

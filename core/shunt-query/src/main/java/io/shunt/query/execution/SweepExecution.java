@@ -125,6 +125,7 @@ public final class SweepExecution extends QueryExecution {
 
     private Request createPartRequest(PlanNode.Exchange.Part part, Snapshot snapshot, boolean resumes) {
         return Request.newBuilder()
+                .setProgressIntervalMicros(query.hasRecall() ? request.message().getProgressIntervalMicros() : 0)
                 .setSweep(query.toBuilder()
                         .setQueryId(getQueryId())
                         .clearPartCoordinators()
@@ -215,6 +216,11 @@ public final class SweepExecution extends QueryExecution {
     @Override
     List<String> listPartCoordinators() {
         return sources.stream().map(ExchangeSource::getCoordinatorId).toList();
+    }
+
+    @Override
+    long getReadRowCount() {
+        return sources.stream().mapToLong(ExchangeSource::getReadRowCount).sum();
     }
 
     @Override

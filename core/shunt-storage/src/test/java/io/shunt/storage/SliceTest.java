@@ -1,0 +1,82 @@
+package io.shunt.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.RowKey;
+import io.shunt.protocol.RowKeySet;
+import io.shunt.protocol.SliceSource;
+import io.shunt.protocol.wire.ScanPage;
+import io.shunt.protocol.wire.ScanSlice;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SliceTest {
+    private final TestCluster cluster = TestCluster.startDefault();
+
+    /** Each second has 100 rows. */
+    @ParameterizedTest
+    @CsvSource({"true, 700", "false, 700", "false, 40"})
+    void splitsARangeIntoSlicesThatHoldEachRowOnce(boolean cached, int maxRowCount) {
+        Instant start = cluster.getTime().truncatedTo(ChronoUnit.SECONDS).minusSeconds(30);
+        List<RowKey> keys = cluster.store(IntStream.range(0, 3_000)
+                .mapToObj(index -> cluster.createScan(0, start.plusMillis(10L * index)))
+                .toList());
+        cluster.runFor(Duration.ofSeconds(2).plusNanos(cached ? 0 : ScanIndex.MAX_CACHE_IDLE_NANOS));
+        ScanReplica replica = cluster.get(0).replica;
+        Queue<ScanSlice> slices = new ArrayDeque<>(List.of(ScanSlice.newBuilder()
+                .setRange(cluster.createRange(0, Instant.MIN, Instant.MAX))
+                .setSkipsExpiredRows(true)
+                .build()));
+        List<RowKey> listedKeys = new ArrayList<>();
+        int indexedCount = 0;
+
+        while (!slices.isEmpty()) {
+            ScanSlice slice = slices.remove();
+            List<ScanSlice> subslices = replica.splitSlice(slice, maxRowCount);
+            if (subslices.size() > 1) {
+                slices.addAll(subslices);
+                continue;
+            }
+            var sliceKeys = new RowKeySet();
+            readSlice(replica, slice, (keyHigh, keyLow, _, _, _) -> {
+                sliceKeys.add(keyHigh, keyLow);
+                listedKeys.add(new RowKey(keyHigh, keyLow));
+            });
+            assertThat(sliceKeys.size()).isLessThan(2 * maxRowCount);
+            assertThat(replica.findDigest(slice)).isIn(null, sliceKeys.computeDigest());
+            indexedCount += replica.findDigest(slice) == null ? 0 : 1;
+        }
+
+        assertThat(listedKeys).hasSameSizeAs(keys);
+        assertThat(Set.copyOf(listedKeys)).isEqualTo(Set.copyOf(keys));
+        assertThat(indexedCount > 0)
+                .as("whole seconds on disk have a digest in the index")
+                .isEqualTo(!cached && maxRowCount > 100);
+    }
+
+    private void readSlice(ScanReplica replica, ScanSlice slice, SliceSource.RowVisitor visitor) {
+        var page = new CompletableFuture<SliceSource.Page>();
+        replica.readPage(slice, page::complete);
+        cluster.scheduler.runUntil(page::isDone, Duration.ofSeconds(5));
+        page.resultNow().rows().accept(visitor);
+        if (page.resultNow().status() == ScanPage.Status.PARTIAL) {
+            readSlice(
+                    replica,
+                    slice.toBuilder()
+                            .setRange(slice.getRange().toBuilder()
+                                    .setCursor(page.resultNow().nextCursor()))
+                            .build(),
+                    visitor);
+        }
+    }
+}
