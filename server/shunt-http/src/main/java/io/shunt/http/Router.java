@@ -54,6 +54,7 @@ final class Router {
         return Stream.of(
                         QueryRoutes.createRoutes(),
                         new RuleRoutes().createRoutes(),
+                        DecisionRoutes.createRoutes(),
                         MonitoringRoutes.createRoutes(backend),
                         OperatorRoutes.createRoutes(),
                         StaticRoutes.createRoutes())

@@ -143,7 +143,12 @@ class HttpContractIT {
         assertThat(listValues(flagged.get("explain"), "revisions", "trigger")).startsWith("initial");
         assertThat(flagged.at("/rows/0/scan/hs_code").asString()).isEqualTo("050710");
         assertThat(flagged.at("/explain/attempts")).isNotEmpty();
-        for (String filter : List.of("\"stations\": [\"intake-1\"]", "\"where\": {\"max_weight_g\": 5}")) {
+        for (String filter : List.of(
+                "\"stations\": [\"intake-1\"]",
+                "\"where\": {\"max_weight_g\": 5}",
+                "\"where\": {\"parcel\": \"parcel-light\"}",
+                "\"where\": {\"parcel\": [\"parcel-light\", \"PARCEL-IVORY\", \"parcel-excluded\"]}",
+                "\"where\": {\"parcel\": [\"parcel-light\", \"parcel-ivory\"], \"missing\": \"hs_code\"}")) {
             JsonNode filtered = sweep(2, ", \"include\": \"all\", " + filter).assertSuccess();
             assertThat(listValues(filtered, "rows", "id")).containsExactly("light");
             assertThat(filtered.get("row_count").asInt()).isEqualTo(1);
@@ -151,6 +156,64 @@ class HttpContractIT {
         sweep(2, ", \"where\": {\"parcel\": \"\"}").assertError(400, "INVALID_ARGUMENT");
         assertThat(sweep(2, ", \"where\": {}").assertSuccess().get("row_count").asInt())
                 .isEqualTo(2);
+    }
+
+    @Test
+    void findsAParcelsDecisionsOnEveryCoordinator() {
+        String scan = formatScan(51, "logged", ", \"hs_code\": \"050710\"");
+        String firstId = screen(scan).assertSuccess().get("query_id").asString();
+        String secondId = otherApi.post("/v1/screen", "{\"scans\": [" + scan + "]}")
+                .assertSuccess()
+                .get("query_id")
+                .asString();
+        String path = "/v1/decisions?parcel=parcel-logged";
+
+        JsonNode history = api.get(path).assertSuccess();
+
+        assertThat(listValues(history, "decisions", "query_id")).containsExactly(firstId, secondId);
+        assertThat(listValues(history, "decisions", "coordinator"))
+                .containsExactly("coordinator-0", "coordinator-1")
+                .isEqualTo(listValues(history, "logs", "coordinator"));
+        assertThat(listValues(history, "decisions", "verdict")).containsOnly("block");
+        assertThat(history.at("/decisions/1/scan/hs_code").asString()).isEqualTo("050710");
+        assertThat(history.get("gaps")).isEmpty();
+        assertThat(api.get(path + "&from=" + Instant.now().plusSeconds(60))
+                        .assertSuccess()
+                        .get("decisions"))
+                .isEmpty();
+        for (String invalidPath : List.of("/v1/decisions", "/v1/decisions?parcel=", path + "&from=yesterday")) {
+            api.get(invalidPath).assertError(400, "INVALID_ARGUMENT");
+        }
+        JsonNode monitor = api.post("/v1/tokens/create", "{\"name\": \"viewer\", \"roles\": [\"monitor\"]}")
+                .assertSuccess();
+        api.withToken(monitor.get("token").asString()).get(path).assertError(403, "PERMISSION_DENIED");
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE - 2)
+    void namesACoordinatorWhoseDecisionsItCannotSearch() throws Exception {
+        screen(formatScan(52, "kept", "")).assertSuccess();
+        CLUSTER.getProcesses().kill(List.of("coordinator-1"));
+
+        JsonNode history = api.get("/v1/decisions?parcel=parcel-kept").assertSuccess();
+        TestCluster.CommandResult command = CLUSTER.run("decisions", "parcel-kept");
+        CLUSTER.start("coordinator-1");
+
+        assertThat(history.get("decisions")).hasSize(1);
+        assertThat(history.get("gaps"))
+                .isEqualTo(JSON.readTree(
+                        "[{\"coordinator\": \"coordinator-1\", \"reason\": \"the coordinator did not answer\"}]"));
+        assertThat(command.output()).contains("parcel-kept");
+        assertThat(command.errors()).contains("coordinator-1 was not searched: the coordinator did not answer");
+        TestCluster.waitUntilAsserted(() -> assertThat(CLUSTER.getClient()
+                        .findDecisions("parcel-kept", null, TestCluster.TIMEOUT)
+                        .join()
+                        .gaps())
+                .singleElement()
+                .satisfies(gap -> {
+                    assertThat(gap.reason()).contains("crashed");
+                    assertThat(gap.from()).isBefore(gap.to());
+                }));
     }
 
     @Test
@@ -437,6 +500,8 @@ class HttpContractIT {
                         .at("/error/code")
                         .asString())
                 .isIn("CATALOG_UNAVAILABLE", "OUTCOME_UNKNOWN");
+        assertThat(api.get("/v1/decisions?parcel=parcel-a&deadline_ms=500").status())
+                .isIn(503, 504);
         TestCluster.waitUntilAsserted(() -> api.get("/health/ready").assertError(503, "NOT_READY"));
     }
 

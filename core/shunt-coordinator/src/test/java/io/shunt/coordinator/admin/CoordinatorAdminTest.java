@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.DecisionCodec;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.AdminResponse;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.DecisionReport;
+import io.shunt.protocol.wire.DecisionsRequest;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.FleetStatus;
 import io.shunt.protocol.wire.Member;
@@ -43,6 +46,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CoordinatorAdminTest {
     private static final TokenGrant OPERATOR =
@@ -236,6 +241,29 @@ class CoordinatorAdminTest {
 
         assertThat(findTrace(TraceBuffer.BURST_SIZE - 1)).isEmpty();
         assertThat(findTrace(1_000)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, false", "30000, true"})
+    void returnsEachCoordinatorsLastDecisionReportWhileOneIsPaused(long timeoutMillis, boolean isFinished) {
+        startCluster(0);
+        DecisionReport report = DecisionCodec.createEmptyReport("coordinator-0", "unread")
+                .setFinished(isFinished)
+                .build();
+        admins.getFirst().setDecisionSource(_ -> report);
+        nodeById.get("coordinator-1").getLoop().pause();
+        AdminRequest request = AdminRequest.newBuilder()
+                .setDecisions(DecisionsRequest.newBuilder().setParcel("P"))
+                .build();
+
+        CompletableFuture<AdminResponse> response = submit(request, OPERATOR, Duration.ofMillis(timeoutMillis));
+        scheduler.runFor(Duration.ofMillis(Math.min(timeoutMillis, 4_000)));
+
+        assertThat(response.resultNow().getDecisions().getReportsList())
+                .containsExactly(
+                        report,
+                        DecisionCodec.createEmptyReport("coordinator-1", "the coordinator did not answer")
+                                .build());
     }
 
     private void startCluster(int ruleWorkerCount) {
