@@ -7,6 +7,7 @@ import io.shunt.protocol.SliceSource;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
+import io.shunt.protocol.wire.ScanDigest;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.SweepQuery;
@@ -64,6 +65,11 @@ class RowLimitTest {
             }));
         }
 
+        @Override
+        public ScanDigest findDigest(ScanSlice slice) {
+            return null;
+        }
+
         private static void visitRow(RowVisitor visitor, long index) {
             var random = new SplittableRandom(index);
             visitor.visitRow(random.nextLong(), random.nextLong(), PAYLOAD, 0, PAYLOAD.length);
@@ -71,9 +77,10 @@ class RowLimitTest {
 
         @Override
         public List<ScanSlice> splitSlice(ScanSlice slice, int maxRowCount) {
-            return slice.getPartitionMask() != 0
+            return slice.getPartitionMask() > 1
                     ? List.of(slice)
                     : IntStream.range(0, SLICE_COUNT)
+                            .filter(index -> index % 2 == slice.getPartitionIndex())
                             .mapToObj(index -> slice.toBuilder()
                                     .setPartitionMask(SLICE_COUNT - 1)
                                     .setPartitionIndex(index)

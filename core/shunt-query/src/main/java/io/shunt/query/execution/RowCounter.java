@@ -52,7 +52,15 @@ final class RowCounter {
         var counter = new RowCounter(sweep, tasks, plan.createReadFragment(0));
         for (ScanRange range : ((PlanNode.QuorumScan) plan.getLeaf()).ranges()) {
             var group = new Group(new ArrayDeque<>(), new ArrayDeque<>());
-            group.slices().add(ScanSlice.newBuilder().setRange(range).build());
+            // A replica reads the rows of a partition. Its index would ignore the filter, and count resent rows twice.
+            for (int index = 0; index < 2; index++) {
+                group.slices()
+                        .add(ScanSlice.newBuilder()
+                                .setRange(range)
+                                .setPartitionMask(1)
+                                .setPartitionIndex(index)
+                                .build());
+            }
             for (String nodeId : topology.requireGroup(range.getStations(0)).getReplicasList()) {
                 NodeModel node = tasks.getHealth().findNode(nodeId);
                 if (node != null && node.isUsable()) {
