@@ -85,6 +85,13 @@ groups:
         annotations:
           summary: "A {{ $labels.certificate }} certificate expires in {{ $value | humanizeDuration }}. See Renew certificates in security.md."
 
+      - alert: ShuntWorkerNotScoring
+        expr: shunt_scorers_missing == 1 or shunt_scorer_broken == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} lacks the active scorers, or they fail on it. Run shunt status."
+
       - alert: ShuntInternalErrors
         expr: >
           increase(shunt_event_loop_errors_total[10m]) > 0

@@ -16,7 +16,7 @@ Only the last two were built.
 | Checks inserted into the scorer's bytecode | They miss loops in the JDK, such as a backtracking regular expression |
 | `StopThread` | It can leave the scorer's shared state inconsistent, and so give wrong scores |
 | A thread for up to 5 ms of rows, from which a watchdog takes the rows behind an overdue call | Chosen |
-| Also suspending an abandoned call for 49 of every 50 ms, through the JVM Tool Interface | Chosen. The thread still releases its locks and ends |
+| Also suspending an abandoned call for 49 of every 50 ms, through the JVM Tool Interface | Chosen. A backtracking regular expression fell from 0.91 to 1.0 cores to under 0.03. The thread still releases its locks and ends |
 
 All runs alternated, with the first release's scheduler, on a 32-core machine that other work kept at a load of 17 to 43. The CPU figures
 are therefore more reliable than the miss rates.
