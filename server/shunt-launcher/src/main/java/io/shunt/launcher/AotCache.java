@@ -53,10 +53,13 @@ final class AotCache {
         Path partialCache = Path.of(cache + "." + ProcessHandle.current().pid());
         Path outputFile = Path.of(cache + ".log");
         List<String> command = new ArrayList<>(List.of(NodeCommandLine.JAVA));
-        command.addAll(NodeCommandLine.listTrainingFlags());
-        command.addAll(
-                List.of("-XX:AOTCacheOutput=" + partialCache, "-cp", jar.toString(), TrainingMain.class.getName()));
-
+        command.addAll(NodeCommandLine.COMMON_FLAGS);
+        command.addAll(List.of(
+                "-XX:ActiveProcessorCount=2",
+                "-XX:AOTCacheOutput=" + partialCache,
+                "-cp",
+                jar.toString(),
+                TrainingMain.class.getName()));
         Process training = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(outputFile.toFile())

@@ -39,32 +39,6 @@ public final class NodeCommandLine {
 
     private static final int MAX_SHARED_CORES = 2;
 
-    /** C2 doubles the CPU time of a start, and adds 20 MiB to each node. */
-    private static final double MIN_SHARED_CORES_FOR_C2 = 0.1;
-
-    /**
-     * The code that runs for each packet or task. The training run brings it to C2 early. A node then compiles it from the
-     * recorded profiles during its warm-up, and leaves the rest to C1 for much longer.
-     */
-    private static final List<String> PACKET_PATH_PACKAGES = List.of(
-            "io.netty",
-            "com.google.protobuf",
-            "java.util.concurrent",
-            "io.shunt.protocol.wire",
-            "io.shunt.transport",
-            "io.shunt.worker",
-            "io.shunt.storage");
-
-    /**
-     * C2 otherwise omits the branches that have not run yet. The first rule change or failover then discards the code of the
-     * busiest methods, and the node stalls in the interpreter just when it has extra work.
-     */
-    private static final List<String> NO_TRAP_FLAGS = List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
-
-    /** With full inlining, C2 takes a small node's CPU from the queries for minutes. */
-    private static final List<String> LESS_INLINING_FLAGS =
-            List.of("-XX:FreqInlineSize=80", "-XX:MaxInlineLevel=6", "-XX:InlineSmallCode=800");
-
     private final String classPath = System.getProperty("shunt.classpath", System.getProperty("java.class.path"));
     private final Class<?> mainClass;
     private final Optional<Path> aotCache;
@@ -89,10 +63,12 @@ public final class NodeCommandLine {
                 .count();
         double share =
                 Math.min(MAX_SHARED_CORES, (double) Runtime.getRuntime().availableProcessors() / (double) nodeCount);
-        // A cluster file without cores is for development, where a quick start matters more than CPU time for each
-        // query.
+        long coordinatorCount = config.getMembers(NodeRole.COORDINATOR).stream()
+                .filter(other -> other.address().host().equals(host))
+                .count();
+        // The C2 compiler of each coordinator takes about a third of a core.
         boolean hasCpuForCompilers =
-                share >= (config.getMember(options.nodeId()).cores() == null ? 1 : MIN_SHARED_CORES_FOR_C2);
+                coordinatorCount <= Math.max(1, Runtime.getRuntime().availableProcessors() / 8);
         return create(options, config, share, hasCpuForCompilers, SHARED_MACHINE_FLAGS);
     }
 
@@ -125,17 +101,6 @@ public final class NodeCommandLine {
         return command;
     }
 
-    /** Returns the flags of the run that records the AOT cache. */
-    static List<String> listTrainingFlags() {
-        List<String> flags = new ArrayList<>(COMMON_FLAGS);
-        flags.addAll(NO_TRAP_FLAGS);
-        flags.addAll(LESS_INLINING_FLAGS);
-        flags.add("-XX:ActiveProcessorCount=2");
-        PACKET_PATH_PACKAGES.forEach(
-                name -> flags.add("-XX:CompileCommand=CompileThresholdScaling," + name + ".*::*,0.05"));
-        return flags;
-    }
-
     /** A node with several cores can have so many queries in flight that a small young generation promotes them. */
     private static List<String> getHeapFlags(NodeRole role, double cores, double retentionS) {
         boolean isLarge = cores > 1;
@@ -151,20 +116,25 @@ public final class NodeCommandLine {
         };
     }
 
+    /**
+     * Within one core, the C2 compiler takes more CPU from the queries for minutes than its code returns. A coordinator
+     * with a whole core needs it anyway, because a wide sweep otherwise stalls its screens; see journal/real-machines.md.
+     */
     private static List<String> getCompilerFlags(NodeRole role, double cores, boolean hasCpuForCompilers) {
         if (role == NodeRole.CATALOG) {
             // A short warm-up: queries may be waiting for this replica, and a slow pin goes to another one.
             return List.of("-XX:TieredStopAtLevel=1", "-Dshunt.warmUpRounds=1");
         }
-        if (!hasCpuForCompilers) {
+        if (cores < 1 || (cores == 1 && !(role == NodeRole.COORDINATOR && hasCpuForCompilers))) {
             return List.of("-XX:TieredStopAtLevel=1", "-Dshunt.warmUpRounds=100");
         }
-        List<String> flags = new ArrayList<>(NO_TRAP_FLAGS);
-        // A method with a recorded profile goes to C2 after 128 calls instead of 2,048, and so within the warm-up.
-        flags.add("-XX:Tier2InvokeNotifyFreqLog=7");
-        flags.add("-Dshunt.warmUpRounds=" + (cores > 1 ? 300 : 100));
-        if (cores <= 1) {
-            flags.addAll(LESS_INLINING_FLAGS);
+        // C2 otherwise omits the branches that have not run yet. The first rule change or failover then discards the
+        // code of the busiest methods, and the node stalls in the interpreter just when it has extra work.
+        List<String> flags = new ArrayList<>(
+                List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-Dshunt.warmUpRounds=300"));
+        if (cores == 1) {
+            // The compiler shares this core with the queries, and less inlining halves its work.
+            flags.addAll(List.of("-XX:FreqInlineSize=80", "-XX:MaxInlineLevel=6", "-XX:InlineSmallCode=800"));
         }
         return flags;
     }
