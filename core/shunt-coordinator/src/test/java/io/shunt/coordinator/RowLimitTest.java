@@ -2,7 +2,6 @@ package io.shunt.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.shunt.protocol.SliceSource;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.Request;
@@ -56,13 +55,13 @@ class RowLimitTest {
     /** Rows of 0 g. Each slice lists its first row twice, as after a resend. */
     private record GeneratedRows(int rowCount) implements SliceSource {
         @Override
-        public void readPage(ScanSlice slice, Consumer<Page> onPage) {
-            onPage.accept(new Page(ScanPage.Status.COMPLETE, ByteString.EMPTY, visitor -> {
-                visitRow(visitor, slice.getPartitionIndex());
-                for (long index = slice.getPartitionIndex(); index < rowCount; index += SLICE_COUNT) {
-                    visitRow(visitor, index);
-                }
-            }));
+        public void readPage(ScanSlice slice, RowVisitor visitor, Consumer<ScanPage> onPage) {
+            visitRow(visitor, slice.getPartitionIndex());
+            for (long index = slice.getPartitionIndex(); index < rowCount; index += SLICE_COUNT) {
+                visitRow(visitor, index);
+            }
+            onPage.accept(
+                    ScanPage.newBuilder().setStatus(ScanPage.Status.COMPLETE).build());
         }
 
         @Override

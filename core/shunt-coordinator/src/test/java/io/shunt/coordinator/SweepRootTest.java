@@ -17,6 +17,7 @@ import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ProbeReply;
+import io.shunt.protocol.wire.RecallQuery;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultPage;
@@ -208,6 +209,20 @@ class SweepRootTest {
                 .forEach(part -> part.sendResult(part.createResult().setRowCount(Limits.MAX_ROWS_PER_SWEEP / 2 + 1)));
 
         assertPromptFailure(ErrorCode.LIMIT_EXCEEDED, parts);
+    }
+
+    @Test
+    void countsMoreRowsInARecallThanASweepMayHave() {
+        parts.clear();
+        long recallId = cluster.submit(
+                Request.newBuilder()
+                        .setSweep(TestCluster.createSweep()
+                                .setRecall(RecallQuery.newBuilder().setSinceVersion(1))),
+                2_000);
+        runMillis(5);
+        parts.forEach(part -> part.sendResult(part.createResult().setRowCount(Limits.MAX_ROWS_PER_SWEEP)));
+
+        assertThat(cluster.await(recallId).getResult().getRowCount()).isEqualTo(3L * Limits.MAX_ROWS_PER_SWEEP);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.shunt.protocol;
 
-import com.google.protobuf.ByteString;
 import io.shunt.protocol.wire.ScanDigest;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanSlice;
@@ -18,11 +17,11 @@ public interface SliceSource {
         void visitRow(long keyHigh, long keyLow, byte[] bytes, int payloadOffset, int payloadLength);
     }
 
-    /** One bounded page. Any thread may pass a visitor to {@code rows}. */
-    record Page(ScanPage.Status status, ByteString nextCursor, Consumer<RowVisitor> rows) {}
-
-    /** Like {@link ScanSource#read}. */
-    void readPage(ScanSlice slice, Consumer<Page> onPage);
+    /**
+     * Like {@link ScanSource#read}, but the page has no rows. They are passed to {@code visitor} before, off the event
+     * loop, and count only if the page is {@code PARTIAL} or {@code COMPLETE}.
+     */
+    void readPage(ScanSlice slice, RowVisitor visitor, Consumer<ScanPage> onPage);
 
     /**
      * Returns the digest of the rows that {@link #readPage} would list, or null if only reading them can tell. It equals

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.SliceSource;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.RepairReply;
 import io.shunt.protocol.wire.RepairRequest;
@@ -158,6 +159,10 @@ final class GroupReplica implements Merge.Owner {
      * issued it, because it points into that incarnation's cache or segments.
      */
     void readPage(RowQuery query, Consumer<@Nullable RowPage> onPage) {
+        readPage(query, null, onPage);
+    }
+
+    void readPage(RowQuery query, SliceSource.@Nullable RowVisitor visitor, Consumer<@Nullable RowPage> onPage) {
         long readIncarnation = incarnation;
         if (!store.isLoaded()
                 || incarnation == 0
@@ -165,7 +170,7 @@ final class GroupReplica implements Merge.Owner {
             onPage.accept(null);
             return;
         }
-        reader.read(group.getId(), query, page -> {
+        reader.read(group.getId(), query, visitor, page -> {
             if (page == null || !store.isLoaded() || incarnation != readIncarnation) {
                 onPage.accept(null);
             } else if (page.hasNextCursor()) {

@@ -3,6 +3,7 @@ package io.shunt.storage;
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.Metrics;
+import io.shunt.protocol.SliceSource;
 import io.shunt.protocol.wire.RowCursor;
 import io.shunt.protocol.wire.RowPage;
 import io.shunt.protocol.wire.RowQuery;
@@ -14,13 +15,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one bounded page of a {@link RowQuery}: from the cache within the call, or else from the segments. */
 final class PageReader {
     private static final int TARGET_PAGE_BYTES = 256 << 10;
+
+    /** A visited page is not retained, so it can be larger, which saves wake-ups of the event loop. */
+    private static final int TARGET_VISITED_BYTES = 3 * TARGET_PAGE_BYTES;
+
     private static final int MAX_READS_PER_PAGE = 8;
     /** What a read costs even if it has no blocks. */
     private static final int READ_OVERHEAD_BYTES = 4 << 10;
@@ -35,6 +42,7 @@ final class PageReader {
             List<SegmentRange> ranges,
             int byteCount,
             RowFilter filter,
+            SliceSource.@Nullable RowVisitor visitor,
             RowPage.Builder page,
             Consumer<@Nullable RowPage> onPage) {}
 
@@ -74,6 +82,12 @@ final class PageReader {
      * was durable before the first one, unless the watermark has passed the row or the store was reopened meanwhile.
      */
     void read(int groupId, RowQuery query, Consumer<@Nullable RowPage> onPage) {
+        read(groupId, query, null, onPage);
+    }
+
+    /** With a {@code visitor}, the rows are passed to it on the executor's thread, and the page need not have them. */
+    void read(
+            int groupId, RowQuery query, SliceSource.@Nullable RowVisitor visitor, Consumer<@Nullable RowPage> onPage) {
         RowCursor cursor = query.getCursor();
         long firstSecond =
                 Math.max(cursor.getSecond(), Rows.toEpochSecond(query.getRange().getFromNanos()));
@@ -89,13 +103,21 @@ final class PageReader {
                 cursor.hasLogPosition() || query.getTailBytes() > 0 ? null : readCache(buckets, cursor, filter);
         if (cachedPage != null) {
             cachePageCounter.increment();
-            onPage.accept(cachedPage);
+            if (visitor == null) {
+                onPage.accept(cachedPage);
+            } else {
+                executor.submit(
+                        Executors.callable(
+                                () -> Rows.visitRows(cachedPage.getRows().toByteArray(), visitor)),
+                        _ -> onPage.accept(cachedPage),
+                        _ -> onPage.accept(null));
+            }
         } else if (queuedBytes < MAX_QUEUED_BYTES) {
             diskPageCounter.increment();
             long position = cursor.hasLogPosition() || query.getTailBytes() == 0
                     ? cursor.getLogPosition()
                     : findTailPosition(filter, query.getTailBytes());
-            DiskRead read = planDiskRead(filter, firstSecond, position, onPage);
+            DiskRead read = planDiskRead(filter, firstSecond, position, visitor, onPage);
             queuedReads.add(read);
             queuedBytes += read.byteCount();
             startReads();
@@ -130,7 +152,11 @@ final class PageReader {
 
     /** Reads in log order, so that a query reads each block once, in whatever order its rows arrived. */
     private DiskRead planDiskRead(
-            RowFilter filter, long firstSecond, long position, Consumer<@Nullable RowPage> onPage) {
+            RowFilter filter,
+            long firstSecond,
+            long position,
+            SliceSource.@Nullable RowVisitor visitor,
+            Consumer<@Nullable RowPage> onPage) {
         List<SegmentRange> ranges = new ArrayList<>();
         RowPage.Builder page = RowPage.newBuilder();
         int byteCount = READ_OVERHEAD_BYTES;
@@ -142,11 +168,12 @@ final class PageReader {
                 if (startOffset >= extent.endOffset) {
                     continue;
                 }
-                if (byteCount >= TARGET_PAGE_BYTES || ranges.size() == MAX_READS_PER_PAGE) {
+                if (byteCount >= (visitor == null ? TARGET_PAGE_BYTES : TARGET_VISITED_BYTES)
+                        || ranges.size() == MAX_READS_PER_PAGE) {
                     page.setNextCursor(RowCursor.newBuilder()
                             .setSecond(firstSecond)
                             .setLogPosition(Segment.toPosition(segment.id, startOffset)));
-                    return new DiskRead(ranges, byteCount, filter, page, onPage);
+                    return new DiskRead(ranges, byteCount, filter, visitor, page, onPage);
                 }
                 byteCount += extent.endOffset - startOffset;
                 if (!ranges.isEmpty()
@@ -158,7 +185,7 @@ final class PageReader {
                 ranges.add(new SegmentRange(segment, startOffset, offset));
             }
         }
-        return new DiskRead(ranges, byteCount, filter, page, onPage);
+        return new DiskRead(ranges, byteCount, filter, visitor, page, onPage);
     }
 
     /** Returns the position from which the extents of {@code filter} have {@code tailBytes}, or 0 if they have fewer. */
@@ -185,7 +212,7 @@ final class PageReader {
             queuedBytes -= read.byteCount();
             runningBytes += read.byteCount();
             executor.submit(
-                    () -> readRanges(read.ranges(), read.filter()),
+                    () -> readRanges(read.ranges(), read.filter(), read.visitor()),
                     rows -> finishRead(read, read.page().setRows(rows).build()),
                     exception -> {
                         if (exception instanceof CorruptionException corruption) {
@@ -203,13 +230,14 @@ final class PageReader {
     }
 
     /** Runs on the executor's thread. */
-    private ByteString readRanges(List<SegmentRange> ranges, RowFilter filter) throws CorruptionException {
-        var output = new RowBuffer(ranges.stream()
-                .mapToInt(range -> range.endOffset() - range.startOffset())
-                .sum());
+    private ByteString readRanges(List<SegmentRange> ranges, RowFilter filter, SliceSource.@Nullable RowVisitor visitor)
+            throws CorruptionException {
+        var output = new RowBuffer();
+        ObjIntConsumer<byte[]> onRow =
+                visitor == null ? output::append : (rows, offset) -> Rows.visitRow(rows, offset, visitor);
         for (SegmentRange range : ranges) {
             try {
-                readRange(range, filter, output);
+                readRange(range, filter, onRow);
             } catch (IOException exception) {
                 throw new CorruptionException(range.segment(), exception);
             }
@@ -217,7 +245,7 @@ final class PageReader {
         return output.asByteString();
     }
 
-    private void readRange(SegmentRange range, RowFilter filter, RowBuffer output) throws IOException {
+    private void readRange(SegmentRange range, RowFilter filter, ObjIntConsumer<byte[]> onRow) throws IOException {
         Segment segment = range.segment();
         int length = range.endOffset() - range.startOffset();
         byte[] data = disk.read(Segment.formatFileName(segment.id), range.startOffset(), length);
@@ -230,7 +258,7 @@ final class PageReader {
             end = start + Blocks.getLength(data, start);
             for (int offset = Blocks.getRowsOffset(data, start); offset < end; offset += Rows.getLength(data, offset)) {
                 if (filter.matches(data, offset)) {
-                    output.append(data, offset);
+                    onRow.accept(data, offset);
                 }
             }
         }

@@ -40,16 +40,18 @@ final class Rows {
     }
 
     static void visitRows(byte[] rows, SliceSource.RowVisitor visitor) {
-        for (int offset = 0; offset < rows.length; ) {
-            int length = getLength(rows, offset);
-            visitor.visitRow(
-                    getKeyHigh(rows, offset),
-                    getKeyLow(rows, offset),
-                    rows,
-                    offset + HEADER_BYTES,
-                    length - HEADER_BYTES);
-            offset += length;
+        for (int offset = 0; offset < rows.length; offset += getLength(rows, offset)) {
+            visitRow(rows, offset, visitor);
         }
+    }
+
+    static void visitRow(byte[] rows, int offset, SliceSource.RowVisitor visitor) {
+        visitor.visitRow(
+                getKeyHigh(rows, offset),
+                getKeyLow(rows, offset),
+                rows,
+                offset + HEADER_BYTES,
+                getLength(rows, offset) - HEADER_BYTES);
     }
 
     /** Returns whether {@code buffer} is a sequence of complete rows of {@code groupId}. */

@@ -3,7 +3,6 @@ package io.shunt.storage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shunt.protocol.BackgroundExecutor;
@@ -20,6 +19,7 @@ import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.RowCursor;
+import io.shunt.protocol.wire.RowPage;
 import io.shunt.protocol.wire.RowQuery;
 import io.shunt.protocol.wire.ScanDigest;
 import io.shunt.protocol.wire.ScanPage;
@@ -158,11 +158,12 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
 
     @Override
     public void read(ScanRange range, Consumer<ScanPage> onPage) {
-        readPage(ScanSlice.newBuilder().setRange(range).build(), page -> onPage.accept(convertPage(page)));
+        readPage(ScanSlice.newBuilder().setRange(range).build(), null, onPage);
     }
 
+    /** Without a {@code visitor}, the page has the rows. */
     @Override
-    public void readPage(ScanSlice slice, Consumer<Page> onPage) {
+    public void readPage(ScanSlice slice, @Nullable RowVisitor visitor, Consumer<ScanPage> onPage) {
         GroupReplica replica = replicaByGroupId.get(slice.getRange().getGroupId());
         RowQuery.Builder query = replica == null || !replica.isReady() ? null : createQuery(slice.getRange(), replica);
         if (replica == null || query == null) {
@@ -180,16 +181,16 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 .setPartitionIndex(slice.getPartitionIndex())
                 .getRangeBuilder()
                 .setFromNanos(fromNanos);
-        replica.readPage(query.build(), page -> {
+        replica.readPage(query.build(), visitor, page -> {
             if (Rows.toEpochSecond(fromNanos) < store.state.getWatermarkSecond()) {
                 onPage.accept(createEmptyPage(ScanPage.Status.OUTSIDE_RETENTION));
             } else if (page == null || !replica.isReady()) {
                 onPage.accept(createEmptyPage(ScanPage.Status.UNAVAILABLE));
             } else {
-                onPage.accept(new Page(
-                        page.hasNextCursor() ? ScanPage.Status.PARTIAL : ScanPage.Status.COMPLETE,
-                        page.getNextCursor().toByteString(),
-                        visitor -> Rows.visitRows(page.getRows().toByteArray(), visitor)));
+                ScanPage.Builder result = ScanPage.newBuilder()
+                        .setStatus(page.hasNextCursor() ? ScanPage.Status.PARTIAL : ScanPage.Status.COMPLETE)
+                        .setNextCursor(page.getNextCursor().toByteString());
+                onPage.accept(visitor == null ? addRows(result, page) : result.build());
             }
         });
     }
@@ -319,18 +320,18 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         }
     }
 
-    private static ScanPage convertPage(Page page) {
-        ScanPage.Builder result = ScanPage.newBuilder().setStatus(page.status()).setNextCursor(page.nextCursor());
+    private static ScanPage addRows(ScanPage.Builder result, RowPage page) {
 
-        page.rows()
-                .accept((keyHigh, keyLow, bytes, payloadOffset, payloadLength) -> result.addRows(KeyedScan.newBuilder()
+        Rows.visitRows(
+                page.getRows().toByteArray(),
+                (keyHigh, keyLow, bytes, payloadOffset, payloadLength) -> result.addRows(KeyedScan.newBuilder()
                         .setKeyHigh(keyHigh)
                         .setKeyLow(keyLow)
                         .setPayload(UnsafeByteOperations.unsafeWrap(bytes, payloadOffset, payloadLength))));
         return result.build();
     }
 
-    private static Page createEmptyPage(ScanPage.Status status) {
-        return new Page(status, ByteString.EMPTY, _ -> {});
+    private static ScanPage createEmptyPage(ScanPage.Status status) {
+        return ScanPage.newBuilder().setStatus(status).build();
     }
 }

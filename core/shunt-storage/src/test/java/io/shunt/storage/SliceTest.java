@@ -65,16 +65,16 @@ class SliceTest {
     }
 
     private void readSlice(ScanReplica replica, ScanSlice slice, SliceSource.RowVisitor visitor) {
-        var page = new CompletableFuture<SliceSource.Page>();
-        replica.readPage(slice, page::complete);
+        var page = new CompletableFuture<ScanPage>();
+        replica.readPage(slice, visitor, page::complete);
         cluster.scheduler.runUntil(page::isDone, Duration.ofSeconds(5));
-        page.resultNow().rows().accept(visitor);
-        if (page.resultNow().status() == ScanPage.Status.PARTIAL) {
+
+        if (page.resultNow().getStatus() == ScanPage.Status.PARTIAL) {
             readSlice(
                     replica,
                     slice.toBuilder()
                             .setRange(slice.getRange().toBuilder()
-                                    .setCursor(page.resultNow().nextCursor()))
+                                    .setCursor(page.resultNow().getNextCursor()))
                             .build(),
                     visitor);
         }

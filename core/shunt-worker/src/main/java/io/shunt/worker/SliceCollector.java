@@ -16,7 +16,6 @@ import io.shunt.rules.DeltaIndex;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -66,31 +65,26 @@ final class SliceCollector implements SliceSource.RowVisitor {
         return index;
     }
 
-    /**
-     * Returns nothing if the slice has further pages. The reply is {@code PARTIAL} if the slice lists too many rows, and
-     * then has only the digest of the rows so far.
-     */
-    Optional<SliceReply> addPage(SliceSource.Page page) {
-        page.rows().accept(this);
-        if (!isFull() && page.status() == ScanPage.Status.PARTIAL) {
-            return Optional.empty();
-        }
-        SliceReply.Builder reply =
-                SliceReply.newBuilder().setStatus(ScanPage.Status.PARTIAL).setDigest(keys.computeDigest());
-        if (!isFull()) {
-            reply.setStatus(ScanPage.Status.COMPLETE)
-                    .addAllRows(listedRows)
-                    .setKeys(request.getListsKeys() ? keys.encode() : ByteString.EMPTY);
-        }
-        return Optional.of(reply.build());
+    SliceReply buildReply() {
+        return SliceReply.newBuilder()
+                .setStatus(ScanPage.Status.COMPLETE)
+                .setDigest(keys.computeDigest())
+                .addAllRows(listedRows)
+                .setKeys(request.getListsKeys() ? keys.encode() : ByteString.EMPTY)
+                .build();
     }
 
-    private ScanFields locateFields(byte[] bytes, int offset, int length) {
-        return parser.locateFields(UnsafeByteOperations.unsafeWrap(bytes, offset, length));
+    int getRowCount() {
+        return keys.size();
     }
 
-    private boolean isFull() {
+    /** Returns whether the slice lists too many rows. Further rows are then ignored. */
+    boolean isFull() {
         return listedBytes > SliceSource.MAX_LISTED_BYTES;
+    }
+
+    private ScanFields locateFields(byte[] bytes, int payloadOffset, int payloadLength) {
+        return parser.locateFields(UnsafeByteOperations.unsafeWrap(bytes, payloadOffset, payloadLength));
     }
 
     @Override

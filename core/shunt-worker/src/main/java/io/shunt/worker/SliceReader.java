@@ -12,8 +12,8 @@ import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.SliceReply;
 import io.shunt.protocol.wire.SliceRequest;
 import java.util.ArrayDeque;
-import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
@@ -67,7 +67,7 @@ public final class SliceReader {
             onReply.accept(splitSlice(request, TARGET_ROW_COUNT));
             return;
         }
-        ScanDigest digest = request.getListsRows() ? null : source.findDigest(request.getSlice());
+        ScanDigest digest = request.getListsRows() || request.hasWhere() ? null : source.findDigest(request.getSlice());
         if (digest != null) {
             onReply.accept(SliceReply.newBuilder()
                     .setStatus(ScanPage.Status.COMPLETE)
@@ -77,7 +77,7 @@ public final class SliceReader {
         }
         reads.add(new Read(request, isCancelled, onReply));
         if (reads.size() == 1) {
-            readPage(reads.element(), ByteString.EMPTY);
+            startRead(reads.element());
         }
     }
 
@@ -88,6 +88,16 @@ public final class SliceReader {
                 .build();
     }
 
+    private void startRead(Read read) {
+        executor.submit(
+                Executors.callable(() -> collector.startSlice(read.request())),
+                _ -> readPage(read, ByteString.EMPTY),
+                failure -> {
+                    LOG.error("Cannot compile the delta of a recall", failure);
+                    refuseRead(ScanPage.Status.UNAVAILABLE);
+                });
+    }
+
     private void readPage(Read read, ByteString cursor) {
         if (read.isCancelled().getAsBoolean()) {
             refuseRead(ScanPage.Status.UNAVAILABLE);
@@ -96,40 +106,25 @@ public final class SliceReader {
         long startNanos = loop.nanoTime();
         ScanSlice.Builder slice = read.request().getSlice().toBuilder();
         slice.getRangeBuilder().setCursor(cursor);
-        source.readPage(slice.build(), page -> {
-            if (page.status() != ScanPage.Status.PARTIAL && page.status() != ScanPage.Status.COMPLETE) {
-                refuseRead(page.status());
+        source.readPage(slice.build(), collector, page -> {
+            if (page.getStatus() != ScanPage.Status.PARTIAL && page.getStatus() != ScanPage.Status.COMPLETE) {
+                refuseRead(page.getStatus());
                 return;
             }
-            executor.submit(
-                    () -> {
-                        if (cursor.isEmpty()) {
-                            collector.startSlice(read.request());
-                        }
-                        return collector.addPage(page);
-                    },
-                    reply -> onPageCollected(read, page, reply, loop.nanoTime() - startNanos),
-                    failure -> {
-                        LOG.error(
-                                "Filtering a slice of group_id={} failed",
-                                slice.getRange().getGroupId(),
-                                failure);
-                        refuseRead(ScanPage.Status.UNAVAILABLE);
-                    });
+            onPageCollected(read, page, loop.nanoTime() - startNanos);
         });
     }
 
-    private void onPageCollected(Read read, SliceSource.Page page, Optional<SliceReply> reply, long stepNanos) {
+    private void onPageCollected(Read read, ScanPage page, long stepNanos) {
         double allowedCores = cores * Math.max(MIN_CPU_SHARE, MAX_UTILIZATION - utilization.getAsDouble());
         owedPauseNanos += (long) (Math.min(stepNanos, MAX_STEP_NANOS) * Math.max(0, 1 / allowedCores - 1));
         Runnable nextStep = () -> {
-            if (reply.isEmpty()) {
-                readPage(read, page.nextCursor());
-            } else if (reply.get().getStatus() == ScanPage.Status.COMPLETE) {
-                finishRead(reply.get());
+            if (collector.isFull()) {
+                finishRead(splitSlice(read.request(), collector.getRowCount() / 2));
+            } else if (page.getStatus() == ScanPage.Status.COMPLETE) {
+                finishRead(collector.buildReply());
             } else {
-                finishRead(
-                        splitSlice(read.request(), (int) reply.get().getDigest().getRowCount() / 2));
+                readPage(read, page.getNextCursor());
             }
         };
         if (owedPauseNanos < MIN_PAUSE_NANOS) {
@@ -141,13 +136,13 @@ public final class SliceReader {
     }
 
     private void refuseRead(ScanPage.Status status) {
-        loop.execute(() -> finishRead(SliceReply.newBuilder().setStatus(status).build()));
+        finishRead(SliceReply.newBuilder().setStatus(status).build());
     }
 
     private void finishRead(SliceReply reply) {
         reads.remove().onReply().accept(reply);
         if (!reads.isEmpty()) {
-            readPage(reads.element(), ByteString.EMPTY);
+            startRead(reads.element());
         }
     }
 }

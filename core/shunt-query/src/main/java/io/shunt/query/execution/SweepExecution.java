@@ -166,7 +166,10 @@ public final class SweepExecution extends QueryExecution {
                 return;
             }
             results.add(result);
-            rowCount += summary.getRowCount();
+            // A recall counts far more rows than it holds.
+            rowCount += query.hasRecall()
+                    ? result.listPages().stream().mapToLong(List::size).sum()
+                    : summary.getRowCount();
             checkRowCount(rowCount);
         }
         if (results.size() == sources.size()) {
