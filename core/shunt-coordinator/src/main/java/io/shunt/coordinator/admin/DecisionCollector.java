@@ -54,15 +54,14 @@ final class DecisionCollector {
         lookups.add(lookup);
         lookup.deadlineTimer =
                 loop.schedule(timeoutNanos - Math.min(timeoutNanos / 4, SECONDS.toNanos(1)), lookup::finish);
-        lookup.pollCoordinators();
+        coordinators.forEach(member -> lookup.pollCoordinator(member.getId(), 0));
     }
 
     private final class Lookup {
         private final AdminRequest request;
         private final Consumer<AdminResponse> onResponse;
         private final Map<String, DecisionReport> reportByNode = new LinkedHashMap<>();
-        /** The coordinators that are still polled, with their consecutive missed polls. */
-        private final Map<String, Integer> missCountByNode = new LinkedHashMap<>();
+        private int endedCount;
 
         private Cancellable deadlineTimer = () -> {};
 
@@ -74,31 +73,28 @@ final class DecisionCollector {
                         member.getId(),
                         DecisionCodec.createEmptyReport(member.getId(), "the coordinator did not answer")
                                 .build());
-                missCountByNode.put(member.getId(), 0);
             }
         }
 
-        void pollCoordinators() {
-            if (lookups.contains(this)) {
-                collector.collectReports(request, List.copyOf(missCountByNode.keySet()), this::onReplies);
+        /** Each coordinator has rounds of its own, so that a silent one delays no other's report. */
+        void pollCoordinator(String nodeId, int missCount) {
+            if (!lookups.contains(this)) {
+                return;
             }
-        }
-
-        private void onReplies(Map<String, ReportCollector.Reply> replyByNode) {
-            missCountByNode.replaceAll((nodeId, missCount) -> replyByNode.containsKey(nodeId) ? 0 : missCount + 1);
-            missCountByNode.values().removeIf(missCount -> missCount == MAX_MISSED_POLL_COUNT);
-            replyByNode.forEach((nodeId, reply) -> {
-                DecisionReport report = reply.report().getDecisions();
-                reportByNode.put(nodeId, report);
-                if (report.getFinished()) {
-                    missCountByNode.remove(nodeId);
+            collector.collectReports(request, List.of(nodeId), replyByNode -> {
+                ReportCollector.Reply reply = replyByNode.get(nodeId);
+                if (reply != null) {
+                    reportByNode.put(nodeId, reply.report().getDecisions());
+                }
+                int newMissCount = reply == null ? missCount + 1 : 0;
+                if (reply == null
+                        ? newMissCount < MAX_MISSED_POLL_COUNT
+                        : !reply.report().getDecisions().getFinished()) {
+                    loop.schedule(POLL_INTERVAL_NANOS, () -> pollCoordinator(nodeId, newMissCount));
+                } else if (++endedCount == reportByNode.size()) {
+                    finish();
                 }
             });
-            if (missCountByNode.isEmpty()) {
-                finish();
-            } else {
-                loop.schedule(POLL_INTERVAL_NANOS, this::pollCoordinators);
-            }
         }
 
         void finish() {
