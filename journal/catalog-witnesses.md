@@ -40,6 +40,8 @@ With 800 witnesses and a dead replica, a change misses 250 ms: each of its two c
 
 - **The first floor came from the witnesses alone.** Spin found two leaders in one term within a second: a replica wins unanimously, so no witness hears of it, loses its disk,
   and wins the same term again. The floor now includes the terms of a majority of replicas (`-DWITNESSES_ALONE`).
+- A reply from a witness two epochs ahead was discarded, since it cannot count towards a majority. Old disks that had missed two changes of members or tokens therefore
+  heard no witness, and served after 5 s. Such a reply now still raises the floor.
 - A witness without a position at first refused to vote. A new cluster whose leader died at once could then never elect another. It now only supplies no floor.
 - Asking just a majority of witnesses at first, and suspending the background copy meanwhile, gained only 9 of 289 ms.
 - Delaying a worker's first report until it has installed the version gained nothing: that report shares a packet with its fetch. It was removed.

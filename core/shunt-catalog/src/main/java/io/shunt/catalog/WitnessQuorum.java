@@ -80,16 +80,21 @@ public final class WitnessQuorum implements Component {
 
     /** Reports the highest term and entry of a majority. */
     public Cancellable readPosition(Consumer<LogPosition> onRead) {
-        return startRound(WitnessRequest.newBuilder(), onRead);
+        return readPosition(_ -> {}, onRead);
+    }
+
+    /** Also passes each witness's position to {@code onReply}, even if its epoch is too new to count towards a majority. */
+    public Cancellable readPosition(Consumer<LogPosition> onReply, Consumer<LogPosition> onRead) {
+        return startRound(WitnessRequest.newBuilder(), onReply, onRead);
     }
 
     public Cancellable requestVotes(LogPosition candidate, Runnable onGranted) {
-        return startRound(WitnessRequest.newBuilder().setVote(candidate), _ -> onGranted.run());
+        return startRound(WitnessRequest.newBuilder().setVote(candidate), _ -> {}, _ -> onGranted.run());
     }
 
     /** A majority of replicas must already hold the entry, or no replica might ever satisfy the witnesses. */
     public Cancellable storePosition(LogPosition position, Runnable onStored) {
-        return startRound(WitnessRequest.newBuilder().setStore(position), _ -> onStored.run());
+        return startRound(WitnessRequest.newBuilder().setStore(position), _ -> {}, _ -> onStored.run());
     }
 
     @Override
@@ -124,8 +129,12 @@ public final class WitnessQuorum implements Component {
         witness.isSilent = false;
         witness.nextRefreshNanos = loop.nanoTime();
         Round round = roundById.get(reply.getId());
+        if (round == null || !reply.getIsGranted()) {
+            return;
+        }
+        round.onReply.accept(reply.getPosition());
         // An epoch changes at most one member, so only the majorities of adjacent epochs are sure to intersect.
-        if (round != null && reply.getIsGranted() && reply.getEpoch() <= topology.getEpoch() + 1) {
+        if (reply.getEpoch() <= topology.getEpoch() + 1) {
             round.countGrant(sender.getId(), reply.getPosition());
         }
     }
@@ -143,8 +152,9 @@ public final class WitnessQuorum implements Component {
         return witness != null && witness.peer.equals(peer) ? witness : null;
     }
 
-    private Round startRound(WitnessRequest.Builder request, Consumer<LogPosition> onGranted) {
-        Round round = new Round(request.setId(loop.random().nextLong() | 1), onGranted);
+    private Round startRound(
+            WitnessRequest.Builder request, Consumer<LogPosition> onReply, Consumer<LogPosition> onGranted) {
+        Round round = new Round(request.setId(loop.random().nextLong() | 1), onReply, onGranted);
         roundById.put(request.getId(), round);
         round.sendBatch();
         return round;
@@ -183,6 +193,7 @@ public final class WitnessQuorum implements Component {
 
     private final class Round implements Cancellable {
         private final WitnessRequest.Builder request;
+        private final Consumer<LogPosition> onReply;
         private final Consumer<LogPosition> onGranted;
         private final Set<String> grantedIds = new HashSet<>();
         private final Deque<Witness> sendQueue = new ArrayDeque<>();
@@ -190,8 +201,9 @@ public final class WitnessQuorum implements Component {
         private int passCount;
         private Cancellable timer = () -> {};
 
-        Round(WitnessRequest.Builder request, Consumer<LogPosition> onGranted) {
+        Round(WitnessRequest.Builder request, Consumer<LogPosition> onReply, Consumer<LogPosition> onGranted) {
             this.request = request;
+            this.onReply = onReply;
             this.onGranted = onGranted;
         }
 

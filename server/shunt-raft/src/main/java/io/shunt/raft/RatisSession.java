@@ -216,7 +216,8 @@ final class RatisSession {
         if (guard.needsWitnesses()) {
             witnessRead = loop.schedule(
                     WITNESS_DELAY_NANOS,
-                    () -> witnessRead = environment.witnesses().readPosition(guard::onWitnessPosition));
+                    () -> witnessRead =
+                            environment.witnesses().readPosition(guard::onWitnessReply, guard::onWitnessPosition));
         }
         loop.schedule(CHECK_TIMEOUT_NANOS, guard::onCheckTimeout);
         requestRejoin();

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>a marker: an entry that the other replicas committed without this one, after this start;
  *   <li>the terms and log ends of all other replicas, which needs no leader and so serves a whole-cluster restart and the
- *       first start. The witnesses' position is added if they answer in time, which detects even a majority of old disks;
+ *       first start. The position of each witness that answers in time is added, which detects even a majority of old disks;
  *   <li>the position of a majority of witnesses, with the terms of a majority of replicas. This serves while a replica
  *       is dead, unless the log is empty.
  * </ul>
@@ -32,6 +32,7 @@ final class RejoinGuard {
     private final List<String> peerIds;
     private final Map<String, LogPosition> logEndByPeer = new HashMap<>();
     private LogPosition ownLogEnd = LogPositions.LOWEST;
+    private LogPosition highestWitnessReply = LogPositions.LOWEST;
     private @Nullable LogPosition witnessPosition;
     private boolean hasCheckTimedOut;
     private @Nullable LogPosition floor;
@@ -66,6 +67,12 @@ final class RejoinGuard {
         updateFloor();
     }
 
+    /** One witness cannot prove that the replicas are current, but it can prove that they are old. */
+    synchronized void onWitnessReply(LogPosition position) {
+        highestWitnessReply = LogPositions.merge(highestWitnessReply, position);
+        updateFloor();
+    }
+
     synchronized void onWitnessPosition(LogPosition position) {
         witnessPosition = position;
         updateFloor();
@@ -85,7 +92,7 @@ final class RejoinGuard {
             return;
         }
         LogPosition highest = logEndByPeer.values().stream()
-                .reduce(Objects.requireNonNullElse(witnessPosition, LogPositions.LOWEST), LogPositions::merge);
+                .reduce(Objects.requireNonNullElse(witnessPosition, highestWitnessReply), LogPositions::merge);
         boolean hasAllPeers = logEndByPeer.size() == peerIds.size();
         if (witnessPosition == null) {
             floor = hasAllPeers && (hasCheckTimedOut || !needsWitnesses()) ? highest : null;

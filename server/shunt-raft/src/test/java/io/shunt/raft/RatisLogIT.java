@@ -130,14 +130,18 @@ class RatisLogIT {
         assertThat(catalog.addRules("second", 1)).isEqualTo(2);
     }
 
-    @Test
-    void staysUnavailableWhenEveryDiskIsOld() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"0", "2"})
+    void staysUnavailableWhenEveryDiskIsOld(int lostEpochCount) throws IOException {
         startCatalog(3);
         catalog.stop(0, 1, 2);
         for (int index = 0; index < 3; index++) {
             catalog.saveDisk(index);
         }
         catalog.start(0, 1, 2);
+        for (int index = 0; index < lostEpochCount; index++) {
+            catalog.createToken("token-" + index);
+        }
         catalog.waitUntilWitnessed(catalog.addRules("second", 1));
         catalog.stop(0, 1, 2);
         for (int index = 0; index < 3; index++) {

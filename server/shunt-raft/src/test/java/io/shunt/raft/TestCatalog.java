@@ -3,6 +3,7 @@ package io.shunt.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
@@ -14,6 +15,7 @@ import io.shunt.catalog.CatalogWitness;
 import io.shunt.catalog.TopologySubscription;
 import io.shunt.catalog.WitnessFile;
 import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.Sha256;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
@@ -171,6 +173,14 @@ final class TestCatalog implements AutoCloseable {
         callUntilAnswered(CatalogRequest.newBuilder().setReplaceMember(member).build());
         start(index);
         return previous.node();
+    }
+
+    /** Raises the topology's epoch by one. */
+    void createToken(String name) {
+        callUntilAnswered(CatalogRequest.newBuilder()
+                .setCreateToken(
+                        GRANT.toBuilder().setName(name).setTokenHash(Sha256.hash(ByteString.copyFromUtf8(name))))
+                .build());
     }
 
     void stopReplacedMachines() throws IOException {
