@@ -25,6 +25,8 @@ rules do not depend on it at all: they are checked at the pin, and the leader ch
 Two costs remain. `token create` and `token revoke` take 1.26 s longer. `POST /v1/scans` now needs a catalog majority,
 as screens do.
 
+A screen that wrote under the lease, and whose pin then lacks its token, gets `OUTCOME_UNKNOWN`. At first it got 401, although its scans were stored.
+
 ## Certificates
 
 A client used to send its token when the socket connected, and the TLS handler held it until its own handshake ended. A check of

@@ -67,6 +67,21 @@ class ScreenTest {
     }
 
     @Test
+    void reportsAnUnknownOutcomeWhenTheTokenIsRevokedAfterTheWriteStarted() {
+        cluster.topology = new Topology(cluster.topology.getState().toBuilder()
+                .setEpoch(cluster.topology.getEpoch() + 1)
+                .clearTokens()
+                .build());
+
+        Response concurrent = cluster.await(cluster.screen(createScans(1), 150));
+        Response later = cluster.await(cluster.screen(createScans(2), 150));
+
+        assertThat(concurrent.getFailure().getCode()).isEqualTo("OUTCOME_UNKNOWN");
+        assertThat(later.getFailure().getCode()).isEqualTo("UNAUTHENTICATED");
+        assertThat(cluster.writtenScans).hasSize(1);
+    }
+
+    @Test
     void storesNothingWhenOneStationIsUnknown() {
         EncodedScan invalidScan = EncodedScan.of(
                 Scan.builder("intake-9", "1", TestCluster.NOW, "parcel").build());

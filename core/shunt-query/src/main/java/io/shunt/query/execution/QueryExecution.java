@@ -107,7 +107,7 @@ public abstract sealed class QueryExecution implements EndedQuery
         pinRequest.cancel();
         pinRequest = pins.add(pin -> runStep(() -> {
             if (request.key().client().getTokenHash() != null) {
-                request.checkToken(pin.topology());
+                checkToken(pin);
             }
             if (pin.ruleVersion() == 0) {
                 throw new ShuntException(
@@ -116,6 +116,10 @@ public abstract sealed class QueryExecution implements EndedQuery
             recordPinned();
             step.accept(pin);
         }));
+    }
+
+    void checkToken(Pin pin) {
+        request.checkToken(pin.topology());
     }
 
     final void recordPinned() {

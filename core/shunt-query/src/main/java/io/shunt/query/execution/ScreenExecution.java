@@ -3,6 +3,7 @@ package io.shunt.query.execution;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Pin;
@@ -83,6 +84,20 @@ public final class ScreenExecution extends QueryExecution implements RowPipeline
                 && decoder.hasOnlyStationsOf(newestPin.topology())) {
             // Otherwise the pin may refuse the request, which must then have stored nothing.
             startRows(newestPin);
+        }
+    }
+
+    /** {@code UNAUTHENTICATED} promises that nothing was stored, but the write may have started under the token lease. */
+    @Override
+    void checkToken(Pin newPin) {
+        try {
+            super.checkToken(newPin);
+        } catch (ShuntException refusal) {
+            throw writeStarted
+                    ? new ShuntException(
+                            ErrorCode.OUTCOME_UNKNOWN,
+                            "the token was revoked during the screen; its scans may be stored")
+                    : refusal;
         }
     }
 
