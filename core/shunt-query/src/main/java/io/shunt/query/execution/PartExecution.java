@@ -54,7 +54,7 @@ final class PartExecution implements RowPipeline.Listener {
 
     void start(double expectedRowCount, RandomGenerator random, long nowNanos) {
         pipeline.runStep(nowNanos, () -> {
-            pipeline.admit(expectedRowCount, nowNanos);
+            pipeline.admitUnread(expectedRowCount, nowNanos);
             scan.start((PlanNode.QuorumScan) pipeline.getPlan().getLeaf(), random, nowNanos);
         });
     }
@@ -98,16 +98,21 @@ final class PartExecution implements RowPipeline.Listener {
 
     @Override
     public void onRowsFinished(long nowNanos) {
-        registry.recordRowCount(
-                firstRequest.message().getSweep(),
-                pipeline.getLedger().getRows().size());
+        recordRowCount();
         List.copyOf(subscriptions).forEach(subscription -> subscription.sendResult(pipeline));
     }
 
     @Override
     public void onPipelineFailed(Failure failure) {
+        recordRowCount();
         registry.closePart(this);
         List.copyOf(subscriptions).forEach(subscription -> subscription.fail(failure));
+    }
+
+    private void recordRowCount() {
+        if (pipeline.isInputKnown()) {
+            registry.recordRowCount(getQuery(), pipeline.getLedger().getRows().size());
+        }
     }
 
     Failure describeDelay() {

@@ -21,7 +21,12 @@ public final class PartRegistry {
     private final Map<ClientRequest.Key, PartExecution> partByRequest = new LinkedHashMap<>();
     private final Map<PartExecution, Cancellable> expiryByPart = new HashMap<>();
     /** The recent rows of a part for each station and second of its window. */
-    private double rowDensity;
+    private final Map<Shape, Double> rowDensityByShape = new HashMap<>();
+
+    private double lastRowDensity;
+
+    /** A filter lowers the density, and a long window averages over other scan rates than a short one. */
+    private record Shape(boolean hasFilter, int windowMagnitude) {}
 
     /** The parts of one sweep have different stations. */
     private record Key(long queryId, String firstStation) {
@@ -61,7 +66,7 @@ public final class PartRegistry {
         part.attach(subscription, nowNanos);
         if (isNew) {
             expiryByPart.put(part, loop.schedule(request.deadlineNanos() - nowNanos, () -> expirePart(part)));
-            part.start(rowDensity * computeExtent(query), loop.random(), nowNanos);
+            part.start(estimateRowCount(query), loop.random(), nowNanos);
         }
     }
 
@@ -76,8 +81,20 @@ public final class PartRegistry {
     void recordRowCount(SweepQuery query, int rowCount) {
         double extent = computeExtent(query);
         if (extent > 0) {
-            rowDensity += (rowCount / extent - rowDensity) * DENSITY_GAIN;
+            lastRowDensity = rowDensityByShape.merge(
+                    getShape(query),
+                    rowCount / extent,
+                    (density, sample) -> density + (sample - density) * DENSITY_GAIN);
         }
+    }
+
+    private double estimateRowCount(SweepQuery query) {
+        return rowDensityByShape.getOrDefault(getShape(query), lastRowDensity) * computeExtent(query);
+    }
+
+    private Shape getShape(SweepQuery query) {
+        double seconds = computeExtent(query) / query.getStationsCount();
+        return new Shape(query.hasWhere(), (int) Math.log10(Math.max(1, seconds)));
     }
 
     /** Returns the stations times the seconds of the window, to which the row count is roughly proportional. */

@@ -84,10 +84,16 @@ final class RowPipeline implements AdmissionController.Candidate {
         this.scoreFailures = new ScoreFailures(recovery, this, listsFailedRows);
     }
 
-    /** Throws {@code OVERLOADED} unless the lane has capacity for about {@code rowCount} more rows. */
+    /** Throws {@code OVERLOADED} unless the lane has capacity for {@code rowCount} more rows. */
     void admit(double rowCount, long nowNanos) {
         expectedRowCount = rowCount;
         scheduler.getAdmission().admit(this, nowNanos);
+    }
+
+    /** Like {@link #admit}, for rows that are yet to be read. The refusal may come from {@link #closeInput} instead. */
+    void admitUnread(double estimatedRowCount, long nowNanos) {
+        expectedRowCount = estimatedRowCount;
+        scheduler.getAdmission().admitUnread(this, nowNanos);
     }
 
     /** Lets the rows wait until {@code dueNanos} for those of later queries to fill their batch. */
@@ -113,7 +119,7 @@ final class RowPipeline implements AdmissionController.Candidate {
     /** Notes that every row has been added. */
     void closeInput(long nowNanos) {
         inputKnownNanos = nowNanos;
-        scheduler.getAdmission().add(this);
+        scheduler.getAdmission().confirmSize(this, nowNanos);
     }
 
     /** Applies one event. An exception fails this query and no other. */

@@ -4,6 +4,7 @@ import static io.shunt.query.Fixtures.CONFIG;
 import static io.shunt.query.Fixtures.MILLISECOND;
 import static io.shunt.query.Fixtures.createCostModel;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
@@ -92,6 +93,55 @@ class AdmissionControllerTest {
         sampleThroughput(0, true);
 
         assertThat((double) admitQueries(400, 10, 400)).isBetween(280 * CONFIG.minLaneShare, 400 * CONFIG.minLaneShare);
+    }
+
+    @Test
+    void doesNotCountAnIdlePeriodAsABacklogWithoutThroughput() {
+        nowNanos += 10 * CONFIG.throughputMemoryNanos;
+        admitQueries(1, 1_000, 400);
+        admission.sampleThroughput(false, nowNanos);
+
+        assertThat(admitQueries(10, 100, 400)).isEqualTo(10);
+    }
+
+    @Test
+    void doesNotExtrapolateABriefDropToADistantDeadline() {
+        nowNanos += 2 * CONFIG.throughputMemoryNanos;
+        admission.sampleThroughput(true, nowNanos);
+
+        assertThat(admitQueries(12, 1_000, 2_000)).isEqualTo(12);
+    }
+
+    @Test
+    void countsAnEarlierQueryOnlyUntilItsDeadline() {
+        admitQueries(1, 100_000, 100);
+
+        assertThat(admitQueries(5, 100, 400)).isEqualTo(5);
+    }
+
+    @Test
+    void checksAFewUnreadQueriesOnTheirActualSize() {
+        admitQueries(30, 100, 400);
+        var smallQuery = new Query(1_000, 400);
+        var largeQuery = new Query(1_000, 400);
+        admission.admitUnread(smallQuery, nowNanos);
+        admission.admitUnread(largeQuery, nowNanos);
+        assertRefused(() -> admission.admitUnread(new Query(1_000, 400), nowNanos));
+
+        smallQuery.rowCount = 100;
+        assertRefused(() -> admission.confirmSize(largeQuery, nowNanos));
+        admission.confirmSize(smallQuery, nowNanos);
+    }
+
+    @Test
+    void refusesAnUnreadQueryAtOnceInOverload() {
+        admitQueries(50, 100, 400);
+
+        assertRefused(() -> admission.admitUnread(new Query(100, 400), nowNanos));
+    }
+
+    private static void assertRefused(Runnable admit) {
+        assertThatThrownBy(admit::run).isInstanceOf(ShuntException.class).hasMessageContaining("cause=capacity");
     }
 
     private void sampleThroughput(int rowsPerMillisecond, boolean hasWaitingRows) {
