@@ -70,6 +70,7 @@ final class ExchangeSource {
     }
 
     void onTaskReplaced(PartTask task, Trigger trigger, String reason, long nowNanos) {
+        task.isReplacedForHealth = trigger == Trigger.HEALTH;
         NodeModel node = selectCoordinator(nowNanos);
         if (!isObsolete() && hasSpareCapacity(node) && countRunningTasks() < MAX_RUNNING_TASK_COUNT) {
             history.addRevision(trigger, reason, task.history, 0, nowNanos);
@@ -98,6 +99,7 @@ final class ExchangeSource {
         PartTask original = tasks.get(tasks.size() - 2);
         PartTask copy = tasks.getLast();
         if (original.getState() == TaskStatus.State.RUNNING
+                && original.isReplacedForHealth
                 && copy.isResponsible()
                 && hasSpareCapacity(original.getNode())) {
             boolean isCopyAhead = nowNanos - copy.sentNanos > copy.sentNanos - original.sentNanos;

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class PartTask extends RemoteTask {
     final ResultPages result = new ResultPages();
     final PlanHistory.Entry history;
+    /** The task was replaced because its coordinator was silent or stalling. */
+    boolean isReplacedForHealth;
+
     long readRowCount;
 
     private final ExchangeSource source;
