@@ -65,6 +65,18 @@ class ReplanTest {
     }
 
     @Test
+    void sendsAnUrgentScreenToWorkersThatHoldReplacedTasksOfALongSweep() {
+        TestCluster forced = TestCluster.createWarm(
+                "replan-at-joined", Map.of("window_batches", "1000", "max_batch_ms", "200", "max_batch_rows", "5000"));
+        forced.storeEverywhere(createScans(4_000));
+        forced.sweep(30_000);
+        forced.runUntilTask(JOINS);
+        forced.scheduler.runFor(Duration.ofMillis(30));
+
+        assertExactResult(forced.await(forced.screen(createScans(2), 60)), createScans(2), 1);
+    }
+
+    @Test
     void missesTheDeadlineWithoutReplanning() {
         TestCluster staticCluster = TestCluster.createWarm("static", Map.of());
         long requestId = staticCluster.screen(createScans(2), 150);

@@ -170,10 +170,16 @@ final class BatchTask extends WorkerTask {
         return hadCostlyRows;
     }
 
-    /** The worker runs the earliest due task first, and each lane has a window of its own. */
+    /**
+     * The worker runs the earliest due task first, and each lane has a window of its own. A replaced task closes both
+     * windows, except to much more urgent rows: it may be late only because such rows keep overtaking it.
+     */
     @Override
     public double getDelayNanos(Lane otherLane, long otherDueNanos, long nowNanos) {
-        boolean precedes = otherLane == getLane() && dueNanos - otherDueNanos <= SAME_URGENCY_NANOS;
+        if (dueNanos - otherDueNanos > SAME_URGENCY_NANOS) {
+            return 0;
+        }
+        boolean precedes = otherLane == getLane();
         return isReplaced() || (precedes && isOverdue(nowNanos))
                 ? Double.POSITIVE_INFINITY
                 : precedes ? getRunNanos() : 0;
