@@ -29,10 +29,12 @@ sockets. About 880 µs of each scan's CPU is stand-in cost.
   The likely cause is that real traffic takes other branches than synthetic traffic does, which discards compiled code.
 - Wrong guess: that a coordinator with one core can afford C2. It used 2.4 times the CPU.
 
-Nodes with at most one core, and catalog replicas, therefore run C1 with 100 rounds. Larger nodes run tiered with 300
-rounds, where the compiler has a core of its own. Not measured: the steady state after C2 has finished, which should
-favour tiered compilation on a node that runs for hours near saturation. `SHUNT_NODE_JAVA_OPTS=-XX:TieredStopAtLevel=4`
-selects it. The warm-up uses an in-memory disk and log and no TLS, so those paths start cold.
+Catalog replicas and crowded development clusters therefore run C1. Nodes with several cores run tiered with 300 rounds, where the
+compiler has a core of its own. Smaller nodes first ran C1 with 100 rounds, and now add [C2 for the packet path](roofline.md#changes-each-by-itself).
+
+The warm-up uses TLS if the cluster does, and the AOT cache is trained with it; that gain was not measured by itself. The disk and the logs
+start cold. In two runs of 35 nodes with mixed compiler flags and a cold load generator, the last query failed after 1.25 and 2.75 s of traffic.
+Two runs at a load average of 85, with a C2 variant that was dropped, had failures for 15 and 30 s.
 
 ## Deoptimization at the first rule change
 
@@ -75,7 +77,7 @@ machine use it. `MALLOC_ARENA_MAX=2` saved 2 MiB more, and `-XX:TrimNativeHeapIn
 
 The serial collector has no concurrent threads to charge to the limit. With a young generation of 16 MiB (64 MiB on
 coordinators), most steady-state pauses in the C1 run above took 1 to 3 ms under the limits. Those during the import of
-20,000 rules took 15 to 110 ms, as the new index is copied. G1 and ZGC were not measured.
+20,000 rules took 15 to 110 ms, as the new index is copied. 
 
 Two kinds of full collection, each of 50 to 160 ms, needed attention:
 
@@ -84,6 +86,22 @@ Two kinds of full collection, each of 50 to 160 ms, needed attention:
 - On JDK 25 the old generation grows to `-Xmx` before it is collected, so resident memory would creep to gigabytes.
   `HeapLimiter` collects it at its initial size plus twice the live data. With five imports of 60,000 rules and a small
   initial heap, a catalog replica fell from 127 to 41 MiB in 69 ms.
+
+### Other collectors
+
+`HeapLimiter` has paused a coordinator for 939 ms. A one-core coordinator got 20,000 scans/s and a sweep of 120,000 listed rows every 2 s.
+One run each, at a load average of about 60, with the first 26 s of traffic counted:
+
+| Collector | Median and longest pause, ms | Collector's CPU, ms/s | Heap in use at the end, MiB | Failed queries, of 12,900 |
+| --- | --- | --- | --- | --- |
+| **Serial** | 25, 426 | 153 | 734 | 720 |
+| G1 with a pause goal of 20 ms | 15, 107 | 311 | 1,444 | 1,033 |
+| G1 with a young generation of 64 MiB and `GCTimeRatio=0` | 68, 140 | 223 | 1,190 | 1,147 |
+
+G1 has no full pause, but it grew the heap to `-Xmx`, took more CPU and missed more, so the serial collector stays, with its pause.
+At `rack-stampede`'s rates G1 took about the same CPU and 15 to 37 MiB more on workers and coordinators. Generational Shenandoah took 42 ms/s of a
+coordinator, against 1 or 2. ZGC cannot load the AOT cache, and was not run. The 426 ms had 330 MiB of live data, so fewer objects for each
+listed row are the next thing to try.
 
 ## Bulk rounds, removed
 

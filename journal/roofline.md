@@ -1,4 +1,82 @@
-# The roofline of a screen and a sweep
+# The roofline of `larkspur`
+
+**Problem.** At 40,000 scans/s the engine may take 800 µs for each scan, which is 32 cores, and 4% of a join worker's CPU time. On
+`rack-stampede` over real machines it took 14.5% of a join worker's, about 500 µs for each exchange. **Neither target is met.**
+
+## Method
+
+Two fifths of `rack-stampede` without faults ran on one machine, with TLS and cgroup limits: 16 intake nodes, 12 rule workers, 4 coordinators
+and 3 catalog replicas. That reproduces the share, at 14%. Each quarter of a role's nodes ran another variant, so all variants saw the same
+machine, whose load average was 30 to 87 on 32 vCPUs. Costs are each thread's scheduler time over about 20 s, and shares are from
+async-profiler. Each comparison is one run, and nodes of one variant differ by about 5%.
+
+## Unit costs
+
+| Node | Messages received a second | Engine CPU, ms/s | µs for each message | Context switches for each message |
+| --- | --- | --- | --- | --- |
+| Rule worker, about 750 rows/s | 82 | 48 | 580 | 1.9 |
+| Intake node, two thirds writes | 147 | 107 | 730 | 5.4 |
+| Coordinator | 1,200 to 2,100 | 230 to 375 | 170 to 230 | 0.3 to 0.7 |
+| Catalog replica, with Raft | 190 to 410 | 72 to 103 | 240 to 380 | 1.2 to 1.8 |
+
+| % of the engine's samples, under C1 | Rule | Intake | Coordinator |
+| --- | --- | --- | --- |
+| Polling, receiving and decrypting | 22 | 19 | 18 |
+| Encrypting and sending | 14 | 11 | 24 |
+| Parsing and encoding messages | 13 | 9 | 12 |
+| Matching rows: 12 µs each, against 0.7 µs with warm caches | 18 | | |
+| The scorer's thread and the dispatch to it, without the stand-in | 11 | 13 | |
+| The write thread | | 27 | |
+| The rest, mostly the node's own logic | 22 | 21 | 46 |
+| Across these rows: the kernel | 15 | 34 | 24 |
+| Across these rows: Netty's own methods | 21 | 15 | 16 |
+
+The profiles are flat. Only the rule index's key filter, at 2.9%, is a Java method with more than 1.5%. A busy process pays about 35 µs for
+a packet, so the likely cause of the rest is cache misses in code that runs once for each wake-up. The machine has no hardware counters to confirm that.
+
+## By role
+
+The rates are the simulator's, and the products are estimates from the unit costs above. Of its 46,000 tasks a second, 19,000 are taken to be
+reads. The stand-ins take 129 cores for 190,000 rows a second, 99 of them for joins.
+
+| Role | Exchanges a second | Context switches a second | Other work | Cores | Of which the kernel |
+| --- | --- | --- | --- | --- | --- |
+| Join workers | 27,000 tasks at 410 µs | 40,000 | 190,000 matches: 2.3 cores | 13 | 2 |
+| Intake nodes | 30,000 writes and 19,000 reads at 730 µs | 265,000 | Up to 30,000 commits, included | 36 | 12 |
+| Coordinators | Those, 20,000 screens and 12,000 pins at 190 µs | 35,000 | 40,000 decision records, included | 21 | 5 |
+| Catalog replicas | 12,000 pins at 240 µs | 14,000 | | 3 | 1 |
+| All | 108,000, or 216,000 packets | | | 73: 1,800 µs for each scan | 20: 500 µs |
+
+At these rates, 800 µs would need user space to cost a quarter of what it does. **The number of exchanges is the limit.** 32 cores buy about
+47,000 a second. On the join workers, 4% is 4.1 cores, which after the matches buys 4,400 tasks a second, of 43 rows each. Writes are the
+largest item, and only the writer knows how long they may wait ([scan-commit.md](scan-commit.md)). Scoring on a join worker adds about 250 µs to a task.
+
+## Changes, each by itself
+
+Cells are the change in CPU time for each message, against C1 nodes of the same run, without the compiler threads.
+
+| Variant | Rule worker | Intake node's event loop | Coordinator's event loop | Compilers on a worker after 20 to 40 s, ms/s | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| **C2 for the packet path only, in a warm-up of 100 rounds** | −28% | −23% | −13% | 9 to 12, against 1 | Kept. C2 takes 2 s of the start |
+| The same with the AOT cache's profiles and 300 rounds, two runs | −27%, −24% | −25%, −23% | −14% | 8 to 11 | Its start takes 9.4 s of CPU instead of 4.9 |
+| That, with C2's default inlining and traps | | | | 103 to 106 | The compiler took the queries' quota |
+| No directives; the training run selects C2's methods | −6% | −6% | | 5 to 9 | 449f486, reverted. C2 took 5 s of the start, and the other methods stayed in tier 2 |
+| C2 for all code, at its default thresholds | −6% | +2% | | 6 to 28 | Not finished after 45 s |
+| `C1MaxInlineSize=100` | −3% | −5% | | 2 to 3 | Within the noise |
+| `C1MaxInlineSize=200`, 15 levels | | | | 48 to 99 | Never finished compiling |
+| C1 without the AOT cache's profiles | −5% | −2% | | 1 | Within the noise |
+
+With the compilers' remaining work, the kept variant gained only 9% on a rule worker and 3% on an intake node between 16 and 40 s. That work was
+falling, and no longer run was made. Without it, a rule worker's share is 9.6% instead of 13.6%. The coordinators' baseline was C1 without profiles.
+
+Under C1, creating a capturing lambda calls into the JVM, and a record's `equals` runs through method handles. Together they were 4% of each
+role's samples. Three such calls for each packet or screen were removed, about 1% by the profile, which is too little to measure.
+
+Wrong guesses, with their share of a rule worker's engine time: the thread CPU clock (4%, nearly all in the benchmark's own meter), the TLS
+engine with its ciphers (7%; nodes use BoringSSL), the pooled allocator (4%), the polls between slices (2%), and collections, metrics and other
+background threads (under 1% each). A TLS handler and a write path of our own could save about 14% by these shares, and were not built.
+
+## `engine-overhead`, with the previous engine
 
 **Problem.** The goal is at most 40 µs of cluster CPU for a screened and stored scan on `engine-overhead`. The first run took 135 µs.
 Local tuning brought that to 56 to 67 µs at 120,000 scans/s, and [a redesign](#shared-screens) to **30 µs at 180,000 scans/s**, with no miss.
@@ -6,7 +84,7 @@ Local tuning brought that to 56 to 67 µs at 120,000 scans/s, and [a redesign](#
 All runs were on one shared virtual machine with 32 AMD EPYC vCPUs, and other builds ran during most of them. The load average includes
 the run itself. Differences under about 10% between two runs are noise, so the small gains below come from shares of a profile.
 
-## Unit costs
+### Unit costs
 
 | Unit | CPU | Source |
 | --- | --- | --- |
@@ -16,7 +94,7 @@ the run itself. Differences under about 10% between two runs are noise, so the s
 | Matching a row | 1.5 µs | [rule-index.md](rule-index.md) |
 | Parsing, hashing or copying a row of 165 bytes | 0.2 to 0.5 µs | Estimate |
 
-## One screen of two scans
+### One screen of two scans
 
 Alone, it needs 16 packets: request and response, 4 for a pin on two of three catalog replicas, 8 for the write to four replicas, and 2
 for the join. Each is a send, a poll and a receive. In a batch, all but the bytes and the row work are shared.
@@ -37,7 +115,7 @@ System calls and context switches are from `perf stat` over 2 s of two runs, and
 The CPU floor for one scan is 21 µs: 10 for the cluster's ends of the packets, 3 for two matches, 1.6 for commits, and about 6 for parsing and copies.
 **Packets, system calls, fsyncs and bytes are at their floors. The gap is in user space.**
 
-## One sweep of 200 stations
+### One sweep of 200 stations
 
 On `larkspur`, 200 random stations of 400 lie in 94 of the 100 replica groups, and a window of 75 ms has 1,500 rows.
 
@@ -52,7 +130,7 @@ On `larkspur`, 200 random stations of 400 lie in 94 of the 100 replica groups, a
 
 The 200-station sweep was not measured here. Its floor is nine tenths packets, so only fewer and larger replica groups would lower it.
 
-## Changes
+### Changes
 
 | Change | Gain by itself | Evidence |
 | --- | --- | --- |
@@ -71,7 +149,7 @@ Not kept:
 - **At least 1.5 ms between a busy loop's polls**, to save wake-ups: 61.4 against 62.5 µs. At this rate the loops seldom sleep. It was not tried at a low rate, where it may matter.
 - **`-XX:+UseTransparentHugePages`**: 52.6 µs in one run, against 56 and 62.4 without it. That is not distinct from noise. The first touch of 256 MiB took 0.85 s with huge pages and 0.15 s without, and resident memory was not compared.
 
-## What local tuning left
+### What local tuning left
 
 From the profile of the 61.4 µs run, in µs for each scan:
 
@@ -85,7 +163,7 @@ From the profile of the 61.4 µs run, in µs for each scan:
 | Collections | 4 | Half is on intake nodes, whose heap is sized for a hundredth of this rate |
 | Catalog replicas: a pin for each tick, on the C1 compiler | 3.5 | |
 
-## Shared screens
+### Shared screens
 
 Each run below had the machine to itself, 24 to 28 s of warm-up and 12 or 13 s of measurement with one rule change. Each was made once.
 A thread's cost is its scheduler time over 8 or 9 of those seconds. Profiles are from async-profiler, whose attachment stalls a node.
@@ -135,7 +213,7 @@ What failed, and wrong guesses:
 - **Netty read a socket once in each poll**, because a replaced allocator has that default. A busy coordinator polls once in a tick, so a page
   of a sweep took four ticks. It now reads up to 512 KiB, except from a client with a backlog of small requests.
 
-### What is left
+#### What is left
 
 By thread in run 7, in µs for each scan:
 
@@ -150,7 +228,7 @@ By thread in run 7, in µs for each scan:
 
 Smaller young generations and more allocation prefetching were tried only in the runs that the hypervisor spoiled, so their effect is unknown.
 
-## A sweep of 1,000,000 rows
+### A sweep of 1,000,000 rows
 
 The coordinator kept six objects for each row until the sweep ended. In its profile, collections had 32% of the samples and
 `HashMap.getNode` 12%. Now a clear row that is not listed drops its payload when it is joined, its key is two fields, and the duplicate
@@ -168,11 +246,11 @@ The runs did not alternate, and the first overstates the gain: storing the rows,
 second. Its collections took up to twice their CPU time, probably because this machine is slow to supply new memory. An earlier run of the old
 code took 6.4 s with a cycle of 98 ms ([interface-timings.md](interface-timings.md)). A sweep that lists every row still retains every payload.
 
-### Beside the peer
+#### Beside the peer
 
 On commit 3231438, three alternating runs each on a quiet machine gave 31.5, 33.0 and 33.7 µs at 160,000 scans/s, and for the peer 45.7, 45.7 and 43.6 µs at 130,000. None missed a query.
 **Wrong guess: that 30 µs would be twice the peer.** The peer shares the store, the parser and the JVM flags, so it fell from 54 to 60 µs too. Twice needs about 22 µs, which is the computed floor.
 
-## Readings of a thread's CPU time
+### Readings of a thread's CPU time
 
 Each reading is a system call, and a costly row needed several. Within 100 µs of one, `ThreadProcessor` now extrapolates with the monotonic clock. Its gain was not measured by itself.

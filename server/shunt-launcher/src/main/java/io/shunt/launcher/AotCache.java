@@ -69,6 +69,7 @@ final class AotCache {
             Files.deleteIfExists(partialCache);
             return false;
         }
+        CompilerDirectives.writeFile(cache);
         Files.setLastModifiedTime(partialCache, jarTime);
         DurableFiles.sync(partialCache);
         Files.move(partialCache, cache, StandardCopyOption.ATOMIC_MOVE);

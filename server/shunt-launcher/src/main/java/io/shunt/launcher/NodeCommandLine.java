@@ -6,6 +6,7 @@ import io.shunt.node.server.NodeMain;
 import io.shunt.node.server.NodeOptions;
 import io.shunt.protocol.wire.NodeRole;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,9 @@ public final class NodeCommandLine {
             List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0");
 
     private static final int MAX_SHARED_CORES = 2;
+
+    /** C2 adds seconds of CPU time to each start, which is too slow with over ten nodes for each processor. */
+    private static final double MIN_SHARED_CORES_FOR_C2 = 0.1;
 
     private final String classPath = System.getProperty("shunt.classpath", System.getProperty("java.class.path"));
     private final Class<?> mainClass;
@@ -90,7 +94,12 @@ public final class NodeCommandLine {
         }
         command.add("-XX:ActiveProcessorCount=" + (int) Math.ceil(cores));
         command.addAll(getHeapFlags(member.role(), cores, config.retentionS()));
-        command.addAll(getCompilerFlags(member.role(), cores, hasCpuForCompilers));
+        // A crowded machine whose members have no cores is for development, where a quick start matters most.
+        Optional<Path> directivesFile = aotCache.filter(
+                        _ -> defaultCores >= (member.cores() == null ? 1 : MIN_SHARED_CORES_FOR_C2))
+                .map(CompilerDirectives::locateFile)
+                .filter(Files::isReadable);
+        command.addAll(getCompilerFlags(member.role(), cores, hasCpuForCompilers, directivesFile));
         aotCache.ifPresent(cache -> command.add("-XX:AOTCache=" + cache));
         String extraFlags = System.getenv().getOrDefault("SHUNT_NODE_JAVA_OPTS", "");
         Pattern.compile("\\s+")
@@ -117,22 +126,29 @@ public final class NodeCommandLine {
     }
 
     /**
-     * Within one core, the C2 compiler takes more CPU from the queries for minutes than its code returns. A coordinator
+     * Within one core, C2 on all code takes more CPU from the queries for minutes than its code returns. A coordinator
      * with a whole core needs it anyway, because a wide sweep otherwise stalls its screens; see journal/real-machines.md.
      */
-    private static List<String> getCompilerFlags(NodeRole role, double cores, boolean hasCpuForCompilers) {
+    private static List<String> getCompilerFlags(
+            NodeRole role, double cores, boolean hasCpuForCompilers, Optional<Path> directivesFile) {
         if (role == NodeRole.CATALOG) {
             // A short warm-up: queries may be waiting for this replica, and a slow pin goes to another one.
             return List.of("-XX:TieredStopAtLevel=1", "-Dshunt.warmUpRounds=1");
         }
-        if (cores < 1 || (cores == 1 && !(role == NodeRole.COORDINATOR && hasCpuForCompilers))) {
+        boolean restrictsC2 = cores < 1 || (cores == 1 && !(role == NodeRole.COORDINATOR && hasCpuForCompilers));
+        if (restrictsC2 && directivesFile.isEmpty()) {
             return List.of("-XX:TieredStopAtLevel=1", "-Dshunt.warmUpRounds=100");
         }
         // C2 otherwise omits the branches that have not run yet. The first rule change or failover then discards the
         // code of the busiest methods, and the node stalls in the interpreter just when it has extra work.
-        List<String> flags = new ArrayList<>(
-                List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-Dshunt.warmUpRounds=300"));
-        if (cores == 1) {
+        List<String> flags = new ArrayList<>(List.of(
+                "-XX:PerMethodTrapLimit=0",
+                "-XX:PerBytecodeTrapLimit=0",
+                "-Dshunt.warmUpRounds=" + (restrictsC2 ? 100 : 300)));
+        if (restrictsC2) {
+            flags.addAll(CompilerDirectives.listFlags(directivesFile.orElseThrow()));
+        }
+        if (cores <= 1) {
             // The compiler shares this core with the queries, and less inlining halves its work.
             flags.addAll(List.of("-XX:FreqInlineSize=80", "-XX:MaxInlineLevel=6", "-XX:InlineSmallCode=800"));
         }
