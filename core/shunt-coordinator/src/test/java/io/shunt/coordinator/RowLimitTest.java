@@ -29,8 +29,14 @@ class RowLimitTest {
     private final TestCluster cluster = TestCluster.createWarm("adaptive", Map.of());
 
     @ParameterizedTest
-    @CsvSource({"2000001, 0, LIMIT_EXCEEDED", "2000000, 0, INPUT_UNAVAILABLE", "2000001, 1, INPUT_UNAVAILABLE"})
-    void refusesOnlyASweepWithTooManyDistinctSelectedRows(int rowCount, long minWeightG, String expectedCode) {
+    @CsvSource({
+        "2000001, , LIMIT_EXCEEDED",
+        "2000000, , INPUT_UNAVAILABLE",
+        "2000001, 0, LIMIT_EXCEEDED",
+        "2000000, 0, INPUT_UNAVAILABLE",
+        "2000001, 1, INPUT_UNAVAILABLE"
+    })
+    void refusesOnlyASweepWithTooManyDistinctSelectedRows(int rowCount, Long minWeightG, String expectedCode) {
         for (String id : List.of("intake-0", "intake-1", "intake-2", "intake-3")) {
             TestCluster.TestWorker worker = cluster.workers.get(id);
             worker.refusal = ScanPage.Status.UNAVAILABLE;
@@ -44,8 +50,10 @@ class RowLimitTest {
                         () -> 0));
             }
         }
-        SweepQuery.Builder sweep =
-                TestCluster.createSweep().setWhere(ConditionsRecord.newBuilder().setMinWeightG(minWeightG));
+        SweepQuery.Builder sweep = TestCluster.createSweep();
+        if (minWeightG != null) {
+            sweep.setWhere(ConditionsRecord.newBuilder().setMinWeightG(minWeightG));
+        }
 
         Response response = cluster.await(cluster.submit(Request.newBuilder().setSweep(sweep), 1_000));
 
@@ -66,7 +74,9 @@ class RowLimitTest {
 
         @Override
         public ScanDigest findDigest(ScanSlice slice) {
-            return null;
+            return ScanDigest.newBuilder()
+                    .setRowCount(rowCount / SLICE_COUNT + 1)
+                    .build();
         }
 
         private static void visitRow(RowVisitor visitor, long index) {
@@ -76,10 +86,9 @@ class RowLimitTest {
 
         @Override
         public List<ScanSlice> splitSlice(ScanSlice slice, int maxRowCount) {
-            return slice.getPartitionMask() > 1
+            return slice.getPartitionMask() != 0
                     ? List.of(slice)
                     : IntStream.range(0, SLICE_COUNT)
-                            .filter(index -> index % 2 == slice.getPartitionIndex())
                             .mapToObj(index -> slice.toBuilder()
                                     .setPartitionMask(SLICE_COUNT - 1)
                                     .setPartitionIndex(index)

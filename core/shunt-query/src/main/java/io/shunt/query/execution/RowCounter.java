@@ -52,15 +52,7 @@ final class RowCounter {
         var counter = new RowCounter(sweep, tasks, plan.createReadFragment(0));
         for (ScanRange range : ((PlanNode.QuorumScan) plan.getLeaf()).ranges()) {
             var group = new Group(new ArrayDeque<>(), new ArrayDeque<>());
-            // A replica reads the rows of a partition. Its index would ignore the filter, and count resent rows twice.
-            for (int index = 0; index < 2; index++) {
-                group.slices()
-                        .add(ScanSlice.newBuilder()
-                                .setRange(range)
-                                .setPartitionMask(1)
-                                .setPartitionIndex(index)
-                                .build());
-            }
+            group.slices().add(ScanSlice.newBuilder().setRange(range).build());
             for (String nodeId : topology.requireGroup(range.getStations(0)).getReplicasList()) {
                 NodeModel node = tasks.getHealth().findNode(nodeId);
                 if (node != null && node.isUsable()) {
@@ -93,10 +85,9 @@ final class RowCounter {
         }
 
         private void send() {
-            SliceRequest.Builder request = SliceRequest.newBuilder().setSlice(slice);
-            if (query.hasWhere()) {
-                request.setWhere(query.getWhere());
-            }
+            // Even an empty where makes the replica read the rows. Its index would count a resent row twice.
+            SliceRequest.Builder request =
+                    SliceRequest.newBuilder().setSlice(slice).setWhere(query.getWhere());
             sendTask(
                     Task.newBuilder().setSlice(request),
                     sweep.request.deadlineNanos(),
