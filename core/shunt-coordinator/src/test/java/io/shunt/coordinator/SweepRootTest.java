@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A real coordinator is the root of sweeps whose three parts run on scripted coordinators. */
 class SweepRootTest {
-    private final TestCluster cluster = new TestCluster(1, "adaptive", Map.of("groups_per_shard", "1"));
+    private TestCluster cluster = createCluster("adaptive");
     private final List<Part> parts = new ArrayList<>();
     private final Set<Long> cancelledIds = new HashSet<>();
     private long requestId;
@@ -102,6 +102,10 @@ class SweepRootTest {
         assertThat(parts).map(Part::node).hasSize(3).doesNotHaveDuplicates();
     }
 
+    private static TestCluster createCluster(String policy) {
+        return new TestCluster(1, policy, Map.of("groups_per_shard", "1"));
+    }
+
     private void startCoordinator(SimulatedNode node) {
         node.start(cluster.topology, new Component() {
             @Override
@@ -154,6 +158,17 @@ class SweepRootTest {
         parts.getLast().sendResult();
 
         awaitWholeResult();
+    }
+
+    @Test
+    void keepsTheHedgeOfAPartWhoseCoordinatorIsHealthy() {
+        cluster = createCluster("hedge");
+        parts.clear();
+        startSweep();
+        runMillis(200);
+
+        assertThat(parts).hasSizeBetween(6, 9);
+        assertThat(cancelledIds).isEmpty();
     }
 
     @Test

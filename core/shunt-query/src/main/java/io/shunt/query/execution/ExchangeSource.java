@@ -81,7 +81,8 @@ final class ExchangeSource {
     /** Starts a task once a coordinator is usable, if none was when the last task failed. */
     void restartIfIdle(long nowNanos) {
         cancelSurplusTask(nowNanos);
-        if (isObsolete() || tasks.getLast().isResponsible()) {
+        PartTask lastTask = tasks.getLast();
+        if (isObsolete() || (lastTask.getState() == TaskStatus.State.RUNNING && !lastTask.isReplacedForHealth)) {
             return;
         }
         NodeModel node = selectCoordinator(nowNanos);
