@@ -59,12 +59,12 @@ final class ScreenCall extends QueryCall<ScreenResult> {
         var _ = store.getFuture().whenComplete((_, _) -> context.getLoop().execute(this::releaseIfPending));
     }
 
-    /** A report postpones the hedge of a small screen once, so a coordinator that misjudges itself still loses it. */
+    /** A small screen that stays unusually late is hedged in spite of reports, since a coordinator can misjudge itself. */
     @Override
     void onProgress(Attempt attempt, Progress progress) {
         if (needsProgress()) {
             super.onProgress(attempt, progress);
-        } else if (!hasPostponedHedge) {
+        } else if (!hasPostponedHedge || nanoTime() - attempt.getStartNanos() < HEDGE_LATENCY_RATIO * context.getScreenLatencyNanos()) {
             hasPostponedHedge = true;
             scheduleHedge();
         }
