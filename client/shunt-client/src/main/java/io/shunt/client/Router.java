@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * station, whose coordinators it has heard from lately.
  */
 final class Router {
+
     private final EventLoop loop;
     private final Map<String, Integer> groupIdByStation = new HashMap<>();
     private final Map<Integer, Order> orderByGroupId = new HashMap<>();
@@ -32,7 +33,8 @@ final class Router {
      * The first attempts that a busy coordinator loses go to one that no group prefers, if there is one. A further attempt
      * goes to another group's coordinator, which has traffic and so knows which workers are slow.
      */
-    private record Order(List<CoordinatorLink> forFirstAttempts, List<CoordinatorLink> forRetries) {}
+    private record Order(
+            List<CoordinatorLink> forFirstAttempts, List<CoordinatorLink> forRetries, GroupSharing sharing) {}
 
     Router(EventLoop loop) {
         this.loop = loop;
@@ -57,7 +59,7 @@ final class Router {
         List<CoordinatorLink> forRetries = listLinks(indexes);
         indexes.sort(Comparator.comparingInt(
                 index -> index == groupId % memberLinks.size() ? 0 : index % groupCount == groupId ? 1 : 2));
-        return new Order(listLinks(indexes), forRetries);
+        return new Order(listLinks(indexes), forRetries, new GroupSharing());
     }
 
     private List<CoordinatorLink> listLinks(List<Integer> memberIndexes) {
@@ -70,16 +72,33 @@ final class Router {
     CoordinatorLink select(RoutedCall<?> call) {
         lastGroupId = groupIdByStation.getOrDefault(call.getStation(), lastGroupId);
         Order orders = orderByGroupId.computeIfAbsent(lastGroupId, this::computeOrder);
-        List<CoordinatorLink> order = call.getAttempts().isEmpty() ? orders.forFirstAttempts() : orders.forRetries();
+        boolean isFirstAttempt = call.getAttempts().isEmpty();
+        List<CoordinatorLink> order = isFirstAttempt ? orders.forFirstAttempts() : orders.forRetries();
         if (order.isEmpty()) {
             return null;
         }
+        long nowNanos = loop.nanoTime();
         int selectedIndex = CoordinatorRouting.selectIndex(
-                order, link -> estimateLoad(call, link), loop.random().nextDouble());
+                order,
+                link -> estimateLoad(call, link)
+                        + (isFirstAttempt && !link.equals(order.getFirst())
+                                ? orders.sharing().getAddedLoad(link, nowNanos)
+                                : 0),
+                loop.random().nextDouble());
         for (int index = 0; index < selectedIndex; index++) {
-            order.get(index).refreshStatus(loop.nanoTime());
+            order.get(index).refreshStatus(nowNanos);
         }
         CoordinatorLink link = order.get(selectedIndex);
+        if (isFirstAttempt && selectedIndex > 0) {
+            orders.sharing().recordDiversion(link, nowNanos);
+        }
+        if (link.getLoad() > CoordinatorRouting.BUSY_LOAD) {
+            // The others get no requests, so their reports may be from before the load rose.
+            CoordinatorLink other = order.get(loop.random().nextInt(order.size()));
+            if (!orders.sharing().includes(other, nowNanos) && other.getLoad() < CoordinatorRouting.BUSY_LOAD) {
+                other.refreshStatus(nowNanos);
+            }
+        }
         return Double.isInfinite(estimateLoad(call, link)) ? null : link;
     }
 

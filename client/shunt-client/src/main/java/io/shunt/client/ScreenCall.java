@@ -64,7 +64,8 @@ final class ScreenCall extends QueryCall<ScreenResult> {
     void onProgress(Attempt attempt, Progress progress) {
         if (needsProgress()) {
             super.onProgress(attempt, progress);
-        } else if (!hasPostponedHedge || nanoTime() - attempt.getStartNanos() < HEDGE_LATENCY_RATIO * context.getScreenLatencyNanos()) {
+        } else if (!hasPostponedHedge
+                || nanoTime() - attempt.getStartNanos() < HEDGE_LATENCY_RATIO * context.getScreenLatencyNanos()) {
             hasPostponedHedge = true;
             scheduleHedge();
         }

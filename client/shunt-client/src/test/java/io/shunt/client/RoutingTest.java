@@ -51,7 +51,7 @@ class RoutingTest {
 
         assertThat(cluster.coordinators)
                 .extracting(coordinator -> coordinator.exchanges.size())
-                .allMatch(count -> count < 2_000 * 1.3);
+                .allMatch(count -> count < 2_000 * 1.2);
     }
 
     @Test

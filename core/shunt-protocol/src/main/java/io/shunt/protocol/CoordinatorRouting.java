@@ -24,9 +24,9 @@ public final class CoordinatorRouting {
     public static final double SILENT_LOAD = 8;
 
     /** Up to this load a coordinator keeps all its work. */
-    private static final double BUSY_LOAD = 0.65;
+    public static final double BUSY_LOAD = 0.65;
     /** Over this range of excess load, a coordinator loses from none to all of its new work. */
-    private static final double DIVERSION_RANGE = 0.2;
+    private static final double DIVERSION_RANGE = 0.1;
 
     private CoordinatorRouting() {}
 
