@@ -255,3 +255,65 @@ The design review's fixes changed the handover again. Their author ran the same 
 partition, screens in the three small clusters succeeded within 44 ms and rule changes within 1.5 s. Four of 67,567 Java errors came over 50 ms late, while three clusters shared the host. The saturated configuration was not repeated.
 
 The documented 2 s now bound only queries, since an acknowledgement never had such a bound. A refusal now names the limit that it applied, instead of `remaining_ms`.
+
+## Repeat on the rebuilt engine
+
+A sixth model, which had written none of the code, used a new Python recorder and checker with its own matcher and its own scorer jar. Each cluster had 5 intake, 2 rule,
+1 mixed and 3 coordinator nodes on loopback, at load averages of 33 to 116. Runs 3 to 5 split each sweep by replica group.
+
+- **Load:** screens with resends, sweeps and recalls, over HTTP and one Java client. Over HTTP also stores, rule reads, and rule changes, a third of them with a timeout of 10 ms.
+- **Faults:** pauses; partitions; kills of the leader, an intake node, a rule worker and a coordinator together, on old, empty and kept disks; five losses of the catalog
+  majority, two of them with an old disk that could have completed a stale one; a restarted majority beside dead replicas.
+- **Operations:** a revocation with a partitioned coordinator; scorers that throw, sleep and spin; a scorer rollout; a new station; replacement of every catalog replica and
+  an intake node; a restore onto empty catalog disks.
+- **End of every run:** all nodes were killed, and two returned on empty disks. Every scan was swept twice and recalled, and the idempotency keys since any restore were replayed.
+
+| Promise | Check |
+| --- | --- |
+| P1 | Each verdict and score, from the acknowledged changes and the reported digest; digests in the order of their activation |
+| P2 | One version for each key and one change for each version; the content of each rule read |
+| P3, P4 | No version below one that any caller had received before the request; the Java client's order of delivery |
+| P5, P6 | Row identities, order and counts; no verdict in an error; `failed_rows` only on request and for poison rows; response times |
+| P7 | Only 503 or 504 without a majority; an answer from a restarted majority |
+| P8, recall | Every selected scan confirmed before the query, and no other than those sent; `previous_verdict` and milder versions in between |
+| Manual | A rejected request stores nothing; a revoked token is refused; version numbers jump after a restore |
+
+| Run | Commit | Kind | Replicas | Requests | Rows checked | Rows required of sweeps; recalls | Versions |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | dcd1395 | Faults | 3 | 31,716 | 381,505 | 263,779; 47,091 | 262 |
+| 2 | dcd1395 | Operations | 3 | 43,752 | 779,917 | 594,709; 102,550 | 381 |
+| 3 | 2e5b9cd | Faults | 5 | 29,736 | 337,110 | 222,332; 61,973 | 224 |
+| 4 | 88101ee | Faults | 5 | 30,769 | 414,882 | 285,071; 51,238 | 260 |
+| 5 | 88101ee | Operations | 3 | 43,469 | 891,436 | 677,333; 122,700 | 389 |
+
+**No run violated P1 to P5 or P7, nor P8 if a sweep and its repeat are one query.** The checker detected the seven errors planted in each record. One further run was stopped
+early for an error in the harness, with no wrong answer until then.
+
+| Finding | Outcome |
+| --- | --- |
+| With every catalog disk old by two topology epochs, the catalog served after 5 s. A separate reproduction found this | Fixed before run 4; see [catalog-witnesses.md](catalog-witnesses.md) |
+| In run 2, a screen that raced a revocation got 401, and its scan was stored | Fixed before run 4. From the code, the Java client's retry can still end in `UNAUTHENTICATED` |
+| In runs 4 and 5, three repeats under one `Idempotency-Key` lacked scans confirmed 8 to 26 ms before them | Each was confirmed after the start of the first copy, which was still running |
+| A failed write of a new term leaves Ratis's `raft-meta` truncated. The replica then cannot open its log, and its status says to empty the directory | Open |
+| Once in 14 injections of failing writes, the replica's process exited | Open. Its log could not be written either, so the cause is unknown |
+| The Java callback saw answers past the deadline: 10 in run 4, by up to 11 ms, and 4 in run 5, by up to 0.3 ms | The client reads the clock just before it completes the future. A stall after that is likely, and not proven |
+| Some HTTP responses came over 100 ms late, most of them during the random pauses | The cause of the others was not established |
+| Stores succeed for up to 1.2 s without a catalog majority | That is the token lease, and P7 does not cover stores. The checker was changed to allow it |
+| Of 1,500 concurrent sweeps of 12,000 rows, 750 got `INPUT_UNAVAILABLE` from running replicas, and 230 were answered | Open. No node died |
+
+Data written by d38593a opened whole: 5,000 scans, 25 versions with up to 30,000 rules, tokens, an added station, the decision log, the cluster file and a backup.
+
+Not covered: power loss, separate machines, packet loss, clock steps, retention, and TLS or the gateway under load. Only four explained sweeps were rebased onto a newer version.
+
+### Review of changed fault tests
+
+| Test | As strict as at d38593a? |
+| --- | --- |
+| `CatalogRecoveryIT.refusesWithoutMajority` | Yes. It only waits until SIGSTOP has taken effect |
+| `DiskFaultTest` | Yes, with more cases. Its three-block cases now damage a sealed segment, which the journal cannot restore |
+| `DiskTest` | Yes: power loss now damages more. It no longer asserts that `MemoryDisk.copy` is independent |
+| `RecoveryTest` | Yes. The reordered writes keep the merge from being bypassed |
+| `RollingRestartIT` | **Not quite.** It no longer requires a round of traffic while each node is down, and nodes are drained before they stop |
+| `RatisLogIT` | Yes. It gained witnesses, cases and assertions |
+| `BackupTest` | Yes. Its expected tokens and version follow the new behavior |
+| `RandomFaultRun` | Yes. Two sweeps for each change equal the former one for each of two clients, and seeds 1 to 40 keep their faults |
