@@ -18,6 +18,9 @@ final class ScreenCall extends QueryCall<ScreenResult> {
 
     /** Most screens are answered within this multiple of the usual latency, and so cost no progress report. */
     private static final double HEDGE_LATENCY_RATIO = 3;
+
+    /** Within this multiple of the usual latency, a screen is late only because the cluster is busy. */
+    private static final double USUAL_LATENCY_RATIO = 1.5;
     /** Covers a young collection, or a coordinator's own replan. */
     private static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(30);
 
@@ -65,7 +68,7 @@ final class ScreenCall extends QueryCall<ScreenResult> {
         if (needsProgress()) {
             super.onProgress(attempt, progress);
         } else if (!hasPostponedHedge
-                || nanoTime() - attempt.getStartNanos() < HEDGE_LATENCY_RATIO * context.getScreenLatencyNanos()) {
+                || nanoTime() - attempt.getStartNanos() < USUAL_LATENCY_RATIO * context.getScreenLatencyNanos()) {
             hasPostponedHedge = true;
             scheduleHedge();
         }
