@@ -22,7 +22,7 @@ class WorkloadParserTest {
     @Test
     void parsesEveryPublicWorkloadAndItsOwnJson() throws IOException {
         try (Stream<Path> files = Files.list(WORKLOADS)) {
-            for (Path file : files.toList()) {
+            for (Path file : files.filter(path -> !path.endsWith("README.md")).toList()) {
                 Workload workload = WorkloadParser.parse(file);
                 assertThat(file).hasFileName(workload.name() + ".json");
                 assertThat(WorkloadParser.parse(workload.json(), Map.of())).isEqualTo(workload);

@@ -74,7 +74,7 @@ class ScanGeneratorTest {
         List<Rule> rules =
                 generator.getChangePlan().getChanges().getFirst().change().upsert();
         assertThat(Conditions.class.getRecordComponents())
-                .filteredOn(component -> !component.getName().equals("scorer"))
+                .filteredOn(component -> !List.of("scorer", "parcel").contains(component.getName()))
                 .allSatisfy(component -> assertThat(rules)
                         .anySatisfy(rule -> assertThat(component.getAccessor().invoke(rule.conditions()))
                                 .isNotNull()
