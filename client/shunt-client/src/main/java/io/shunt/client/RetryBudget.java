@@ -5,7 +5,7 @@ package io.shunt.client;
  * reserve follows the client's own concurrency, so the bound holds for the sum of any number of clients.
  */
 final class RetryBudget {
-    private static final double WASTED_RETRIES_PER_SUCCESS = 0.03;
+    private static final double WASTED_RETRIES_PER_SUCCESS = 0.05;
     /** Lets a lone call fail over several times in turn. */
     private static final int MIN_RESERVE = 3;
 
