@@ -10,15 +10,14 @@ engine comparisons. It has the scheduler of d38593a, but also scorers on isolate
 One run each, with seed 1401, 15 s of warm-up and the default client counts. *Real* is `shunt bench --cpu-limits cgroup` alone on a 32-vCPU AMD EPYC guest.
 Most runs are shortened. In `hot-spots`, `overload` and `real-scorers`, the bursts and faults were moved forward to fit, and the last one's faults were cut to 10 to 14 s.
 
-**The table is incomplete.** T1, T5, T7 and T13 ran on seven machines, which were released before their reports had been copied. The `static` run of `real-scorers`
-hung for 300 s, for an unknown reason, and the runs after it were dropped. Those rows are *simulated*, which is [optimistic](simulator.md#error-against-real-processes),
-and that commit's simulator does not attribute timeouts.
+*Several hosts* is seed 9201 on 9 or 12 eight-core virtual machines with TLS, 30 s of warm-up and the real round trip. A `static` run of `real-scorers`
+hung for 300 s, for an unknown reason, and the T4 runs after it were dropped. Those rows are *simulated*, which is [optimistic](simulator.md).
 
 ## Results
 
 | # | Run | Engine | `belt` missed | Sweeps missed | Other figures | Main causes |
 | --- | --- | --- | --- | --- | --- | --- |
-| T1 | `fanout-tail`, 90 s | Simulated | 0 of 135,031 | 0 of 6,238 | `sweep` p99 130 ms; work ratio 1.001; 0.008% unconfirmed | |
+| T1 | `fanout-tail`, 120 s | Several hosts | 0 of 179,814 | 0 of 8,384 | `sweep` p99 123 ms; work ratio 1.06 | |
 | T2 | `rack-stampede`, 120 s | Real† | 62% of 391,157 | 95% of 5,934 | Misses throughout; one violation of P6 | Pin 32%, join queue 23%, rerun 18% |
 | T2 | The same | Simulated | 1 | 13 | Work ratio 1.01 | 3 refusals; all in the slow rack or the ramp |
 | T3 | 7,150 scans/s, 22 s | Real | 36% of 79,036 | 84% of 1,082 | Coordinators use 6.1 cores | Pin 28%, join queue 20%, rerun 19%, coordinator queue 19% |
@@ -33,12 +32,16 @@ and that commit's simulator does not attribute timeouts.
 | T4 | gRPC stack | Real | 115 | 531 | 20 violations of P4 | Timeouts, not traced |
 | T4 | `real-scorers`, 42 s: `adaptive`, `static`, `hedge` | Simulated | 1, 198, 0 | 0, 190, 0 | | |
 | T4 | `rack-stampede-hard`: `adaptive`, `greedy` | Simulated | 1, 2 | 230, 242 of 1,201 | The floor is 37 | 204 and 188 refusals |
+| T5 | `version-skew` | Several hosts | 0 of 225,055 | 2 of 2,680 | | Join queue, stalled node |
 | T5 | `version-skew` | Simulated | 0 of 225,667 | 0 of 2,709 | Changes take 1.2 to 6.5 s | |
 | T5 | Without `rule_delay`, 55 s | Simulated | 0 | 0 | 23 of 27 changes in 250 ms, the slowest in 603 ms; imports in 1.1 s | |
 | T6 | `overload`, in its burst | Real | 7.4% of 179,606 | 93% of 994 | 54% of the join capacity; 4 screens and 2 sweeps missed in `recovered`; all errors prompt | Rerun 43%, join queue 23%, pin 12% |
-| T7 | `crash-recovery` | Simulated | 0 with a catalog majority | 0 with one | 7,936 screens missed without one | No catalog majority |
+| T7 | `crash-recovery` | Several hosts | 10,130 of 262,428 | 147 of 3,198 | Includes the planned loss of the catalog majority | Pin 79%, rerun 20% |
 | T12 | `real-scorers`, 42 s | Real† | 5.1% of 105,511 | 24% of 2,095 | 13 of 17 queries with a poison row got `SCORER_FAILED`, and 4 a timeout | Rerun 29%, join queue 26%, stalled node 16% |
-| T13 | | | | | Not recorded | |
+| T13 | `fanout-tail`, `gateway` | Several hosts | 0 of 179,814 | 0 of 8,384 | `sweep` p99 220 ms | |
+| T13 | `fanout-tail`, `http` | Several hosts | 2 | 0 | `sweep` p99 141 ms | Stalled node |
+| T13 | `rack-stampede`, `gateway` | Several hosts | 50 of 389,308 | 718 of 5,948 | | Score 30%, refusal 29%, join queue 26% |
+| T13 | `rack-stampede`, `http` | Several hosts | 904 | 4,358 | Send lag of 13 ms at p99.9 | Refusal 35%, untraced 17%, score 15%, join queue 14% |
 
 † The hypervisor took 3.9 cores during T2, whose send lag reached 4.5 s, so that run also measured the host. It took 0.7 during T12.
 
