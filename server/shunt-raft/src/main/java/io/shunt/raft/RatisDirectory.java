@@ -16,6 +16,9 @@ final class RatisDirectory {
 
     private final Path root;
     private final Path groupDirectory;
+    private final Path logDirectory;
+    private final MetadataFiles metadataFiles;
+    private volatile boolean needsRecovery;
 
     /** The names in the log's directory, and the content of its file with term and vote, at the last sync. */
     private List<String> syncedLogState = List.of();
@@ -23,6 +26,20 @@ final class RatisDirectory {
     RatisDirectory(Path root) {
         this.root = root;
         groupDirectory = root.resolve(GROUP_ID.getUuid().toString());
+        logDirectory = groupDirectory.resolve("current");
+        metadataFiles = new MetadataFiles(logDirectory);
+    }
+
+    /** Rolls back failed metadata writes. Called before a server opens the directory. */
+    synchronized void recoverMetadata() throws IOException {
+        metadataFiles.recoverFiles();
+        syncedLogState = List.of();
+        needsRecovery = false;
+    }
+
+    /** Whether a sync found the term file truncated. Ratis would not write it again before the next election. */
+    boolean needsRecovery() {
+        return needsRecovery;
     }
 
     Path getRoot() {
@@ -31,13 +48,16 @@ final class RatisDirectory {
 
     /** Makes new segments and a replaced term and vote durable. Without such a change it does not sync. */
     synchronized void syncLog() throws IOException {
-        Path logDirectory = groupDirectory.resolve("current");
         List<String> logState = new ArrayList<>();
         try (Stream<Path> paths = Files.list(logDirectory)) {
             paths.map(Path::toString).sorted().forEach(logState::add);
         }
-        logState.add(Files.readString(logDirectory.resolve("raft-meta")));
+        logState.add(metadataFiles.readTermAndVote());
         if (!logState.equals(syncedLogState)) {
+            if (!metadataFiles.backUpTermAndVote()) {
+                needsRecovery = true;
+                throw new IOException("a failed write truncated raft-meta in " + logDirectory);
+            }
             DurableFiles.sync(logDirectory);
             syncedLogState = logState;
         }

@@ -40,6 +40,7 @@ final class RatisServer implements AutoCloseable {
     private static final long SNAPSHOT_TIMEOUT_MILLIS = 60_000;
     private static final long TRANSFER_TIMEOUT_MILLIS = 1_000;
 
+    private final RatisDirectory directory;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final ClientId clientId = ClientId.randomId();
@@ -55,6 +56,8 @@ final class RatisServer implements AutoCloseable {
             GuardedRpc rpc)
             throws IOException {
         DurableFiles.createDirectories(directory.getRoot());
+        directory.recoverMetadata();
+        this.directory = directory;
         Parameters parameters = new Parameters();
         parameters.put(rpc.getRpcType().name(), rpc, GuardedRpc.class);
         RaftProperties properties = createProperties(directory.getRoot(), snapshotIntervalBytes);
@@ -113,7 +116,7 @@ final class RatisServer implements AutoCloseable {
     }
 
     boolean isAlive() {
-        return division.getInfo().isAlive();
+        return division.getInfo().isAlive() && !directory.needsRecovery();
     }
 
     /** A leader names itself only once it accepts commands. */

@@ -316,6 +316,12 @@ final class RatisSession {
 
         @Override
         public void onLeaderChanged() {
+            try {
+                // A single replica acts on its term without an RPC, which would sync it.
+                environment.directory().syncLog();
+            } catch (IOException e) {
+                fail(e.toString());
+            }
             loop.execute(environment.onStatusChanged());
         }
 

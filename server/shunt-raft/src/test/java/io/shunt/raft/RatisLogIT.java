@@ -338,6 +338,24 @@ class RatisLogIT {
         assertThat(catalog.addRules("second", 1)).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void recoversFromTruncatedMetadataOnEveryReplica(int replicaCount) throws IOException {
+        startCatalog(replicaCount);
+        int[] indexes = IntStream.range(0, replicaCount).toArray();
+        catalog.stop(indexes);
+        for (int index : indexes) {
+            Path logDirectory = catalog.getDirectory(index).resolve(RatisDirectory.GROUP_ID.getUuid() + "/current");
+            RatisDirectoryTest.replaceFile(logDirectory.resolve("raft-meta"), "#");
+            RatisDirectoryTest.replaceFile(logDirectory.resolve("raft-meta.conf"), "\b");
+        }
+
+        catalog.start(indexes);
+
+        catalog.waitUntilReady(indexes);
+        assertThat(catalog.addRules("second", 1)).isEqualTo(2);
+    }
+
     private List<String> recordSyncedPaths(Runnable action) throws IOException {
         Path recordingFile = root.resolve("syncs.jfr");
         try (Recording recording = new Recording()) {
