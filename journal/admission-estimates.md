@@ -21,5 +21,5 @@ The changes within a step were not measured separately. In one simulated run eac
 
 ## What still fails
 
-- 5057 and 6761 use the `hedge` baseline, which copies whole parts onto a cluster's only join worker. The overload is real, and a small sweep is refused.
-- 8029 forces a replan of every first task at a join load of 0.85. The duplicates score on the only join worker, and a lookback sweep times out.
+- 5057 and 6761 use the `hedge` baseline, which copies whole parts onto a cluster's only join worker. The overload is real, and a sweep misses. They are the only failures among seeds 1 to 11,600 on 8166a18.
+- 8029 forces a replan of every first task at a join load of 0.85. The duplicates score on the only join worker, and a lookback sweep timed out on earlier builds. It passes on 8166a18 only by a shift in timing.

@@ -317,3 +317,5 @@ Not covered: power loss, separate machines, packet loss, clock steps, retention,
 | `RatisLogIT` | Yes. It gained witnesses, cases and assertions |
 | `BackupTest` | Yes. Its expected tokens and version follow the new behavior |
 | `RandomFaultRun` | Yes. Two sweeps for each change equal the former one for each of two clients, and seeds 1 to 40 keep their faults |
+
+Commit 37e96c1 later made a replica restore a `raft-meta` that a failed write had truncated. It recovered in all of 12 injections, and did not exit in 18.
