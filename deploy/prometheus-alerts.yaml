@@ -67,6 +67,12 @@ groups:
         annotations:
           summary: "Join workers are {{ $value | humanizePercentage }} busy, which leaves little room for replans."
 
+      - alert: ShuntDecisionLogBehind
+        expr: min_over_time(shunt_decision_log_backlog_bytes[5m]) > 1e6
+        labels: {severity: ticket}
+        annotations:
+          summary: "Verdicts wait in the memory of {{ $labels.node }}, because the disk of its decision log is slow or full."
+
       - alert: ShuntDecisionsNotLogged
         expr: increase(shunt_decision_log_dropped_total[10m]) > 0
         labels: {severity: ticket}

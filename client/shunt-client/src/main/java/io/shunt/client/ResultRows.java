@@ -3,6 +3,7 @@ package io.shunt.client;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ResultRow;
 import io.shunt.api.RowKey;
+import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.EncodedRows;
 import io.shunt.protocol.RowVerdictCodec;
@@ -43,14 +44,14 @@ final class ResultRows extends AbstractList<ResultRow> implements RandomAccess, 
     @Override
     public ResultRow get(int index) {
         RowVerdict row = RowVerdictCodec.decode(rows.get(index));
-        Verdict unblockedVerdict = row.getRuleIdsCount() == 0 ? Verdict.CLEAR : Verdict.INSPECT;
+        RuleMatcher.Match match = RowVerdictCodec.decodeMatch(row);
         return new ResultRow(
                 new RowKey(row.getKeyHigh(), row.getKeyLow()),
                 row.getStation(),
                 row.getId(),
                 row.getParcel(),
-                row.getBlocked() ? Verdict.BLOCK : unblockedVerdict,
-                row.getRuleIdsCount() == 0 ? List.of() : List.copyOf(row.getRuleIdsList()),
+                match.verdict(),
+                match.ruleIds(),
                 decodeScores(row),
                 row.getScan().isEmpty() ? null : ScanCodec.decode(row.getScan()),
                 row.getPreviousVerdict().isEmpty() ? null : Verdict.valueOf(row.getPreviousVerdict()));

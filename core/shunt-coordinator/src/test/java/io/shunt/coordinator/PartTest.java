@@ -85,6 +85,13 @@ class PartTest {
     }
 
     @Test
+    void logsNoVerdictBecauseItsSweepMayStillFail() {
+        assertExactResult(firstRoot.awaitResponse(), scans, 1);
+
+        assertThat(cluster.loggedDecisions).isEmpty();
+    }
+
+    @Test
     void partOutlivesTheCrashOfItsRoot() {
         firstRoot.node.crash();
         cluster.scheduler.runFor(Duration.ofMillis(5));

@@ -51,7 +51,10 @@ import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import io.shunt.protocol.wire.VersionDelta;
 import io.shunt.query.SchedulingPolicy;
+import io.shunt.query.execution.Decisions;
 import io.shunt.query.execution.DeltaService;
+import io.shunt.query.execution.EndedQuery;
+import io.shunt.query.execution.QueryObserver;
 import io.shunt.rules.RuleIndex;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
@@ -94,6 +97,7 @@ final class TestCluster {
     final List<ClientMessage> clientMessages = new ArrayList<>();
     final List<EncodedScan> writtenScans = new ArrayList<>();
     final List<Consumer<Failure>> unconfirmedWrites = new ArrayList<>();
+    final List<Decisions> loggedDecisions = new ArrayList<>();
     final SimulatedNode coordinatorNode;
     long activeVersion = 1;
 
@@ -101,6 +105,7 @@ final class TestCluster {
 
     boolean catalogAvailable = true;
     boolean confirmsWrites = true;
+    long logBacklogBytes;
 
     /** The catalog size that deltas report. With 1, joining again is cheaper than any delta. */
     int ruleCount = 1;
@@ -226,7 +231,7 @@ final class TestCluster {
                 null,
                 createWriter(loop),
                 null,
-                List.of());
+                List.of(createDecisionLog()));
         coordinatorNode.start(topology, coordinator);
         coordinatorNode.getLoop().setAfterEachEvent(coordinator::checkInvariants);
         client = network.addClient("client", TOKEN_HASH);
@@ -237,6 +242,25 @@ final class TestCluster {
             }
         });
         scheduler.runFor(Duration.ofMillis(200));
+    }
+
+    private QueryObserver createDecisionLog() {
+        return new QueryObserver() {
+            @Override
+            public void onQueryEnded(EndedQuery query) {
+                Optional.ofNullable(query.findDecisions()).ifPresent(loggedDecisions::add);
+            }
+
+            @Override
+            public long getBacklogBytes() {
+                return logBacklogBytes;
+            }
+
+            @Override
+            public boolean isOverloaded() {
+                return logBacklogBytes > 0;
+            }
+        };
     }
 
     private static Rule createRule(long version) {
@@ -275,6 +299,7 @@ final class TestCluster {
         cluster.await(cluster.screen(createScans(200), 5_000));
         cluster.scheduler.runFor(Duration.ofSeconds(1));
         cluster.writtenScans.clear();
+        cluster.loggedDecisions.clear();
         return cluster;
     }
 

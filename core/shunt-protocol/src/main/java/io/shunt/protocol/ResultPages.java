@@ -14,13 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the pages and the summary of one request's result, which can arrive in any order and more than once. */
 public final class ResultPages {
     private @Nullable ResultSummary summary;
     /** A request that is duplicated or rebased has several results. */
-    private final Map<Long, SortedMap<Integer, List<ByteString>>> pagesByResultId = new HashMap<>();
+    private final Map<Long, SortedMap<Integer, ResultPage>> pagesByResultId = new HashMap<>();
 
     /** Returns the id of the request that a coordinator's message answers, or 0. */
     public static long getRequestId(ClientMessage message) {
@@ -39,7 +40,7 @@ public final class ResultPages {
             ResultPage page = message.getResultPage();
             pagesByResultId
                     .computeIfAbsent(page.getResultId(), _ -> new TreeMap<>())
-                    .put(page.getPageIndex(), page.getRowsList());
+                    .put(page.getPageIndex(), page);
         } else if (summary == null && message.getResponse().hasResult()) {
             summary = message.getResponse().getResult();
         }
@@ -52,13 +53,24 @@ public final class ResultPages {
 
     /** Returns the encoded rows of a complete result, page by page. */
     public List<List<ByteString>> listPages() {
+        return collectPages(ResultPage::getRowsList, ResultSummary::getRowsList);
+    }
+
+    /** Returns the scans of a complete part's flagged rows, page by page. */
+    public List<List<ByteString>> listFlaggedScans() {
+        return collectPages(ResultPage::getFlaggedScansList, ResultSummary::getFlaggedScansList);
+    }
+
+    private List<List<ByteString>> collectPages(
+            Function<ResultPage, List<ByteString>> pageField, Function<ResultSummary, List<ByteString>> summaryField) {
         ResultSummary complete = requireNonNull(findCompleteSummary());
-        List<List<ByteString>> pages = new ArrayList<>(getLeadingPages(complete));
-        pages.add(complete.getRowsList());
+        List<List<ByteString>> pages = new ArrayList<>();
+        getLeadingPages(complete).forEach(page -> pages.add(pageField.apply(page)));
+        pages.add(summaryField.apply(complete));
         return pages;
     }
 
-    private Collection<List<ByteString>> getLeadingPages(ResultSummary result) {
+    private Collection<ResultPage> getLeadingPages(ResultSummary result) {
         return pagesByResultId
                 .getOrDefault(result.getResultId(), Collections.emptySortedMap())
                 .values();

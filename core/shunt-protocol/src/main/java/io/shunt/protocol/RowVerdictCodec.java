@@ -75,6 +75,13 @@ public final class RowVerdictCodec {
         }
     }
 
+    public static RuleMatcher.Match decodeMatch(RowVerdict row) {
+        return row.getRuleIdsCount() == 0
+                ? RuleMatcher.Match.CLEAR
+                : new RuleMatcher.Match(
+                        row.getBlocked() ? Verdict.BLOCK : Verdict.INSPECT, List.copyOf(row.getRuleIdsList()));
+    }
+
     private static void copyText(ScanFields scan, int scanFieldNumber, CodedOutputStream output, int fieldNumber)
             throws IOException {
         int start = scan.getStart(scanFieldNumber);

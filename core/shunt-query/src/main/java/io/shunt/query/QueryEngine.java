@@ -103,7 +103,7 @@ public final class QueryEngine implements Component {
         tasks = new TaskTracker(config, model, health, new Reoptimizer(policy.rules()), metrics, loop.random());
         queries = new QueryTracker(context, observers, metrics);
         scoreRecovery = new ScoreRecovery(context, model);
-        memory = new MemoryBudget(maxHeapBytes / 2);
+        memory = new MemoryBudget(maxHeapBytes / 2, queries::sumObserverBacklogBytes);
         var selector = new NodeSelector(config, model, policy.ranking(), health, loop.random());
         screens = new PipelineFactory(
                 new RowScheduler(Lane.SCREEN, config, model, selector, tasks), memory, scoreRecovery, deltas);
@@ -288,7 +288,10 @@ public final class QueryEngine implements Component {
             Member member = getTopology().findMember(context.nodeId());
             status = CoordinatorStatus.newBuilder()
                     .setLoad((float) loadMeter.getLoad(nowNanos))
-                    .setDraining(draining || !hasPinned() || (member != null && member.getDraining()))
+                    .setDraining(draining
+                            || !hasPinned()
+                            || queries.hasOverloadedObserver()
+                            || (member != null && member.getDraining()))
                     .setTopologyEpoch(topologyEpoch)
                     .build();
         }

@@ -53,6 +53,11 @@ public final class DecisionSearch {
         return DecisionCodec.mergeReports(reports);
     }
 
+    /** Reports that records of any time may be missing. */
+    void addGap(String reason) {
+        report.addGaps(DecisionCodec.encodeGap(null, null, reason));
+    }
+
     /** Searches one more block, and returns all findings so far. */
     DecisionReport searchBlock() {
         if (!reader.readBlock()) {

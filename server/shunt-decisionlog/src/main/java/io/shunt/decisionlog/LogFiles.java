@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import io.shunt.storage.BulkFileWriter;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -65,16 +66,25 @@ final class LogFiles implements Closeable {
     /** Appends all of {@code lines}, or throws and appends none. */
     void append(ByteBuffer lines) throws IOException {
         if (writer != null
+                && writer.getChannel().size() > 0
                 && writer.getChannel().size() + LineChecksums.computeMaxSize(lines) > maxBytes / FILES_PER_LOG) {
             close();
         }
         write(writer == null ? createFile() : writer, lines);
     }
 
-    /** Makes the appended lines survive a power loss. */
+    /** Makes the appended lines survive a power loss. Here and in {@link #append}, {@link SyncFailedException} means that they may be lost. */
     void sync() throws IOException {
         if (writer != null) {
-            writer.getChannel().force(false);
+            forceChannel(writer);
+        }
+    }
+
+    private static void forceChannel(BulkFileWriter target) throws SyncFailedException {
+        try {
+            target.getChannel().force(false);
+        } catch (IOException e) {
+            throw new SyncFailedException(e.toString());
         }
     }
 
@@ -117,7 +127,7 @@ final class LogFiles implements Closeable {
         try (BulkFileWriter closing = writer) {
             writer = null;
             if (closing != null) {
-                closing.getChannel().force(false);
+                forceChannel(closing);
             }
         }
     }

@@ -10,7 +10,7 @@ import io.shunt.json.ResultJson;
 import io.shunt.protocol.ScanFields;
 import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.wire.ScanRecord;
-import io.shunt.query.execution.EndedQuery;
+import io.shunt.query.execution.Decisions;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
@@ -86,21 +86,21 @@ final class RecordEncoder {
         return (record + "\n").getBytes(UTF_8);
     }
 
-    void addDecision(long atMillis, EndedQuery query, EndedQuery.Decision decision) {
+    void addDecision(long atMillis, Decisions query, Decisions.Decision decision) {
         ScanFields scan = parser.locateFields(decision.payload());
         output.appendBytes(query.isSweep() ? SWEEP : SCREEN);
         decisionTime.append(Math.floorDiv(atMillis, 1_000), Math.floorMod(atMillis, 1_000) * 1_000_000);
         output.appendBytes(QUERY_ID);
-        output.appendHex(query.getQueryId());
+        output.appendHex(query.queryId());
         output.appendBytes(RULE_VERSION);
-        output.appendNumber(query.getRuleVersion());
+        output.appendNumber(query.snapshot().ruleVersion());
         output.appendBytes(requireNonNull(VERDICTS.get(decision.match().verdict())));
         List<String> ruleIds = decision.match().ruleIds();
         for (int index = 0; index < ruleIds.size(); index++) {
             output.appendBytes(encode((index == 0 ? "" : ",") + quote(ruleIds.get(index))));
         }
-        if (!scorerNames.equals(query.getScorerNames())) {
-            scorerNames = query.getScorerNames();
+        if (!scorerNames.equals(query.snapshot().scorerNames())) {
+            scorerNames = query.snapshot().scorerNames();
             encodedScorerNames = IntStream.range(0, scorerNames.size())
                     .mapToObj(index -> encodeName(index, scorerNames.get(index)))
                     .toList();
@@ -111,7 +111,7 @@ final class RecordEncoder {
             output.appendNumber(decision.scores().get(index));
         }
         output.appendBytes(SCORER_DIGEST);
-        output.appendHex(query.getScorerDigest());
+        output.appendHex(query.snapshot().scorerDigest());
         output.appendBytes(SCAN);
         for (int mask = scan.getPresenceMask(); mask != 0; mask &= mask - 1) {
             appendScanField(scan, Integer.numberOfTrailingZeros(mask));

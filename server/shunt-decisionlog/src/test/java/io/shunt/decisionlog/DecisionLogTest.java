@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.Decision;
 import io.shunt.api.DecisionHistory;
 import io.shunt.api.RuleMatcher.Match;
@@ -17,7 +18,9 @@ import io.shunt.protocol.wire.DecisionReport;
 import io.shunt.protocol.wire.DecisionsRequest;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.QueryTrace;
+import io.shunt.query.execution.Decisions;
 import io.shunt.query.execution.EndedQuery;
+import io.shunt.query.plan.Snapshot;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
@@ -29,6 +32,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,6 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DecisionLogTest {
     private static final Match BLOCKED = new Match(Verdict.BLOCK, List.of("ivory", "z\"1"));
+    private static final long ROW_BYTES = 300;
     private static final long MAX_BYTES = 1L << 30;
     private static final DecisionsRequest REQUEST =
             DecisionsRequest.newBuilder().setParcel("P").build();
@@ -101,7 +106,7 @@ class DecisionLogTest {
                 Instant time = Instant.ofEpochSecond(epochSecond, nano);
                 var query = new Query(
                         false, Scan.builder("intake-0", "1", time, "P").build(), BLOCKED, 1);
-                encoder.addDecision(time.toEpochMilli(), query, query.getDecision(0));
+                query.encodeInto(encoder, time.toEpochMilli());
                 assertThat(UTF_8.decode(encoder.takeLines()).toString())
                         .contains(
                                 "\"scanned_at\":\"" + time + "\"",
@@ -117,7 +122,7 @@ class DecisionLogTest {
             for (int offset = 0; offset < 10; offset++) {
                 String parcel = "p".repeat(offset) + character + "q".repeat(character % 3);
                 var query = new Query(false, createScan(parcel), BLOCKED, 1);
-                encoder.addDecision(0, query, query.getDecision(0));
+                query.encodeInto(encoder, 0);
 
                 assertThat(UTF_8.decode(encoder.takeLines()).toString())
                         .contains("\"parcel\":" + JsonOutput.format(json -> json.writeString(parcel)) + "}");
@@ -126,13 +131,13 @@ class DecisionLogTest {
     }
 
     @Test
-    void omitsClearRowsOfSweepsOnly() throws IOException {
+    void recordsScreensAndSweepsInOrder() throws IOException {
         DecisionLog log = openLog(MAX_BYTES);
         log.onQueryEnded(new Query(false, createScan("P"), Match.CLEAR, 1));
-        log.onQueryEnded(new Query(true, createScan("P"), Match.CLEAR, 1));
         log.onQueryEnded(new Query(true, createScan("P"), BLOCKED, 1));
+        log.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 1));
         settle();
-        assertThat(search("P").decisions()).extracting(Decision::type).containsExactly("screen", "sweep");
+        assertThat(search("P").decisions()).extracting(Decision::type).containsExactly("screen", "sweep", "screen");
         assertThat(getDroppedCount()).isZero();
     }
 
@@ -169,45 +174,77 @@ class DecisionLogTest {
     }
 
     @Test
-    void reportsRecordsThatExceedTheQueue() throws IOException {
+    void dropsNoRecordOfLargeQueriesAndCountsThemUntilTheyAreWritten() throws IOException {
         DecisionLog log = openLog(MAX_BYTES);
-        log.onQueryEnded(new Query(true, createScan("P"), Match.CLEAR, DecisionLog.MAX_BATCH_ROW_COUNT));
+        log.onQueryEnded(new Query(true, createScan("other"), BLOCKED, 100_000));
+        log.onQueryEnded(new Query(false, createScan("other"), BLOCKED, 100_000));
         log.onQueryEnded(new Query(true, createScan("P"), BLOCKED, 3));
         log.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 1));
+        assertThat(log.getBacklogBytes()).isEqualTo(200_003L * ROW_BYTES);
+        assertThat(log.isOverloaded()).isFalse();
         settle();
+
+        assertThat(log.getBacklogBytes()).isZero();
+        assertThat(context.metrics().takeSnapshot()).containsEntry("decision_log_records_total", 200_004.0);
+        assertThat(search("P").decisions()).hasSize(4);
+        assertThat(listGapReasons("P")).isEmpty();
+    }
+
+    @Test
+    void keepsRecordsWhileTheDirectoryIsUnwritable() throws IOException {
+        Files.createFile(directory);
+        DecisionLog log = openLog(MAX_BYTES);
+        log.onQueryEnded(new Query(true, createScan("P"), BLOCKED, 5_000));
+        log.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 2));
+        settle();
+        assertThat(log.isOverloaded()).isTrue();
+
+        Files.delete(directory);
+        settle();
+        assertThat(log.isOverloaded()).isFalse();
+        assertThat(search("P").decisions()).hasSize(5_002);
+        assertThat(listGapReasons("P")).isEmpty();
+    }
+
+    @Test
+    void continuesAQueryAtTheRecordThatFailedAndTellsASearchMeanwhile() throws IOException {
+        DecisionLog log = openLog(MAX_BYTES / 64);
+        settle();
+        // The first file has room for one write, and a dangling link prevents the next file's creation.
+        Path secondFile = directory.resolve("decisions-0000000001.jsonl");
+        Files.createSymbolicLink(secondFile, directory.resolve("missing"));
+        log.onQueryEnded(new Query(true, createScan("other"), BLOCKED, 5_000));
+        SearchScheduler searches = createSearchScheduler(log);
+        searches.pollSearch(REQUEST);
+        settle();
+        assertThat(search("other").decisions()).hasSizeBetween(1, 4_999);
+        assertThat(searches.pollSearch(REQUEST).getGapsList())
+                .anyMatch(gap -> gap.getReason().contains("waiting for a disk"));
+
+        Files.delete(secondFile);
+        settle();
+        assertThat(search("other").decisions()).hasSize(5_000);
+        assertThat(listGapReasons("other")).isEmpty();
+    }
+
+    @Test
+    void divertsCallersBeforeItDropsScreensAndReportsThoseThatItDrops() throws IOException {
+        DecisionLog log = openLog(MAX_BYTES);
+        var screen = new Query(false, createScan("P"), BLOCKED, 100);
+        for (int index = 0; index < 10; index++) {
+            assertThat(log.isOverloaded()).isEqualTo(index > 5);
+            log.onQueryEnded(screen);
+        }
+        log.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 3));
+        settle();
+        log.onQueryEnded(screen);
+        settle();
+
         assertThat(getDroppedCount()).isEqualTo(3);
-        assertThat(search("P").decisions()).hasSize(1);
+        assertThat(search("P").decisions()).hasSize(1_100);
         assertThat(listGapReasons("P")).singleElement().asString().contains("lost up to 3 records");
         assertThat(search("P").gaps().getFirst().from())
                 .isEqualTo(Instant.ofEpochMilli(VirtualScheduler.START_EPOCH_MILLIS));
-    }
-
-    @Test
-    void retainsOneLargeQueryAtATime() throws IOException {
-        DecisionLog log = openLog(MAX_BYTES);
-        var sweep = new Query(true, createScan("P"), Match.CLEAR, DecisionLog.MAX_BATCH_ROW_COUNT);
-        log.onQueryEnded(sweep);
-        log.onQueryEnded(new Query(false, createScan("P"), BLOCKED, DecisionLog.MAX_BATCH_ROW_COUNT));
-        settle();
-        log.onQueryEnded(sweep);
-        settle();
-        assertThat(getDroppedCount()).isEqualTo(DecisionLog.MAX_BATCH_ROW_COUNT);
-        assertThat(search("P").decisions()).isEmpty();
-    }
-
-    @Test
-    void reportsRecordsLostWhileTheDirectoryWasUnwritable() throws IOException {
-        Files.createFile(directory);
-        DecisionLog log = openLog(MAX_BYTES);
-        log.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 2));
-        settle();
-        assertThat(getDroppedCount()).isEqualTo(2);
-
-        Files.delete(directory);
-        log.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 1));
-        settle();
-        assertThat(search("P").decisions()).hasSize(1);
-        assertThat(listGapReasons("P")).singleElement().asString().contains("lost up to 2 records");
     }
 
     @Test
@@ -384,7 +421,7 @@ class DecisionLogTest {
 
     private DecisionLog openLog(long maxBytes) {
         var executor = new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000_000);
-        return new DecisionLog(context, executor, directory, maxBytes);
+        return new DecisionLog(context, executor, directory, maxBytes, /* maxScreenBacklogBytes= */ 1_000 * ROW_BYTES);
     }
 
     private void settle() {
@@ -407,15 +444,9 @@ class DecisionLogTest {
         return Scan.builder("intake-0", "1", Instant.EPOCH, parcel).build();
     }
 
-    private record Query(boolean isSweep, Scan scan, Match match, int getDecisionCount) implements EndedQuery {
-        @Override
-        public long getScorerDigest() {
-            return 0xab;
-        }
-
-        @Override
-        public List<String> getScorerNames() {
-            return List.of("risk");
+    private record Query(boolean isSweep, Scan scan, Match match, int getJoinedRowCount) implements EndedQuery {
+        void encodeInto(RecordEncoder encoder, long atMillis) {
+            findDecisions().items().forEach(decision -> encoder.addDecision(atMillis, findDecisions(), decision));
         }
 
         @Override
@@ -444,9 +475,15 @@ class DecisionLogTest {
         }
 
         @Override
-        public EndedQuery.Decision getDecision(int index) {
-            EncodedScan encoded = EncodedScan.of(scan);
-            return new EndedQuery.Decision(encoded.key(), encoded.payload(), List.of(412), match);
+        public Decisions findDecisions() {
+            var decision = new Decisions.Decision(EncodedScan.of(scan).payload(), List.of(412), match);
+            return new Decisions(
+                    getQueryId(),
+                    isSweep,
+                    new Snapshot(getRuleVersion(), ByteString.EMPTY, 0xab, List.of("risk")),
+                    getJoinedRowCount,
+                    getJoinedRowCount * ROW_BYTES,
+                    Collections.nCopies(getJoinedRowCount, decision));
         }
 
         @Override

@@ -11,7 +11,7 @@ final class QueryAudit implements QueryObserver {
 
     @Override
     public void onQueryEnded(EndedQuery query) {
-        // The parts of a sweep have its decisions.
+        // The parts of a sweep have its rows.
         if (query.getFailure() != null || (query.isSweep() && !query.isPart())) {
             return;
         }
@@ -22,7 +22,7 @@ final class QueryAudit implements QueryObserver {
             joinedRowCount += attempt.getOperator().endsWith("join") ? attempt.getCommittedRowCount() : 0;
             shippedRowCount += attempt.getOperator().startsWith("read") ? 0 : attempt.getRowCount();
         }
-        int rowCount = query.getDecisionCount();
+        int rowCount = query.getJoinedRowCount();
         if (joinedRowCount != rowCount) {
             throw new IllegalStateException("the winning joins have %d rows, expected row_count=%d: %s"
                     .formatted(joinedRowCount, rowCount, trace));

@@ -29,6 +29,7 @@ import io.shunt.protocol.wire.StatusRequest;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import io.shunt.protocol.wire.TracesRequest;
+import io.shunt.query.execution.Decisions;
 import io.shunt.query.execution.EndedQuery;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
@@ -327,16 +328,6 @@ class CoordinatorAdminTest {
         }
 
         @Override
-        public long getScorerDigest() {
-            return 0;
-        }
-
-        @Override
-        public List<String> getScorerNames() {
-            return List.of();
-        }
-
-        @Override
         public boolean isSweep() {
             return false;
         }
@@ -352,13 +343,13 @@ class CoordinatorAdminTest {
         }
 
         @Override
-        public int getDecisionCount() {
+        public int getJoinedRowCount() {
             return 0;
         }
 
         @Override
-        public Decision getDecision(int index) {
-            throw new IndexOutOfBoundsException(index);
+        public Decisions findDecisions() {
+            return null;
         }
 
         @Override

@@ -6,20 +6,29 @@ import io.shunt.api.ShuntException;
 import io.shunt.query.cost.Lane;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
-/** Bounds the heap that the rows of all running queries hold. Sweeps leave a quarter of it to screens. */
+/**
+ * Bounds the heap that the rows of all running queries hold. Sweeps leave a quarter of it to screens. Large queries also
+ * leave room for the backlog of the decision log, so they are refused instead of losing their records.
+ */
 public final class MemoryBudget {
     /** The objects that a row needs besides its payload. */
     public static final int ROW_OVERHEAD_BYTES = 200;
 
+    /** Every sweep counts as large, and so does a screen that holds more than this. */
+    public static final int MAX_SMALL_SCREEN_BYTES = 1 << 20;
+
     private static final int RULE_ID_OVERHEAD_BYTES = 48;
 
     private final long limitBytes;
+    private final LongSupplier logBacklogBytes;
     private final Set<Reservation> reservations = new HashSet<>();
     private long usedBytes;
     private long sweepBytes;
 
-    public MemoryBudget(long limitBytes) {
+    public MemoryBudget(long limitBytes, LongSupplier logBacklogBytes) {
+        this.logBacklogBytes = logBacklogBytes;
         this.limitBytes = limitBytes;
     }
 
@@ -37,7 +46,9 @@ public final class MemoryBudget {
         /** Holds {@code bytes} more, or throws {@link ShuntException}. */
         public void reserve(long bytes) {
             long allowedBytes = lane == Lane.SWEEP ? limitBytes / 4 * 3 : limitBytes;
-            if (bytes <= 0 || usedBytes + bytes <= allowedBytes) {
+            long backlogBytes =
+                    lane == Lane.SWEEP || heldBytes + bytes > MAX_SMALL_SCREEN_BYTES ? logBacklogBytes.getAsLong() : 0;
+            if (bytes <= 0 || usedBytes + backlogBytes + bytes <= allowedBytes) {
                 addBytes(bytes);
             } else if (sumQueryBytes() + bytes > allowedBytes) {
                 throw new ShuntException(
@@ -46,7 +57,9 @@ public final class MemoryBudget {
                                 .formatted(allowedBytes >> 20));
             } else {
                 throw new ShuntException(
-                        ErrorCode.OVERLOADED, "cause=memory: running queries hold %d MiB".formatted(usedBytes >> 20));
+                        ErrorCode.OVERLOADED,
+                        "cause=memory: running queries hold %d MiB, and verdicts that wait for the decision log %d MiB"
+                                .formatted(usedBytes >> 20, backlogBytes >> 20));
             }
         }
 

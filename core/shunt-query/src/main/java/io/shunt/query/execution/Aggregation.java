@@ -2,7 +2,9 @@ package io.shunt.query.execution;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.wire.ResultSummary;
+import io.shunt.query.plan.Snapshot;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link PlanNode.Aggregate} in steps, so that a large result does not delay other queries. */
 sealed interface Aggregation permits RowAggregation, PartAggregation {
@@ -11,6 +13,10 @@ sealed interface Aggregation permits RowAggregation, PartAggregation {
     /** Adds the next rows to the counts of {@code summary}, and returns those that the result lists, encoded. */
     List<ByteString> takePage(ResultSummary.Builder summary);
 
-    /** Returns the verdicts that were computed on this coordinator. Once finished, any thread may read the list. */
-    List<EndedQuery.Decision> getDecisions();
+    /** Returns the number of verdicts that were computed on this coordinator. */
+    int getJoinedRowCount();
+
+    /** Returns the verdicts to log for a finished result, or null if it has none. */
+    @Nullable
+    Decisions findDecisions(long queryId, Snapshot snapshot);
 }

@@ -1,11 +1,7 @@
 package io.shunt.query.execution;
 
-import com.google.protobuf.ByteString;
-import io.shunt.api.RowKey;
-import io.shunt.api.RuleMatcher;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.QueryTrace;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A query that was answered, refused or timed out. It no longer changes, so it can be handed to another thread, except for {@link #buildTrace}. */
@@ -14,7 +10,7 @@ public interface EndedQuery {
 
     boolean isSweep();
 
-    /** Returns whether this is a part of a sweep. A part has the decisions, and its root the outcome that the client got. */
+    /** Returns whether this is a part of a sweep. A part has the rows, and its root the outcome that the client got. */
     default boolean isPart() {
         return false;
     }
@@ -28,22 +24,15 @@ public interface EndedQuery {
     /** Returns 0 if no version was pinned. */
     long getRuleVersion();
 
-    /** Identifies the scorers of the decisions. */
-    long getScorerDigest();
-
-    /** In the order of each decision's scores. */
-    List<String> getScorerNames();
-
     int getReplanCount();
 
-    /** Returns the number of decisions, which is 0 after a failure. */
-    int getDecisionCount();
+    /** Returns the number of verdicts that this coordinator computed for the result, which is 0 after a failure. */
+    int getJoinedRowCount();
 
-    Decision getDecision(int index);
+    /** Returns null if no caller was sent a verdict to log, as after a failure or for a part. */
+    @Nullable
+    Decisions findDecisions();
 
     /** Builds the trace on the event loop, at a cost that is proportional to the number of attempts. */
     QueryTrace buildTrace();
-
-    /** The verdict on one row, with its scores in the order of the cluster's scorers.  */
-    record Decision(RowKey key, ByteString payload, List<Integer> scores, RuleMatcher.Match match) {}
 }

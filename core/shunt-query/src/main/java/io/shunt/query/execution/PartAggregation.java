@@ -5,12 +5,19 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.FailedRows;
 import io.shunt.protocol.ResultPages;
+import io.shunt.protocol.RowVerdictCodec;
 import io.shunt.protocol.wire.FailedRowRecord;
 import io.shunt.protocol.wire.ResultSummary;
+import io.shunt.protocol.wire.RowVerdict;
+import io.shunt.query.plan.Snapshot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Merges the results of a sweep's parts, whose rows are disjoint. It passes their pages on without decoding a row. */
 final class PartAggregation implements Aggregation {
@@ -18,14 +25,39 @@ final class PartAggregation implements Aggregation {
 
     private final List<ResultSummary> summaries = new ArrayList<>();
     private final Deque<List<ByteString>> pages = new ArrayDeque<>();
+    private final List<FlaggedPage> flaggedPages = new ArrayList<>();
+    private final long resultBytes;
+
+    /** {@code scans} has one item for each of {@code rows} that is not clear. */
+    private record FlaggedPage(List<ByteString> rows, List<ByteString> scans) {
+        Stream<Decisions.Decision> decodeDecisions() {
+            List<RowVerdict> flaggedRows = rows.stream()
+                    .map(RowVerdictCodec::decode)
+                    .filter(row -> row.getRuleIdsCount() > 0)
+                    .toList();
+            return IntStream.range(0, scans.size())
+                    .mapToObj(index -> new Decisions.Decision(
+                            scans.get(index),
+                            flaggedRows.get(index).getScoresList(),
+                            RowVerdictCodec.decodeMatch(flaggedRows.get(index))));
+        }
+    }
 
     /** Throws {@link ShuntException} if the parts together have too many failed rows to list. */
-    PartAggregation(List<ResultPages> results) {
+    PartAggregation(List<ResultPages> results, long resultBytes) {
+        this.resultBytes = resultBytes;
         long failedRowBytes = 0;
         for (ResultPages result : results) {
             ResultSummary summary = requireNonNull(result.findCompleteSummary());
             summaries.add(summary);
-            pages.addAll(result.listPages());
+            Iterator<List<ByteString>> flaggedScans = result.listFlaggedScans().iterator();
+            for (List<ByteString> rows : result.listPages()) {
+                pages.add(rows);
+                List<ByteString> scans = flaggedScans.next();
+                if (!scans.isEmpty()) {
+                    flaggedPages.add(new FlaggedPage(rows, scans));
+                }
+            }
             for (FailedRowRecord row : summary.getFailedRowsList()) {
                 failedRowBytes += row.getSerializedSize();
                 if (failedRowBytes > ScoreFailures.MAX_LISTED_BYTES) {
@@ -66,7 +98,23 @@ final class PartAggregation implements Aggregation {
     }
 
     @Override
-    public List<EndedQuery.Decision> getDecisions() {
-        return List.of();
+    public int getJoinedRowCount() {
+        return 0;
+    }
+
+    @Override
+    public @Nullable Decisions findDecisions(long queryId, Snapshot snapshot) {
+        int count = flaggedPages.stream().mapToInt(page -> page.scans().size()).sum();
+        return count == 0
+                ? null
+                : new Decisions(
+                        queryId,
+                        true,
+                        snapshot,
+                        count,
+                        resultBytes,
+                        () -> flaggedPages.stream()
+                                .flatMap(FlaggedPage::decodeDecisions)
+                                .iterator());
     }
 }

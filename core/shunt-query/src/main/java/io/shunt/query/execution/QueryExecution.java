@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shunt.api.Decision;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.Cancellable;
@@ -302,23 +301,16 @@ public abstract sealed class QueryExecution implements EndedQuery
     }
 
     @Override
-    public final long getScorerDigest() {
-        return requireNonNull(findPlan()).getSnapshot().scorerDigest();
+    public final int getJoinedRowCount() {
+        return sender == null ? 0 : sender.getAggregation().getJoinedRowCount();
     }
 
     @Override
-    public final List<String> getScorerNames() {
-        return requireNonNull(findPlan()).getSnapshot().scorerNames();
-    }
-
-    @Override
-    public final int getDecisionCount() {
-        return sender == null ? 0 : sender.getAggregation().getDecisions().size();
-    }
-
-    @Override
-    public final Decision getDecision(int index) {
-        return requireNonNull(sender).getAggregation().getDecisions().get(index);
+    public final @Nullable Decisions findDecisions() {
+        return sender == null
+                ? null
+                : sender.getAggregation()
+                        .findDecisions(queryId, requireNonNull(findPlan()).getSnapshot());
     }
 
     @Override

@@ -52,6 +52,18 @@ public final class QueryTracker {
         return queryByKey.size();
     }
 
+    public long sumObserverBacklogBytes() {
+        long bytes = 0;
+        for (int index = 0; index < observers.size(); index++) {
+            bytes += observers.get(index).getBacklogBytes();
+        }
+        return bytes;
+    }
+
+    public boolean hasOverloadedObserver() {
+        return observers.stream().anyMatch(QueryObserver::isOverloaded);
+    }
+
     /** Starts a query, unless its request repeats one that is still running. */
     public void startQuery(QueryExecution query) {
         if (queryByKey.size() >= MAX_RUNNING_QUERY_COUNT) {

@@ -27,6 +27,11 @@ final class RecallComparison {
         this.readRowCount = readRowCount;
     }
 
+    /** Returns whether the result has the verdicts of a proposed change, which no rule version has given. */
+    boolean isPreview() {
+        return resultVersion != joinedVersion;
+    }
+
     long getReadRowCount() {
         return readRowCount;
     }

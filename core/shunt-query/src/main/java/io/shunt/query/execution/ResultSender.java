@@ -62,8 +62,9 @@ final class ResultSender implements Cancellable {
                             .setRequestId(request.key().requestId())
                             .setResultId(summary.getResultId())
                             .setPageIndex(summary.getPageCount())
-                            .addAllRows(page)));
-            summary.setPageCount(summary.getPageCount() + 1);
+                            .addAllRows(page)
+                            .addAllFlaggedScans(summary.getFlaggedScansList())));
+            summary.setPageCount(summary.getPageCount() + 1).clearFlaggedScans();
         }
         loop.execute(this::sendPages);
     }

@@ -7,7 +7,10 @@ import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.RowVerdictCodec;
 import io.shunt.protocol.wire.ResultSummary;
+import io.shunt.query.admission.MemoryBudget;
+import io.shunt.query.cost.Lane;
 import io.shunt.query.plan.PlanNode;
+import io.shunt.query.plan.Snapshot;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,9 +28,9 @@ final class RowAggregation implements Aggregation {
     private final ScoreFailures scoreFailures;
     private final RowVerdictCodec codec;
     private final @Nullable RecallComparison comparison;
-    // A rebase changes the rows' own verdicts later.
-    private final List<Row> decidedRows;
-    private final List<RuleMatcher.Match> matches;
+    private final boolean isPart;
+    private int joinedRowCount;
+    private long rowBytes;
     private int nextRowIndex;
 
     RowAggregation(RowPipeline pipeline, RowVerdictCodec codec) {
@@ -36,8 +39,7 @@ final class RowAggregation implements Aggregation {
         this.scoreFailures = pipeline.getScoreFailures();
         this.codec = codec;
         this.comparison = pipeline.findComparison();
-        this.decidedRows = new ArrayList<>(rows.size());
-        this.matches = new ArrayList<>(rows.size());
+        this.isPart = pipeline.getLane() == Lane.SWEEP;
     }
 
     @Override
@@ -59,12 +61,13 @@ final class RowAggregation implements Aggregation {
             }
             RuleMatcher.Match match = requireNonNull(
                     row.state == Row.State.JOINED ? row.match : null, "a row of a complete result has no verdict");
-            decidedRows.add(row);
-            matches.add(match);
-            ByteString listedRow = comparison == null ? aggregateRow(row, match, summary) : compareRow(row, comparison);
+            joinedRowCount++;
+            rowBytes += row.payload.size() + MemoryBudget.ROW_OVERHEAD_BYTES;
+            ByteString listedRow =
+                    comparison == null ? aggregateRow(row, match, summary) : compareRow(row, comparison, summary);
             if (listedRow != null) {
                 page.add(listedRow);
-                pageBytes += listedRow.size();
+                pageBytes += listedRow.size() + (isPart ? row.payload.size() : 0);
             }
         }
         summary.setRowCount(comparison == null ? nextRowIndex : comparison.getReadRowCount());
@@ -74,17 +77,22 @@ final class RowAggregation implements Aggregation {
     /** Counts a row, and returns its encoding if the result lists it. */
     private @Nullable ByteString aggregateRow(Row row, RuleMatcher.Match match, ResultSummary.Builder summary) {
         countMatch(match, summary);
-        return operator.listsClearRows() || match.verdict() != Verdict.CLEAR ? encodeRow(row, match) : null;
+        return operator.listsClearRows() || match.verdict() != Verdict.CLEAR ? listRow(row, match, summary) : null;
     }
 
-    private @Nullable ByteString compareRow(Row row, RecallComparison recall) {
+    private @Nullable ByteString compareRow(Row row, RecallComparison recall, ResultSummary.Builder summary) {
         RecallComparison.Difference difference = recall.findDifference(row);
         return difference == null
                 ? null
-                : RowVerdictCodec.addPreviousVerdict(encodeRow(row, difference.match()), difference.previousVerdict());
+                : RowVerdictCodec.addPreviousVerdict(
+                        listRow(row, difference.match(), summary), difference.previousVerdict());
     }
 
-    private ByteString encodeRow(Row row, RuleMatcher.Match match) {
+    /** Returns the encoding of a row. A part also sends the scan of a flagged one, which its root logs. */
+    private ByteString listRow(Row row, RuleMatcher.Match match, ResultSummary.Builder summary) {
+        if (isPart && match.verdict() != Verdict.CLEAR && (comparison == null || !comparison.isPreview())) {
+            summary.addFlaggedScans(row.payload);
+        }
         return codec.encode(row.getKey(), row.payload, row.scores, match, operator.includesScans());
     }
 
@@ -101,19 +109,35 @@ final class RowAggregation implements Aggregation {
     }
 
     @Override
-    public List<EndedQuery.Decision> getDecisions() {
+    public int getJoinedRowCount() {
+        return joinedRowCount;
+    }
+
+    /** The sweep of a part can still fail, so only its root knows whether a caller got these verdicts. */
+    @Override
+    public @Nullable Decisions findDecisions(long queryId, Snapshot snapshot) {
+        if (isPart || joinedRowCount == 0) {
+            return null;
+        }
+        List<Row> joinedRows = joinedRowCount == rows.size()
+                ? rows
+                : rows.stream().filter(row -> row.state == Row.State.JOINED).toList();
+        return new Decisions(queryId, false, snapshot, joinedRowCount, rowBytes, viewAsDecisions(joinedRows));
+    }
+
+    private static List<Decisions.Decision> viewAsDecisions(List<Row> joinedRows) {
         return new AbstractList<>() {
             @Override
             public int size() {
-                return decidedRows.size();
+                return joinedRows.size();
             }
 
             @Override
-            public EndedQuery.Decision get(int index) {
-                Row row = decidedRows.get(index);
+            public Decisions.Decision get(int index) {
+                Row row = joinedRows.get(index);
                 Integer[] scores = new Integer[row.scores.length];
                 Arrays.setAll(scores, scorerIndex -> row.scores[scorerIndex]);
-                return new EndedQuery.Decision(row.getKey(), row.payload, Arrays.asList(scores), matches.get(index));
+                return new Decisions.Decision(row.payload, Arrays.asList(scores), requireNonNull(row.match));
             }
         };
     }

@@ -173,7 +173,8 @@ public final class SweepExecution extends QueryExecution {
             checkRowCount(rowCount);
         }
         if (results.size() == sources.size()) {
-            respond(ResultSummary.newBuilder(), new PartAggregation(results));
+            reserveResultBytes();
+            respond(ResultSummary.newBuilder(), new PartAggregation(results, reservedBytes));
         } else {
             stopResponding();
         }

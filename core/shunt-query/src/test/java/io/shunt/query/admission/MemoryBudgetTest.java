@@ -9,7 +9,7 @@ import io.shunt.query.cost.Lane;
 import org.junit.jupiter.api.Test;
 
 class MemoryBudgetTest {
-    private final MemoryBudget budget = new MemoryBudget(100);
+    private MemoryBudget budget = new MemoryBudget(100, () -> 0);
 
     @Test
     void tellsAQueryThatCanNeverFitFromOneThatCanBeRetried() {
@@ -31,6 +31,17 @@ class MemoryBudgetTest {
         assertRefusal(Lane.SWEEP, "other", 1, ErrorCode.OVERLOADED);
         budget.createReservation(Lane.SCREEN, "screen").reserve(25);
         assertThat(budget.getUsedBytes(Lane.SCREEN)).isEqualTo(25);
+    }
+
+    @Test
+    void countsTheLogBacklogAgainstLargeQueriesOnly() {
+        long limitBytes = 8L * MemoryBudget.MAX_SMALL_SCREEN_BYTES;
+        budget = new MemoryBudget(limitBytes, () -> limitBytes);
+
+        assertRefusal(Lane.SWEEP, "sweep", 1, ErrorCode.OVERLOADED);
+        assertRefusal(Lane.SCREEN, "large", MemoryBudget.MAX_SMALL_SCREEN_BYTES + 1, ErrorCode.OVERLOADED);
+        budget.createReservation(Lane.SCREEN, "small").reserve(MemoryBudget.MAX_SMALL_SCREEN_BYTES);
+        assertThat(budget.getUsedBytes()).isEqualTo(MemoryBudget.MAX_SMALL_SCREEN_BYTES);
     }
 
     private void assertRefusal(Lane lane, String queryKey, long bytes, ErrorCode expectedCode) {

@@ -27,7 +27,7 @@ class RowLedgerTest {
     private final Plan plan = Planner.planScreen(Fixtures.SNAPSHOT);
     private final TaskTracker tasks = new TaskTracker(CONFIG, model, null, null, null, new SplittableRandom(1));
     private final RowScheduler scheduler = new RowScheduler(Lane.SCREEN, CONFIG, model, null, tasks);
-    private final RowPipeline pipeline = new PipelineFactory(scheduler, new MemoryBudget(1 << 20), null, null)
+    private final RowPipeline pipeline = new PipelineFactory(scheduler, new MemoryBudget(1 << 20, () -> 0), null, null)
             .createPipeline(
                     plan,
                     new ClientRequest(new ClientRequest.Key(null, 1), Request.getDefaultInstance(), 0, 0, null),

@@ -89,7 +89,8 @@ final class ServerResources extends ThreadResources {
                 context,
                 createExecutor("decision-log"),
                 options.dataDirectory().resolve(DecisionLog.DIRECTORY_NAME),
-                (long) config.decisionLogMib() << 20);
+                (long) config.decisionLogMib() << 20,
+                Runtime.getRuntime().maxMemory() / 8);
         observers.add(decisionLog);
         return observers;
     }

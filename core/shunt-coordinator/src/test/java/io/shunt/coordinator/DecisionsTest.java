@@ -1,0 +1,73 @@
+package io.shunt.coordinator;
+
+import static io.shunt.coordinator.TestCluster.assertExactResult;
+import static io.shunt.coordinator.TestCluster.createScans;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.RuleMatcher.Match;
+import io.shunt.api.Verdict;
+import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.wire.Request;
+import io.shunt.protocol.wire.Response;
+import io.shunt.query.execution.Decisions;
+import io.shunt.worker.StandInScorer;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a coordinator passes to its decision log, and how it responds to the log's backlog. */
+class DecisionsTest {
+    private final TestCluster cluster = TestCluster.createWarm("adaptive", Map.of());
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rootLogsEachFlaggedRowOfEveryPageOnce(boolean includesAll) {
+        List<EncodedScan> scans = createScans(2_500);
+        cluster.storeEverywhere(scans);
+        Response response = cluster.await(cluster.submit(
+                Request.newBuilder().setSweep(TestCluster.createSweep().setIncludeAll(includesAll)), 10_000));
+
+        assertThat(cluster.loggedDecisions).singleElement().satisfies(decisions -> {
+            assertThat(decisions.queryId()).isEqualTo(response.getResult().getQueryId());
+            assertThat(decisions.count()).isEqualTo(1_875);
+            assertThat(decisions.items())
+                    .containsExactlyElementsOf(scans.stream()
+                            .map(DecisionsTest::computeDecision)
+                            .filter(decision -> decision.match().verdict() != Verdict.CLEAR)
+                            .toList());
+        });
+        assertThat(cluster.clientMessages)
+                .allMatch(message -> message.getResultPage().getFlaggedScansCount() == 0
+                        && message.getResponse().getResult().getFlaggedScansCount() == 0);
+    }
+
+    @Test
+    void fullLogRefusesSweepsAndDivertsCallersButStillAnswersAndLogsScreens() {
+        List<EncodedScan> scans = createScans(8);
+        cluster.storeEverywhere(scans);
+        cluster.logBacklogBytes = Runtime.getRuntime().maxMemory();
+
+        Response refusal = cluster.await(cluster.sweep(1_000));
+        assertThat(refusal.getFailure().getCode()).isEqualTo("OVERLOADED");
+        assertThat(refusal.getFailure().getMessage()).contains("decision log");
+        assertExactResult(cluster.await(cluster.screen(scans, 150)), scans, 1);
+        assertThat(cluster.clientMessages.getLast().getStatus().getDraining()).isTrue();
+        assertThat(cluster.loggedDecisions)
+                .flatMap(decisions -> (List<?>) decisions.items())
+                .isEqualTo(scans.stream().map(DecisionsTest::computeDecision).toList());
+
+        cluster.logBacklogBytes = 0;
+        assertExactResult(cluster.await(cluster.sweep(1_000)), scans, 1);
+    }
+
+    private static Decisions.Decision computeDecision(EncodedScan encoded) {
+        var scan = ScanCodec.decode(encoded.payload());
+        return new Decisions.Decision(
+                encoded.payload(),
+                List.of(new StandInScorer("risk", 0, null).score(scan)),
+                scan.weightG() >= 1_000 ? new Match(Verdict.BLOCK, List.of("heavy-1")) : Match.CLEAR);
+    }
+}
