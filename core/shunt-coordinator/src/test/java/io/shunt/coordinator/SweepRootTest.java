@@ -78,6 +78,12 @@ class SweepRootTest {
 
     @BeforeEach
     void startSweep() {
+        sendSweep();
+        runMillis(5);
+        assertThat(parts).map(Part::node).hasSize(3).doesNotHaveDuplicates();
+    }
+
+    private void sendSweep() {
         ClusterState.Builder state = cluster.topology.getState().toBuilder().setEpoch(1);
         for (int groupId = 1; groupId < 3; groupId++) {
             state.addGroups(state.getGroups(0).toBuilder()
@@ -98,8 +104,6 @@ class SweepRootTest {
         cluster.scheduler.runFor(Duration.ofSeconds(1));
 
         requestId = cluster.sweep(2_000);
-        runMillis(5);
-        assertThat(parts).map(Part::node).hasSize(3).doesNotHaveDuplicates();
     }
 
     private static TestCluster createCluster(String policy) {
@@ -161,13 +165,27 @@ class SweepRootTest {
     }
 
     @Test
-    void keepsTheHedgeOfAPartWhoseCoordinatorIsHealthy() {
+    void hedgeBaselineCopiesOnlyThePartOfASilentCoordinator() {
         cluster = createCluster("hedge");
         parts.clear();
         startSweep();
         runMillis(200);
+        assertThat(parts).hasSize(3);
 
-        assertThat(parts).hasSizeBetween(6, 9);
+        parts.getFirst().node().getLoop().pause();
+        runMillis(700);
+
+        assertThat(parts).hasSize(4);
+    }
+
+    @Test
+    void keepsTheCopyOfAPartWhoseCoordinatorIsHealthy() {
+        cluster = createCluster("replan-at-input");
+        parts.clear();
+        sendSweep();
+        runMillis(200);
+
+        assertThat(parts).hasSize(6);
         assertThat(cancelledIds).isEmpty();
     }
 

@@ -6,6 +6,7 @@ import io.shunt.query.cost.NodeModel;
 import io.shunt.query.cost.NodeRanking;
 import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.cost.Tuning;
+import io.shunt.query.replan.HealthRule;
 import io.shunt.query.replan.ReplanRule;
 import io.shunt.query.replan.TaskStatus;
 import io.shunt.query.replan.Trigger;
@@ -49,9 +50,10 @@ public final class BaselinePolicies implements SchedulingPolicy.Provider {
 
     private static SchedulingPolicy createHedge(Tuning tuning) {
         tuning.setDefault("sample_size", 2);
+        SchedulerConfig config = createEarlyBindingConfig(tuning);
         var hedging = new Hedging(
-                tuning.takeNumber("hedge_percentile", 75, 1) / 100, tuning.takeNumber("hedge_budget", 0.4, 0));
-        return new SchedulingPolicy(createEarlyBindingConfig(tuning), hedging, List.of(RETRY, hedging));
+                tuning.takeNumber("hedge_percentile", 75, 1) / 100, tuning.takeNumber("hedge_budget", 0.4, 0), new HealthRule(config));
+        return new SchedulingPolicy(config, hedging, List.of(RETRY, hedging));
     }
 
     private static SchedulingPolicy createGreedy(Tuning tuning) {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What RPC load balancers do: rank nodes by peak-EWMA latency times outstanding requests, and duplicate a task that is
  * slower than a percentile, under a budget. Latencies count as multiples of a task's size, so that large tasks are not
- * always hedged.
+ * always hedged. A part of a sweep has no known size, and its copy would repeat all its joins on the same workers, so it
+ * is duplicated only if its coordinator fails. Its reads and batches are hedged like any others.
  */
 final class Hedging implements ReplanRule, NodeRanking {
     private static final long FIXED_COST_NANOS = MILLISECONDS.toNanos(2);
@@ -30,6 +31,7 @@ final class Hedging implements ReplanRule, NodeRanking {
 
     private final double quantile;
     private final double budget;
+    private final ReplanRule partRule;
     private final Map<Kind, Double> quantileByKind = new HashMap<>();
     private final Map<NodeModel, Double> peakLatencyByNode = new HashMap<>();
     private double tokenCount = MAX_TOKEN_COUNT;
@@ -42,13 +44,17 @@ final class Hedging implements ReplanRule, NodeRanking {
     }
 
     /** {@code budget} is the duplicates for each completed task. */
-    Hedging(double quantile, double budget) {
+    Hedging(double quantile, double budget, ReplanRule partRule) {
         this.quantile = quantile;
         this.budget = budget;
+        this.partRule = partRule;
     }
 
     @Override
     public @Nullable Decision apply(TaskStatus task, long nowNanos) {
+        if (isPart(task)) {
+            return partRule.apply(task, nowNanos);
+        }
         if (tokenCount < 1
                 || getRelativeLatency(task, nowNanos) < quantileByKind.getOrDefault(Kind.of(task), INITIAL_QUANTILE)) {
             return null;
@@ -61,9 +67,13 @@ final class Hedging implements ReplanRule, NodeRanking {
     @Override
     public void onCompleted(TaskStatus task, long nowNanos) {
         tokenCount = Math.min(MAX_TOKEN_COUNT, tokenCount + budget);
-        if (!task.isReplaced()) {
+        if (!task.isReplaced() && !isPart(task)) {
             recordLatency(task, nowNanos);
         }
+    }
+
+    private static boolean isPart(TaskStatus task) {
+        return task.getFragment().operators().getFirst() instanceof PlanNode.Exchange;
     }
 
     private void recordLatency(TaskStatus task, long nowNanos) {
