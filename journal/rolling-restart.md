@@ -35,4 +35,6 @@ follower to campaign at once, and stops when another replica leads or after 1 s.
 
 The gain was smaller than expected. Two transfers took 76 and 113 ms. In the other, the follower lost its election, and
 the third replica won 380 ms after the start; the cause was not established.
-A coordinator then still waits 200 ms for the stopped leader's silence before it tries another replica. That is not fixed.
+A coordinator then still waited 200 ms for the stopped leader's silence before it tried another replica, and so did every read of the rules until
+the next write. It now leaves a replica that has not accepted the request after 20 ms, and remembers that. A replica that has accepted it keeps the
+200 ms, because a large read would otherwise spread to every replica that it slows down.

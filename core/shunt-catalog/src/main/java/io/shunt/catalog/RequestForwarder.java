@@ -34,7 +34,9 @@ final class RequestForwarder {
     private static final int MAX_CALL_COUNT = 256;
     private static final long MAX_RESPONSE_BYTES = 4L * Limits.MAX_REQUEST_BYTES;
     private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-    private static final long REDIRECT_DELAY_NANOS = MILLISECONDS.toNanos(20);
+    /** Applies until a replica has accepted the request. A replica answers each poll at once. */
+    private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
+    /** How many polls a replica that has accepted the request may leave unanswered. */
     private static final int MAX_SILENT_POLL_COUNT = 2;
 
     /** A request fails when no majority, or no replica that accepts it, has answered for this long. */
@@ -48,7 +50,7 @@ final class RequestForwarder {
     private final Map<Long, Call> callById = new HashMap<>();
     private long payloadBytes;
 
-    /** The replica that last accepted a write, which is probably the leader. */
+    /** The replica that last answered a write, which is probably the leader, or the next one if that was silent since. */
     private String preferredReplicaId;
 
     RequestForwarder(NodeContext context, QuorumPinner pinner, BlobTransfers blobs, List<String> replicaIds) {
@@ -102,7 +104,8 @@ final class RequestForwarder {
         private final long deadlineNanos;
         private final ForwardedRequest.Builder forwarded = ForwardedRequest.newBuilder();
         private String replicaId = preferredReplicaId;
-        private int silentPollCount;
+        private int remainingPollCount = 1;
+        private boolean isAccepted;
         private boolean isSent;
         private boolean isRedirected;
         private boolean hasResponse;
@@ -145,15 +148,22 @@ final class RequestForwarder {
         }
 
         void poll() {
-            if (silentPollCount++ == MAX_SILENT_POLL_COUNT) {
-                replicaId = getNextReplicaId();
-                silentPollCount = 1;
+            if (remainingPollCount == 0) {
+                selectReplica(getNextReplicaId());
+                preferredReplicaId = replicaId;
             }
+            remainingPollCount--;
             forwarded.setPayload(blobs.offer(id, request.getPayload()));
             CatalogMessages.send(
                     context.network().getPeer(replicaId),
                     CatalogMessage.newBuilder().setForwardedRequest(forwarded));
-            schedulePoll(POLL_INTERVAL_NANOS);
+            schedulePoll(isAccepted ? POLL_INTERVAL_NANOS : RETRY_DELAY_NANOS);
+        }
+
+        private void selectReplica(String newReplicaId) {
+            replicaId = newReplicaId;
+            remainingPollCount = 1;
+            isAccepted = false;
         }
 
         void onReply(Peer sender, ForwardedReply reply) {
@@ -163,16 +173,17 @@ final class RequestForwarder {
                 if (sender.getId().equals(replicaId)) {
                     boolean namesOther = replicaIds.contains(reply.getRedirect())
                             && !reply.getRedirect().equals(replicaId);
-                    replicaId = namesOther ? reply.getRedirect() : getNextReplicaId();
-                    silentPollCount = 0;
+                    selectReplica(namesOther ? reply.getRedirect() : getNextReplicaId());
                     // Only repeated redirects suggest an election.
-                    schedulePoll(isRedirected ? REDIRECT_DELAY_NANOS : 0);
+                    schedulePoll(isRedirected ? RETRY_DELAY_NANOS : 0);
                     isRedirected = true;
                 }
             } else {
                 replicaId = sender.getId();
-                silentPollCount = 0;
+                remainingPollCount = MAX_SILENT_POLL_COUNT;
+                isAccepted = true;
                 recordProgress();
+                schedulePoll(POLL_INTERVAL_NANOS);
             }
         }
 

@@ -63,6 +63,25 @@ class RequestForwardingTest {
     }
 
     @Test
+    void leavesAStoppedLeaderAfterOneUnansweredPoll() {
+        cluster.upsert("first");
+        cluster.nodeById.get("catalog-0").crash();
+        cluster.log.setLeader("catalog-2");
+        cluster.scheduler.runFor(Duration.ofMillis(10));
+
+        assertThat(cluster.measure(() -> cluster.upsert("second"))).isLessThan(Duration.ofMillis(50));
+    }
+
+    @Test
+    void readsFromAnotherReplicaAfterOneWasSilent() {
+        cluster.upsert("first");
+        cluster.nodeById.get("catalog-0").crash();
+        cluster.getRules(GetRules.newBuilder());
+
+        assertThat(cluster.measure(() -> cluster.getRules(GetRules.newBuilder()))).isLessThan(Duration.ofMillis(10));
+    }
+
+    @Test
     void boundsTheBytesThatConcurrentReadsHoldOnACoordinator() {
         cluster.change(
                 IntStream.range(0, 1_000)
