@@ -102,7 +102,10 @@ final class CatalogRecovery {
                                 state.topology().getLineage().getHighestVersion());
     }
 
-    /** Settings and addresses come from the cluster file, in which the operator may have replaced the lost machines. */
+    /**
+     * Settings and addresses come from the cluster file, in which the operator may have replaced the lost machines. Its
+     * scorers may not have been activated yet, or may have been superseded.
+     */
     private ClusterState createTopology(ClusterState clusterFile, WitnessRecord summary) {
         ClusterState.Builder topology = clusterFile.toBuilder()
                 .setEpoch(1)
@@ -120,7 +123,10 @@ final class CatalogRecovery {
             topology.clearTokens()
                     .addAllTokens(recorded.getTokensList())
                     .clearGroups()
-                    .addAllGroups(recorded.getGroupsList());
+                    .addAllGroups(recorded.getGroupsList())
+                    .clearScorerNames()
+                    .addAllScorerNames(recorded.getScorerNamesList())
+                    .setScorerDigest(recorded.getScorerDigest());
             TopologyChanges.placeNewStations(topology);
             Lineages.continueLineage(topology, recorded, summary.getHighestVersion());
         }

@@ -7,6 +7,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.wire.BackupPage;
+import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ClusterState;
@@ -62,6 +63,17 @@ class CatalogRecoveryTest {
 
         assertHasLostTopology();
         assertThat(cluster.pin("coordinator-0").ruleVersion()).isZero();
+    }
+
+    @Test
+    void emptyCatalogHasTheActivatedScorers() {
+        call(CatalogRequest.newBuilder()
+                .setActivateScorers(ActivateScorers.newBuilder().setDigest(7).addAllNames(List.of("risk", "density"))));
+
+        loseCatalog(List.of());
+
+        assertThat(pinTopology().getScorerDigest()).isEqualTo(7);
+        assertThat(pinTopology().getScorerNamesList()).containsExactly("risk", "density");
     }
 
     @Test
