@@ -241,7 +241,7 @@ final class GroupReplica implements Merge.Owner {
             LOG.info("Recovered group {} with {} rows copied from peers", group.getId(), mergedRowCount);
             ready = true;
             suspect = false;
-            isNewGroup = false;
+            isAddedGroup = false;
             scheduleTimer();
             onReady.run();
         }

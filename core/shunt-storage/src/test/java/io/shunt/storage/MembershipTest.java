@@ -105,6 +105,20 @@ class MembershipTest {
         assertThat(cluster.get(0).isReady()).isTrue();
     }
 
+    @Test
+    void stopsAReplacedNodeFromAnsweringForAnAddedStation() {
+        cluster.addStation(4, 0, 1, 2);
+        cluster.waitUntilAllReady();
+        Intake predecessor = replaceFirstNode();
+
+        predecessor.replica.onTopology(cluster.topology);
+        cluster.runFor(Duration.ofSeconds(60));
+
+        ScanRange range =
+                cluster.createRange(1, cluster.getTime(), cluster.getTime().plusSeconds(60));
+        assertThat(cluster.startRead(predecessor, range, Duration.ZERO).status).isEqualTo(UNAVAILABLE);
+    }
+
     /** Replaces intake-0 and leaves it running. The coordinator and the predecessor keep the old topology. */
     private Intake replaceFirstNode() {
         Intake predecessor = cluster.get(0);
@@ -113,7 +127,7 @@ class MembershipTest {
         ClusterState.Builder state = cluster.topology.getState().toBuilder().setEpoch(2);
         state.getMembersBuilder(0).setAddress(NEW_ADDRESS);
         cluster.topology = new Topology(state.build());
-        for (int index = 1; index < 4; index++) {
+        for (int index = 1; index < state.getMembersCount(); index++) {
             cluster.get(index).node.setAddress("intake-0", OLD_ADDRESS);
             cluster.get(index).node.setAddress("intake-0", NEW_ADDRESS);
             cluster.get(index).replica.onTopology(cluster.topology);
