@@ -78,7 +78,8 @@ class RequestForwardingTest {
         cluster.nodeById.get("catalog-0").crash();
         cluster.getRules(GetRules.newBuilder());
 
-        assertThat(cluster.measure(() -> cluster.getRules(GetRules.newBuilder()))).isLessThan(Duration.ofMillis(10));
+        assertThat(cluster.measure(() -> cluster.getRules(GetRules.newBuilder())))
+                .isLessThan(Duration.ofMillis(10));
     }
 
     @Test

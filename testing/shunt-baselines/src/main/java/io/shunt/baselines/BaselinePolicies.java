@@ -52,7 +52,9 @@ public final class BaselinePolicies implements SchedulingPolicy.Provider {
         tuning.setDefault("sample_size", 2);
         SchedulerConfig config = createEarlyBindingConfig(tuning);
         var hedging = new Hedging(
-                tuning.takeNumber("hedge_percentile", 75, 1) / 100, tuning.takeNumber("hedge_budget", 0.4, 0), new HealthRule(config));
+                tuning.takeNumber("hedge_percentile", 75, 1) / 100,
+                tuning.takeNumber("hedge_budget", 0.4, 0),
+                new HealthRule(config));
         return new SchedulingPolicy(config, hedging, List.of(RETRY, hedging));
     }
 

@@ -34,6 +34,9 @@ final class SimulatedConsensus {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
     private static final long MIN_ELECTION_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
     private static final long MAX_ELECTION_TIMEOUT_NANOS = MILLISECONDS.toNanos(900);
+    /** As measured with Ratis; see journal/rolling-restart.md. */
+    private static final long TRANSFER_NANOS = MILLISECONDS.toNanos(100);
+
     private static final int MIN_SNAPSHOT_LAG = 4;
 
     private final VirtualScheduler scheduler;
@@ -81,7 +84,7 @@ final class SimulatedConsensus {
         if (leader != null && hasQuorum(leader)) {
             electionDueNanos = drawElectionDueNanos();
         } else if (scheduler.nanoTime() >= electionDueNanos) {
-            electLeader();
+            electLeader(listCandidates(null));
         }
         commitProposals();
         for (Replica replica : replicaById.values()) {
@@ -95,9 +98,13 @@ final class SimulatedConsensus {
         return scheduler.nanoTime() + random.nextLong(MIN_ELECTION_TIMEOUT_NANOS, MAX_ELECTION_TIMEOUT_NANOS);
     }
 
-    private void electLeader() {
-        List<Replica> candidates =
-                replicaById.values().stream().filter(this::hasQuorum).toList();
+    private List<Replica> listCandidates(@Nullable Replica excluded) {
+        return replicaById.values().stream()
+                .filter(replica -> !replica.equals(excluded) && hasQuorum(replica))
+                .toList();
+    }
+
+    private void electLeader(List<Replica> candidates) {
         leader = candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
         term++;
         electionDueNanos = drawElectionDueNanos();
@@ -226,6 +233,17 @@ final class SimulatedConsensus {
             } else {
                 rejectLater(onFinished);
             }
+        }
+
+        @Override
+        public void transferLeadership(Runnable onFinished) {
+            scheduler.schedule(TRANSFER_NANOS, () -> {
+                List<Replica> successors = listCandidates(this);
+                if (equals(leader) && !successors.isEmpty()) {
+                    electLeader(successors);
+                }
+                loop.execute(onFinished);
+            });
         }
 
         private void storePosition(int commandCount) {

@@ -72,6 +72,19 @@ class SimulationTest {
     }
 
     @Test
+    void replacesASlowCatalogLeader() {
+        Report report = simulate(
+                "adaptive",
+                Map.of(
+                        "duration_s", "16",
+                        "cluster.cpu_limit.catalog", "0.5",
+                        "faults", """
+                                [{"kind": "slow_cpu", "target": {"role": "catalog", "pick": "leader"},
+                                  "factor": 50, "at_s": 10, "for_s": 6}]"""));
+        assertThat(report.ruleChanges().getLast().ackMs()).isLessThan(100);
+    }
+
+    @Test
     void answersNoMoreRowsThanCpuLimitsAllow() {
         Report report = simulate("adaptive", Map.of("cost.join_us", "20000", "faults", "[]"));
         double joinCapacity = 4 * 0.5 * (3 + 0.2) / 0.02;
