@@ -299,7 +299,7 @@ early for an error in the harness, with no wrong answer until then.
 | The Java callback saw answers past the deadline: 10 in run 4, by up to 11 ms, and 4 in run 5, by up to 0.3 ms | The client reads the clock just before it completes the future. A stall after that is likely, and not proven |
 | Some HTTP responses came over 100 ms late, most of them during the random pauses | The cause of the others was not established |
 | Stores succeed for up to 1.2 s without a catalog majority | That is the token lease, and P7 does not cover stores. The checker was changed to allow it |
-| Of 1,500 concurrent sweeps of 12,000 rows, 750 got `INPUT_UNAVAILABLE` from running replicas, and 230 were answered | Open. No node died |
+| Of 1,500 concurrent sweeps of 12,000 rows, 750 got `INPUT_UNAVAILABLE` from running replicas, and 230 were answered | No node died. Fixed after these runs; see [scan-reads.md](scan-reads.md#busy-replicas) |
 
 Data written by d38593a opened whole: 5,000 scans, 25 versions with up to 30,000 rules, tokens, an added station, the decision log, the cluster file and a backup.
 

@@ -44,3 +44,23 @@ Scattered rows that fill more than 4 MiB, or that many rows of the same seconds 
 1,500 concurrent sweeps of 12,000 rows, just after 600,000 were stored, ended all four nodes with `OutOfMemoryError`. The read thread could
 finish 256 pages ahead of a busy event loop. Now 1 MiB is in progress at a time and the other reads wait without memory; with that alone, all
 nodes survived. Pages that wait for scoring, and acknowledgements that wait for a commit, were unbounded in bytes too, and now count.
+
+## Busy replicas
+
+After 600,000 rows were stored, 1,500 concurrent HTTP sweeps of 12,000 rows each often got `INPUT_UNAVAILABLE` from healthy replicas. There were two causes.
+A replica with a full read queue gave the same answer as a broken one, and each refusal restarted a list from its first page. And a replica sent its pages
+whatever its send buffer held, so the transport dropped them (2,490 frames on one node in two bursts), and their tasks counted as lost.
+
+The default cluster, on a shared host at load averages of 12 to 23. Each figure is one burst.
+
+| Build | Deadline, s | Answered | 429 | 503 | 504 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 30 | 746 | 24 | 375 | 355 |
+| Before | 5 | 0 | 0 | 1,235 | 265 |
+| `BUSY` is its own status; a sweep without a quorum of free replicas is refused at once; started lists have priority | 30 | 380 | 1,120 | 0 | 0 |
+| The same | 5 | 50; 213; 34 | 1,082; 1,103; 994 | 221; 22; 144 | 147; 162; 328 |
+| Also: pages wait for a writable connection, and a refused list keeps its position | 30 | 337 | 1,163 | 0 | 0 |
+| The same | 5 | 261; 301 | 1,239; 1,199 | 0 | 0 |
+
+Refusals take about 1 s. With a deadline of 30 s fewer sweeps of the burst are answered than before, but in a median of 5.6 s instead of 18.3 s, and the
+others can be retried within that time. A limit on each coordinator's outstanding reads was not built: it would queue short sweeps of cached rows behind the burst.

@@ -1,5 +1,6 @@
 package io.shunt.coordinator;
 
+import io.shunt.protocol.wire.ScanRange;
 import static io.shunt.coordinator.TestCluster.assertExactResult;
 import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -94,8 +95,39 @@ class SweepTest {
         }
     }
 
+    @Test
+    void continuesStartedListsOnceTheirReplicasAreNoLongerBusy() {
+        List<EncodedScan> scans = createScans(400);
+        cluster.storeEverywhere(scans);
+        long requestId = cluster.sweep(2_000);
+        for (int count = 0; count < 2; count++) {
+            cluster.runUntilTask(task -> !task.getRange().getCursor().isEmpty()).refusal = ScanPage.Status.BUSY;
+        }
+        List<ScanRange> ranges = new ArrayList<>();
+        cluster.network.observe((_, _, envelope) -> {
+            if (envelope.getExecution().getTask().hasRange()) {
+                ranges.add(envelope.getExecution().getTask().getRange());
+            }
+        });
+        cluster.scheduler.runFor(Duration.ofMillis(300));
+        cluster.workers.values().forEach(worker -> worker.refusal = null);
+
+        assertExactResult(cluster.await(requestId), scans, 1);
+        assertThat(ranges).isNotEmpty().noneMatch(range -> range.getCursor().isEmpty());
+    }
+
+    @Test
+    void readsOtherReplicasWhenTwoAreBusy() {
+        cluster.storeEverywhere(createScans(20));
+        List.of("intake-0", "intake-1").forEach(id -> cluster.workers.get(id).refusal = ScanPage.Status.BUSY);
+
+        for (int repeat = 0; repeat < 5; repeat++) {
+            assertExactResult(cluster.await(cluster.sweep(300)), createScans(20), 1);
+        }
+    }
+
     @ParameterizedTest
-    @CsvSource({"UNAVAILABLE,INPUT_UNAVAILABLE", "OUTSIDE_RETENTION,OUTSIDE_RETENTION"})
+    @CsvSource({"UNAVAILABLE,INPUT_UNAVAILABLE", "BUSY,OVERLOADED", "OUTSIDE_RETENTION,OUTSIDE_RETENTION"})
     void refusesWithoutAReadQuorum(ScanPage.Status status, String expectedCode) {
         cluster.storeEverywhere(createScans(20));
         List.of("intake-0", "intake-1", "intake-2").forEach(id -> cluster.workers.get(id).refusal = status);

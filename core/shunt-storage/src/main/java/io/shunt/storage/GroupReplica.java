@@ -162,6 +162,10 @@ final class GroupReplica implements Merge.Owner {
         readPage(query, null, onPage);
     }
 
+    boolean isBusy(RowQuery query) {
+        return isReady() && reader.isBusy(query);
+    }
+
     void readPage(RowQuery query, SliceSource.@Nullable RowVisitor visitor, Consumer<@Nullable RowPage> onPage) {
         long readIncarnation = incarnation;
         if (!store.isLoaded()

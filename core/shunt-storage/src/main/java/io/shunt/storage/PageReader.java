@@ -33,7 +33,7 @@ final class PageReader {
     private static final int READ_OVERHEAD_BYTES = 4 << 10;
     /** Bounds the heap: a page takes memory from the start of its read until the event loop has handled it. */
     private static final int MAX_RUNNING_BYTES = 1 << 20;
-    /** Bounds the wait for the disk. Further pages are refused. */
+    /** Bounds the wait for the disk. Further pages are refused, and first pages from half of it, so that started lists finish. */
     private static final int MAX_QUEUED_BYTES = 64 << 20;
 
     private record SegmentRange(Segment segment, int startOffset, int endOffset) {}
@@ -112,7 +112,7 @@ final class PageReader {
                         _ -> onPage.accept(cachedPage),
                         _ -> onPage.accept(null));
             }
-        } else if (queuedBytes < MAX_QUEUED_BYTES) {
+        } else if (!isBusy(query)) {
             diskPageCounter.increment();
             long position = cursor.hasLogPosition() || query.getTailBytes() == 0
                     ? cursor.getLogPosition()
@@ -124,6 +124,11 @@ final class PageReader {
         } else {
             onPage.accept(null);
         }
+    }
+
+    /** Returns whether a page of {@code query} that needs the disk would be refused now. */
+    boolean isBusy(RowQuery query) {
+        return queuedBytes >= (query.hasCursor() ? MAX_QUEUED_BYTES : MAX_QUEUED_BYTES / 2);
     }
 
     /** Returns null if the page needs a second that is not cached. */

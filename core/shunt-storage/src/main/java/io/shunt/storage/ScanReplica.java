@@ -185,7 +185,8 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             if (Rows.toEpochSecond(fromNanos) < store.state.getWatermarkSecond()) {
                 onPage.accept(createEmptyPage(ScanPage.Status.OUTSIDE_RETENTION));
             } else if (page == null || !replica.isReady()) {
-                onPage.accept(createEmptyPage(ScanPage.Status.UNAVAILABLE));
+                onPage.accept(createEmptyPage(
+                        replica.isBusy(query.build()) ? ScanPage.Status.BUSY : ScanPage.Status.UNAVAILABLE));
             } else {
                 ScanPage.Builder result = ScanPage.newBuilder()
                         .setStatus(page.hasNextCursor() ? ScanPage.Status.PARTIAL : ScanPage.Status.COMPLETE)

@@ -186,8 +186,30 @@ class ReadTest {
         // Each submitted read holds its page until the event loop takes it.
         assertThat(cluster.get(0).submittedReadCount).isLessThan(10);
         cluster.waitUntil(() -> statuses.size() == 1_500);
-        assertThat(statuses).containsOnly(COMPLETE, UNAVAILABLE);
+        assertThat(statuses).containsOnly(COMPLETE, ScanPage.Status.BUSY);
         assertThat(cluster.readKeys(0)).hasSize(3_000);
+    }
+
+    @Test
+    void continuesAStartedListWhileItRefusesNewOnes() {
+        cluster.store(cluster.createScans(10_000));
+        cluster.runFor(CACHE_EXPIRY);
+        ScanRange range = cluster.createRetainedRange();
+        List<ScanPage> pages = new ArrayList<>();
+        cluster.get(0).replica.read(range, pages::add);
+        cluster.waitUntil(() -> pages.size() == 1);
+        for (int count = 0; count < 1_500 && pages.size() == 1; count++) {
+            cluster.get(0).replica.read(range, page -> {
+                if (page.getStatus() == ScanPage.Status.BUSY) {
+                    pages.add(page);
+                }
+            });
+        }
+
+        cluster.get(0).replica.read(range.toBuilder().setCursor(pages.getFirst().getNextCursor()).build(), pages::add);
+
+        cluster.waitUntil(() -> pages.size() == 3);
+        assertThat(pages.getLast().getRowsList()).isNotEmpty();
     }
 
     @Test

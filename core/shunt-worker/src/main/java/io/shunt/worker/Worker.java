@@ -40,6 +40,10 @@ public final class Worker implements Component {
     /** Above this, the rows of a page are returned without scores, which leaves room for screens. */
     private static final long MAX_HELD_BYTES_FOR_PAGES = MAX_HELD_BYTES / 3;
 
+    /** A larger page waits while its coordinator's connection is not writable. */
+    private static final int MAX_UNPACED_PAGE_BYTES = 4 << 10;
+
+    private static final long BACKPRESSURE_POLL_NANOS = MILLISECONDS.toNanos(1);
     private static final long DRAIN_POLL_NANOS = MILLISECONDS.toNanos(10);
 
     private final EventLoop loop;
@@ -181,6 +185,10 @@ public final class Worker implements Component {
             return;
         }
 
+        if (!task.key.coordinator().isWritable() && page.getSerializedSize() > MAX_UNPACED_PAGE_BYTES) {
+            delayPage(task, page, retainedBytes);
+            return;
+        }
         task.output.setPage(page);
 
         if (task.request.getScorerIndexesCount() > 0
@@ -190,6 +198,19 @@ public final class Worker implements Component {
             page.getRowsList().forEach(row -> task.payloads.add(row.getPayload()));
         }
         scoreRows(task);
+    }
+
+    /** A full send buffer would drop the page, and the confirmations of writes with it. */
+    private void delayPage(ActiveTask task, ScanPage page, int retainedBytes) {
+        if (heldBytes >= MAX_HELD_BYTES_FOR_PAGES) {
+            reject(task, Rejection.BUSY);
+            return;
+        }
+        heldBytes += retainedBytes;
+        loop.schedule(BACKPRESSURE_POLL_NANOS, () -> {
+            heldBytes -= retainedBytes;
+            onPage(task, page, retainedBytes);
+        });
     }
 
     private void scoreRows(ActiveTask task) {

@@ -1,5 +1,6 @@
 package io.shunt.worker;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -42,6 +43,7 @@ class WorkerTest {
     private final TimerProcessor core = new TimerProcessor(scheduler, node.getLoop());
     private final List<TaskOutput> outputs = new ArrayList<>();
     private double coreLimit = 1;
+    private Worker worker;
 
     @BeforeEach
     void startNodes() {
@@ -58,14 +60,15 @@ class WorkerTest {
             }
             return standIn.score(scan);
         };
-        node.start(new Worker(
+        worker = new Worker(
                 node.getContext(),
                 new WorkerSettings(digest -> digest == 0 ? List.of(scorer) : null, 0, 1),
                 processor,
                 new FilteredScanSource(
                         (_, onPage) -> onPage.accept(createPage()),
                         new SimulatedBackgroundExecutor(node.getLoop(), () -> 0)),
-                null));
+                null);
+        node.start(worker);
         coordinator.start(new Component() {
             @Override
             public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
@@ -119,6 +122,44 @@ class WorkerTest {
                 .extracting(TaskOutput::getTaskId, TaskOutput::getRejection)
                 .containsExactly(tuple(3L, TaskOutput.Rejection.BUSY));
         assertThat(core.getCpuTimeNanos()).isEqualTo(6 * ROW_CPU_NANOS);
+    }
+
+    @Test
+    void holdsPagesWhileTheConnectionIsNotWritableAndRefusesTheExcess() {
+        var isWritable = new AtomicBoolean();
+        Peer peer = new Peer() {
+            @Override
+            public String getId() {
+                return "coordinator-0";
+            }
+
+            @Override
+            public ByteString getTokenHash() {
+                return null;
+            }
+
+            @Override
+            public void send(Envelope envelope) {
+                outputs.add(envelope.getExecution().getOutput());
+            }
+
+            @Override
+            public boolean isWritable() {
+                return isWritable.get();
+            }
+        };
+        for (int id = 1; id <= 40; id++) {
+            var task = ExecutionMessage.newBuilder().setTask(createReadTask(id).clearScorerIndexes());
+            node.getLoop()
+                    .execute(() -> worker.onMessage(
+                            peer, Envelope.newBuilder().setExecution(task).build(), 0));
+        }
+        run(100);
+        assertThat(outputs).hasSize(8).allMatch(output -> output.getRejection() == TaskOutput.Rejection.BUSY && !output.hasPage());
+
+        isWritable.set(true);
+        run(100);
+        assertThat(outputs).hasSize(40).filteredOn(TaskOutput::hasPage).hasSize(32);
     }
 
     @Test

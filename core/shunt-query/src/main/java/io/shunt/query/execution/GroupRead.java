@@ -1,5 +1,6 @@
 package io.shunt.query.execution;
 
+import io.shunt.api.ShuntException;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -87,6 +88,8 @@ final class GroupRead {
         for (Replica replica : replicas) {
             if (missingCount > 0 && replica.state == State.IDLE && nowNanos >= replica.retryAtNanos) {
                 missingCount--;
+                replica.isBusy = false;
+                replica.cursor = ByteString.EMPTY;
                 replica.state = State.READING;
                 replica.task = scan.sendRead(replica, range, replica.equals(scoringReplica), replacedAttempt, nowNanos);
             }
@@ -129,9 +132,20 @@ final class GroupRead {
         return replicas.stream().filter(replica -> !replica.hasFailed).count() < group.getReadQuorum();
     }
 
+    /** Sweeps that wait for busy replicas would restart their lists over and over, until none of them finishes. */
+    private void refuseIfBusy() {
+        if (!complete
+                && !hasTooManyFailures()
+                && replicas.stream().filter(replica -> !replica.hasFailed && (!replica.isBusy || replica.isBetweenPages)).count() < group.getReadQuorum()) {
+            throw new ShuntException(
+                    ErrorCode.OVERLOADED,
+                    "cause=read: the replicas of stations=%s are busy with other sweeps".formatted(range.getStationsList()));
+        }
+    }
+
     Failure describeFailure() {
         boolean lacksQuorum =
-                hasTooManyFailures() || count(State.COMPLETE) + count(State.READING) < group.getReadQuorum();
+                hasTooManyFailures() || replicas.stream().filter(replica -> replica.isBusy || replica.state == State.COMPLETE || replica.state == State.READING).count() < group.getReadQuorum();
         String states = replicas.stream()
                 .map(replica -> replica.node + "="
                         + (replica.hasFailed ? "failed" : replica.state.name().toLowerCase(Locale.ROOT)))
@@ -152,12 +166,16 @@ final class GroupRead {
         final NodeModel node;
         private State state = State.IDLE;
         private @Nullable ReadTask task;
-        /** Set between pages. */
-        private @Nullable ByteString nextCursor;
+        /** Where the list continues, which is empty for its first page. */
+        private ByteString cursor = ByteString.EMPTY;
+
+        private boolean isBetweenPages;
 
         private long retryAtNanos;
         /** A read was refused or lost, and no page has arrived since. */
         private boolean hasFailed;
+        /** The last read was refused for load, which is no failure. */
+        private boolean isBusy;
 
         private Replica(NodeModel node) {
             this.node = node;
@@ -168,12 +186,13 @@ final class GroupRead {
         }
 
         private void continueRead(long nowNanos) {
-            if (nextCursor != null && scan.mayReadPage()) {
+            if (isBetweenPages && (!isBusy || nowNanos >= retryAtNanos) && scan.mayReadPage()) {
                 task = scan.sendRead(
-                        this, range.toBuilder().setCursor(nextCursor).build(), false, replacedAttempt, nowNanos);
-                nextCursor = null;
+                        this, range.toBuilder().setCursor(cursor).build(), false, replacedAttempt, nowNanos);
+                isBetweenPages = false;
+                isBusy = false;
             } else if (state == State.LATE && requireNonNull(task).getState() != TaskStatus.State.RUNNING) {
-                hasFailed = true;
+                hasFailed = !isBusy;
                 state = State.IDLE;
             }
         }
@@ -185,7 +204,8 @@ final class GroupRead {
             hasFailed = false;
             addPage(attempt, page, results, nowNanos);
             state = page.getStatus() == ScanPage.Status.COMPLETE ? State.COMPLETE : State.READING;
-            nextCursor = state == State.COMPLETE ? null : page.getNextCursor();
+            isBetweenPages = state == State.READING;
+            cursor = page.getNextCursor();
             complete = count(State.COMPLETE) >= group.getReadQuorum();
             if (complete || scoringReplica == null || equals(scoringReplica)) {
                 startHeldRows(nowNanos);
@@ -194,6 +214,16 @@ final class GroupRead {
         }
 
         void onRefusal(ScanPage.Status status, long nowNanos) {
+            if (status == ScanPage.Status.BUSY) {
+                isBusy = true;
+                hasFailed = false;
+                // A started list keeps its position, and waits for the replica.
+                isBetweenPages = state == State.READING && !cursor.isEmpty();
+                if (!isBetweenPages) {
+                    refuseIfBusy();
+                }
+                return;
+            }
             if (status != ScanPage.Status.OUTSIDE_RETENTION) {
                 node.recordReadRefusal(nowNanos);
                 return;
@@ -208,8 +238,11 @@ final class GroupRead {
             if (complete) {
                 return;
             }
-            state = state == State.EXPIRED ? state : State.LATE;
             retryAtNanos = nowNanos + scan.getRetryDelayNanos(nowNanos);
+            if (isBetweenPages) {
+                return;
+            }
+            state = state == State.EXPIRED ? state : State.LATE;
             replacedAttempt = attempt;
             if (equals(scoringReplica)) {
                 startHeldRows(nowNanos);

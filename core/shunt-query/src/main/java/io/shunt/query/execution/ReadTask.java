@@ -45,7 +45,7 @@ final class ReadTask extends WorkerTask {
     State commitOutput(TaskOutput output, long nowNanos) {
         ScanPage page = output.getPage();
         if (page.getStatus() != ScanPage.Status.PARTIAL && page.getStatus() != ScanPage.Status.COMPLETE) {
-            attempt.pipeline.runStep(nowNanos, () -> replica.onRefusal(page.getStatus(), nowNanos));
+            attempt.pipeline.runStep(nowNanos, () -> replica.onRefusal(getRefusal(page.getStatus()), nowNanos));
             return State.REJECTED;
         }
         var results = new RowResults(output, getFragment().getScorerCount());

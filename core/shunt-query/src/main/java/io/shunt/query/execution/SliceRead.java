@@ -124,6 +124,10 @@ final class SliceRead {
     }
 
     void onRefusal(NodeModel node, ScanPage.Status status, long nowNanos) {
+        if (status == ScanPage.Status.BUSY) {
+            // The replica is healthy, and the slice is tried again after a delay.
+            return;
+        }
         if (status != ScanPage.Status.OUTSIDE_RETENTION) {
             node.recordReadRefusal(nowNanos);
         } else if (!ended

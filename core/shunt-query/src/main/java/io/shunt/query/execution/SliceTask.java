@@ -42,7 +42,7 @@ final class SliceTask extends WorkerTask {
     State commitOutput(TaskOutput output, long nowNanos) {
         SliceReply reply = output.getSlice();
         if (reply.getStatus() != ScanPage.Status.PARTIAL && reply.getStatus() != ScanPage.Status.COMPLETE) {
-            pipeline.runStep(nowNanos, () -> read.onRefusal(getNode(), reply.getStatus(), nowNanos));
+            pipeline.runStep(nowNanos, () -> read.onRefusal(getNode(), getRefusal(reply.getStatus()), nowNanos));
             return State.REJECTED;
         }
         history.rowCount = (int) reply.getDigest().getRowCount();

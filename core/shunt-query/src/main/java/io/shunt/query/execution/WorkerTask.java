@@ -1,5 +1,6 @@
 package io.shunt.query.execution;
 
+import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.Task;
@@ -25,6 +26,11 @@ abstract sealed class WorkerTask extends RemoteTask permits BatchTask, RowCounte
             rejection = output.getRejection();
         }
         return commitOutput(output, nowNanos);
+    }
+
+    /** Returns why a read was refused, given the status of its reply, which is unset if the worker rejected the task. */
+    final ScanPage.Status getRefusal(ScanPage.Status replyStatus) {
+        return rejection == TaskOutput.Rejection.BUSY ? ScanPage.Status.BUSY : replyStatus;
     }
 
     final void sendTask(Task.Builder task, long dueNanos, long deadlineNanos, double predictedRunNanos) {
