@@ -49,3 +49,18 @@ some hundred thousand rows, or if each change is over about 0.5% of the catalog 
 times out. Passes on several threads are untried. While a long sweep runs, its client's screens wait up to 100 ms after each change.
 
 `models/rebase.pml` checks the rebase, attaching roots and the client's order, and five naive variants fail in it.
+
+## A reused idempotency key
+
+An HTTP sweep with the `Idempotency-Key` of a running one attached to its parts, whose reads had begun earlier. A later call that reused the key by mistake
+could therefore miss a confirmed scan (P8). Without synchronized clocks a coordinator cannot tell such a call from a hedge.
+
+| Option | Outcome |
+| --- | --- |
+| Ignore the header | Not chosen: an HTTP hedge would score and join every row twice |
+| A second header that marks the repeat | Not built. The repeat of the second call can still meet the parts of the first |
+| The repeat states its call's age | Not built. It is safe only without a margin, and then a true repeat attaches only if it travels faster than the first copy |
+| List the scans again, and keep the known rows (chosen) | Each request satisfies P8 by itself. `PartTest` shows that no row is joined twice |
+
+The Java client draws a call id whenever the application chooses the query id, so its own attempts still attach without reading again. The costs: an HTTP
+hedge repeats the reads, the first copy waits for them too, and the hedge of a recall runs in full.

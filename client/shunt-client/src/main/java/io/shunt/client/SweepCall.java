@@ -17,6 +17,7 @@ final class SweepCall extends QueryCall<QueryResult> {
 
     private final LongConsumer progressListener;
     private long queryId;
+    private long callId;
     private List<String> partCoordinators = List.of();
 
     SweepCall(CallContext context, Request request, Deadline deadline, LongConsumer progressListener) {
@@ -31,7 +32,10 @@ final class SweepCall extends QueryCall<QueryResult> {
             queryId = context.getLoop().random().nextLong(1, Long.MAX_VALUE);
         }
         Request.Builder request = super.getRequest().toBuilder();
-        request.getSweepBuilder().setQueryId(queryId).addAllPartCoordinators(partCoordinators);
+        if (callId == 0 && request.getSweep().getQueryId() != 0) {
+            callId = context.getLoop().random().nextLong(1, Long.MAX_VALUE);
+        }
+        request.getSweepBuilder().setQueryId(queryId).setCallId(callId).addAllPartCoordinators(partCoordinators);
         return request.build();
     }
 

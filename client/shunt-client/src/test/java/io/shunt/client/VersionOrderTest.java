@@ -1,5 +1,7 @@
 package io.shunt.client;
 
+import java.time.Instant;
+import io.shunt.api.SweepRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.ErrorCode;
@@ -58,6 +60,27 @@ class VersionOrderTest {
                 .isNotZero()
                 .isEqualTo(attempts.getFirst().getQueryId());
         assertThat(attempts.getLast().getPartCoordinatorsList()).containsExactly("coordinator-0");
+    }
+
+    @Test
+    void tellsCallsWithOneChosenQueryIdApartButNotTheAttemptsOfOne() {
+        cluster.setHandler(exchange -> {
+            if (cluster.exchanges.size() == 1) {
+                exchange.fail(ErrorCode.INPUT_UNAVAILABLE);
+            } else {
+                exchange.answer();
+            }
+        });
+        var request = new SweepRequest(Instant.EPOCH, Instant.EPOCH, null, null, true, Duration.ofMillis(300), false);
+        for (int count = 0; count < 2; count++) {
+            cluster.waitFor(cluster.client.sweep(request, cluster.scheduler.nanoTime(), /* queryId= */ 7));
+        }
+
+        List<Long> callIds = cluster.exchanges.stream()
+                .map(exchange -> exchange.request.getSweep().getCallId())
+                .toList();
+        assertThat(callIds).hasSize(3);
+        assertThat(callIds.get(0)).isEqualTo(callIds.get(1)).isNotEqualTo(callIds.get(2));
     }
 
     @Test

@@ -84,6 +84,19 @@ class PartTest {
         assertPartRanOnce();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 5, 20})
+    void laterCallWithTheSameQueryIdGetsNewerScansAndJoinsNoRowTwice(int delayMillis) {
+        cluster.scheduler.runFor(Duration.ofMillis(delayMillis));
+        Request.Builder request = createRequest();
+        request.getPartBuilder().setCallId(1);
+        secondRoot.requestPart(request);
+
+        assertExactResult(secondRoot.awaitResponse(), laterScans, 1);
+        assertExactResult(firstRoot.awaitResponse(), laterScans, 1);
+        assertThat(countJoinedRows()).isEqualTo(laterScans.size());
+    }
+
     @Test
     void logsNoVerdictBecauseItsSweepMayStillFail() {
         assertExactResult(firstRoot.awaitResponse(), scans, 1);
@@ -141,13 +154,13 @@ class PartTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void finishedPartServesOnlyACallThatResumesIt(boolean resumes) {
+    void finishedPartServesOnlyTheCallThatStartedIt(boolean isSameCall) {
         firstRoot.awaitResponse();
         Request.Builder request = createRequest();
-        request.getPartBuilder().setResumes(resumes);
+        request.getPartBuilder().setCallId(isSameCall ? 0 : 1);
         secondRoot.requestPart(request);
 
-        assertExactResult(secondRoot.awaitResponse(), resumes ? scans : laterScans, 1);
+        assertExactResult(secondRoot.awaitResponse(), isSameCall ? scans : laterScans, 1);
     }
 
     @Test
@@ -185,11 +198,14 @@ class PartTest {
                 .filteredOn(
                         task -> task.hasRange() && task.getRange().getCursor().isEmpty())
                 .hasSize(2);
-        assertThat(tasks.stream()
-                        .filter(task -> task.getRuleVersion() != 0)
-                        .mapToInt(Task::getPayloadsCount)
-                        .sum())
-                .isEqualTo(scans.size());
+        assertThat(countJoinedRows()).isEqualTo(scans.size());
+    }
+
+    private int countJoinedRows() {
+        return tasks.stream()
+                .filter(task -> task.getRuleVersion() != 0)
+                .mapToInt(Task::getPayloadsCount)
+                .sum();
     }
 
     private static Request.Builder createRequest() {

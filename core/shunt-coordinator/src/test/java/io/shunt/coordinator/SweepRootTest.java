@@ -38,6 +38,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A real coordinator is the root of sweeps whose three parts run on scripted coordinators. */
 class SweepRootTest {
+    private static final long CALL_ID = 7;
+
     private TestCluster cluster = createCluster("adaptive");
     private final List<Part> parts = new ArrayList<>();
     private final Set<Long> cancelledIds = new HashSet<>();
@@ -103,7 +105,7 @@ class SweepRootTest {
         cluster.await(cluster.screen(createScans(1), 300));
         cluster.scheduler.runFor(Duration.ofSeconds(1));
 
-        requestId = cluster.sweep(2_000);
+        requestId = cluster.submit(Request.newBuilder().setSweep(TestCluster.createSweep().setCallId(CALL_ID)), 2_000);
     }
 
     private static TestCluster createCluster(String policy) {
@@ -216,7 +218,7 @@ class SweepRootTest {
         assertThat(cluster.findResponse(requestId)).isEmpty();
         assertThat(parts.subList(3, parts.size()))
                 .hasSize(3)
-                .allMatch(part -> part.request().getPart().getResumes());
+                .allMatch(part -> part.request().getPart().getCallId() == CALL_ID && part.request().getSweep().getCallId() == 0);
         parts.subList(3, 6).forEach(Part::sendResult);
         assertThat(awaitWholeResult().getRuleVersion()).isEqualTo(ruleVersion);
     }

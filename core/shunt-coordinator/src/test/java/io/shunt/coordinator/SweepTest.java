@@ -1,5 +1,6 @@
 package io.shunt.coordinator;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import io.shunt.protocol.wire.ScanRange;
 import static io.shunt.coordinator.TestCluster.assertExactResult;
 import static io.shunt.coordinator.TestCluster.createScans;
@@ -114,6 +115,22 @@ class SweepTest {
 
         assertExactResult(cluster.await(requestId), scans, 1);
         assertThat(ranges).isNotEmpty().noneMatch(range -> range.getCursor().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 5, 30, 100})
+    void callThatReusesAQueryIdCountsNoListThatBeganBeforeIt(int delayMillis) {
+        List<EncodedScan> scans = createScans(1_000);
+        cluster.storeEverywhere(scans.subList(1, scans.size()));
+        SweepQuery.Builder sweep = TestCluster.createSweep().setQueryId(7);
+        cluster.submit(Request.newBuilder().setSweep(sweep.setCallId(1)), 5_000);
+        cluster.scheduler.runFor(Duration.ofMillis(delayMillis));
+        // Only a list from its first page has this scan.
+        cluster.workers.values().forEach(worker -> worker.storedScans.addFirst(scans.getFirst()));
+
+        long requestId = cluster.submit(Request.newBuilder().setSweep(sweep.setCallId(2)), 5_000);
+
+        assertExactResult(cluster.await(requestId), scans, 1);
     }
 
     @Test

@@ -68,6 +68,14 @@ final class GroupRead {
         startReads(0, nowNanos);
     }
 
+    /** Abandons the replicas' lists, and starts new ones. The rows that were read stay. */
+    void restart(long nowNanos) {
+        startHeldRows(nowNanos);
+        complete = false;
+        replicas.replaceAll(replica -> new Replica(replica.node));
+        start(/* scoresAtReplica= */ false, nowNanos);
+    }
+
     /**
      * Asks for further pages, and starts reads until enough can complete. If too many replicas fail, it throws shortly
      * before the deadline, or the caller's own timer would hide the cause.
@@ -134,8 +142,7 @@ final class GroupRead {
 
     /** Sweeps that wait for busy replicas would restart their lists over and over, until none of them finishes. */
     private void refuseIfBusy() {
-        if (!complete
-                && !hasTooManyFailures()
+        if (!hasTooManyFailures()
                 && replicas.stream().filter(replica -> !replica.hasFailed && (!replica.isBusy || replica.isBetweenPages)).count() < group.getReadQuorum()) {
             throw new ShuntException(
                     ErrorCode.OVERLOADED,
@@ -181,8 +188,9 @@ final class GroupRead {
             this.node = node;
         }
 
-        boolean isGroupRead() {
-            return complete;
+        /** Returns whether the group no longer needs this list. */
+        boolean isObsolete() {
+            return complete || !replicas.contains(this);
         }
 
         private void continueRead(long nowNanos) {
@@ -198,7 +206,7 @@ final class GroupRead {
         }
 
         void onPage(Attempt attempt, ScanPage page, RowResults results, long nowNanos) {
-            if (complete) {
+            if (isObsolete()) {
                 return;
             }
             hasFailed = false;
@@ -214,6 +222,9 @@ final class GroupRead {
         }
 
         void onRefusal(ScanPage.Status status, long nowNanos) {
+            if (isObsolete()) {
+                return;
+            }
             if (status == ScanPage.Status.BUSY) {
                 isBusy = true;
                 hasFailed = false;
@@ -229,13 +240,13 @@ final class GroupRead {
                 return;
             }
             state = State.EXPIRED;
-            if (!complete && replicas.size() - count(State.EXPIRED) < group.getReadQuorum()) {
+            if (replicas.size() - count(State.EXPIRED) < group.getReadQuorum()) {
                 throw scan.createRetentionError();
             }
         }
 
         void onReplaced(Attempt attempt, long nowNanos) {
-            if (complete) {
+            if (isObsolete()) {
                 return;
             }
             retryAtNanos = nowNanos + scan.getRetryDelayNanos(nowNanos);

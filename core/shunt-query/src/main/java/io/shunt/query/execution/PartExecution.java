@@ -1,5 +1,7 @@
 package io.shunt.query.execution;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.shunt.api.ErrorCode;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Topology;
@@ -15,8 +17,9 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Computes one part of a sweep for every root of the same call. A second root, after a failover or a hedge, attaches
- * to it instead of running it again, and rebases it if its pin is newer.
+ * Computes one part of a sweep for every root with the same query id. A second root, after a failover or a hedge, attaches
+ * to it instead of running it again, and rebases it if its pin is newer. A call that may have begun after the reads did
+ * restarts them, and the rows that are already known keep their scores and verdicts.
  */
 final class PartExecution implements RowPipeline.Listener {
     private final PartRegistry registry;
@@ -25,6 +28,8 @@ final class PartExecution implements RowPipeline.Listener {
     private final RowPipeline pipeline;
     private final PartInput scan;
     private final List<PartSubscription> subscriptions = new ArrayList<>(1);
+    /** The calls that began before the current reads. */
+    private final Set<Long> coveredCallIds = new HashSet<>();
 
     PartExecution(
             PartRegistry registry,
@@ -36,6 +41,7 @@ final class PartExecution implements RowPipeline.Listener {
         this.registry = registry;
         this.firstRequest = request;
         this.topology = topology;
+        coveredCallIds.add(request.message().getPart().getCallId());
         this.pipeline = pipelines.createPipeline(createPlan(request), request, history, this);
         this.scan = request.message().getSweep().hasRecall()
                 ? new RecallScan(
@@ -60,14 +66,13 @@ final class PartExecution implements RowPipeline.Listener {
     }
 
     /**
-     * Returns whether {@code request} repeats the call that started this part, whose reads then began after that call.
-     * An id that is reused after its call has ended must not get the old rows, so a finished part needs {@code resumes}.
-     * A recall has discarded rows that a newer version may match, so it must read them again.
+     * Returns whether this part can give {@code request} every scan that was confirmed before its call. A recall has
+     * discarded rows that a newer version may match, and cannot restart its reads.
      */
     boolean canServe(ClientRequest request) {
         PartQuery first = firstRequest.message().getPart();
         PartQuery part = request.message().getPart();
-        return (!pipeline.isFinished() || part.getResumes())
+        return (coveredCallIds.contains(part.getCallId()) || (!pipeline.isFinished() && scan instanceof ScanExecution))
                 && request.message().getSweep().equals(firstRequest.message().getSweep())
                 && (!getQuery().hasRecall() || part.getRuleVersion() <= first.getRuleVersion())
                 && part.getTokenHash().equals(first.getTokenHash())
@@ -78,7 +83,10 @@ final class PartExecution implements RowPipeline.Listener {
 
     void attach(PartSubscription subscription, long nowNanos) {
         subscriptions.add(subscription);
-        if (subscription.request.message().getPart().getRuleVersion()
+        if (coveredCallIds.add(subscription.request.message().getPart().getCallId())) {
+            pipeline.runStep(nowNanos, () -> ((ScanExecution) scan).restartReads(nowNanos));
+        }
+        if (!pipeline.isClosed() && subscription.request.message().getPart().getRuleVersion()
                 > pipeline.getPlan().getSnapshot().ruleVersion()) {
             subscriptions.forEach(PartSubscription::stopResponding);
             pipeline.rebase(createPlan(subscription.request), nowNanos);

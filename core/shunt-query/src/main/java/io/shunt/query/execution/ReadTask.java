@@ -76,7 +76,7 @@ final class ReadTask extends WorkerTask {
 
     @Override
     boolean isObsolete() {
-        return attempt.pipeline.isClosed() || replica.isGroupRead();
+        return attempt.pipeline.isClosed() || replica.isObsolete();
     }
 
     @Override

@@ -122,6 +122,11 @@ final class RowPipeline implements AdmissionController.Candidate {
         scheduler.getAdmission().confirmSize(this, nowNanos);
     }
 
+    /** Notes that further rows may be added. The pipeline must not have finished. */
+    void reopenInput() {
+        inputKnownNanos = RequestTimeline.NOT_REACHED;
+    }
+
     /** Applies one event. An exception fails this query and no other. */
     void runStep(long nowNanos, Runnable step) {
         if (closed) {

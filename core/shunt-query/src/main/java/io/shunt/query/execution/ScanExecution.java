@@ -26,6 +26,7 @@ final class ScanExecution implements PartInput {
     private final TaskTracker tasks;
     private final RowPipeline pipeline;
     private final Topology topology;
+    private final List<GroupRead> reads = new ArrayList<>();
     private final List<GroupRead> openReads = new ArrayList<>();
     /** The reads of pages after a replica's first. */
     private final List<ReadTask> pageReads = new ArrayList<>(0);
@@ -45,9 +46,18 @@ final class ScanExecution implements PartInput {
             ReplicaGroup group = topology.requireGroup(range.getStations(0));
             List<NodeModel> nodes = rankReplicas(group, random, nowNanos);
             var read = new GroupRead(this, pipeline, group, range, nodes);
+            reads.add(read);
             openReads.add(read);
             read.start(prefersReplica && !nodes.isEmpty() && scoresWell(nodes.getFirst(), nowNanos), nowNanos);
         }
+    }
+
+    /** Lists every group again, so that the input has every scan that is confirmed by now. */
+    void restartReads(long nowNanos) {
+        pipeline.reopenInput();
+        openReads.clear();
+        openReads.addAll(reads);
+        reads.forEach(read -> read.restart(nowNanos));
     }
 
     /** Returns the replicas in random order, except that the unhealthy ones are last. */

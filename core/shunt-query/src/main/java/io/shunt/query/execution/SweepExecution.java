@@ -113,7 +113,7 @@ public final class SweepExecution extends QueryExecution {
                     router,
                     history,
                     part,
-                    createPartRequest(part, plan.getSnapshot(), previousCoordinator != null)));
+                    createPartRequest(part, plan.getSnapshot())));
             sources.getLast().start(previousCoordinator, nowNanos);
         }
         previousSources.forEach(source -> source.release(nowNanos));
@@ -123,12 +123,13 @@ public final class SweepExecution extends QueryExecution {
         onPartResult();
     }
 
-    private Request createPartRequest(PlanNode.Exchange.Part part, Snapshot snapshot, boolean resumes) {
+    private Request createPartRequest(PlanNode.Exchange.Part part, Snapshot snapshot) {
         return Request.newBuilder()
                 .setProgressIntervalMicros(query.hasRecall() ? request.message().getProgressIntervalMicros() : 0)
                 .setSweep(query.toBuilder()
                         .setQueryId(getQueryId())
-                        .clearPartCoordinators()
+                        .clearCallId()
+.clearPartCoordinators()
                         .setAllStations(false)
                         .clearStations()
                         .addAllStations(part.stations()))
@@ -139,7 +140,7 @@ public final class SweepExecution extends QueryExecution {
                         .addAllScorerNames(snapshot.scorerNames())
                         .setTopologyEpoch(router.getLayout().getTopology().getEpoch())
                         .setTokenHash(requireNonNull(request.key().client().getTokenHash()))
-                        .setResumes(resumes))
+                        .setCallId(query.getCallId()))
                 .build();
     }
 
