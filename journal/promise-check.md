@@ -292,7 +292,7 @@ early for an error in the harness, with no wrong answer until then.
 | Finding | Outcome |
 | --- | --- |
 | With every catalog disk old by two topology epochs, the catalog served after 5 s. A separate reproduction found this | Fixed before run 4; see [catalog-witnesses.md](catalog-witnesses.md) |
-| In run 2, a screen that raced a revocation got 401, and its scan was stored | Fixed before run 4. From the code, the Java client's retry can still end in `UNAUTHENTICATED` |
+| In run 2, a screen that raced a revocation got 401, and its scan was stored | Fixed before run 4. The Java client's retry could still end in `UNAUTHENTICATED`, which was fixed after these runs |
 | In runs 4 and 5, three repeats under one `Idempotency-Key` lacked scans confirmed 8 to 26 ms before them | Each was confirmed after the start of the first copy, which was still running. Fixed after these runs; see [version-rebase.md](version-rebase.md#a-reused-idempotency-key) |
 | A failed write of a new term leaves Ratis's `raft-meta` truncated. The replica then cannot open its log, and its status says to empty the directory | Fixed after these runs: a hard link retains the last term and vote that the replica acted on. A reset to term 0 was rejected, because every disk can fill at once |
 | Once in 14 injections of failing writes, the replica's process exited | Open. Its log could not be written either, so the cause is unknown |

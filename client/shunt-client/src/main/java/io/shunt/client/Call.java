@@ -41,6 +41,11 @@ abstract class Call<T> {
         return false;
     }
 
+    /** Returns whether {@code failure} would hide that a request of this call may have taken effect. */
+    boolean hidesWrite(Failure failure) {
+        return hasSentWrite();
+    }
+
     /** Returns a failure that says more than a timeout does, if there is one. */
     @Nullable
     Failure findTimeoutCause() {
@@ -125,7 +130,7 @@ abstract class Call<T> {
 
     /** Fails a call whose request may still take effect. */
     final void failWithUnknownOutcome(Failure failure) {
-        fail(hasSentWrite() ? Failures.create(ErrorCode.OUTCOME_UNKNOWN, failure.getMessage()) : failure);
+        fail(hidesWrite(failure) ? Failures.create(ErrorCode.OUTCOME_UNKNOWN, failure.getMessage()) : failure);
     }
 
     final void expire() {

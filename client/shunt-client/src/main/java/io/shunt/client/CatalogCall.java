@@ -43,15 +43,12 @@ final class CatalogCall extends RoutedCall<CatalogResponse> {
         return !isWrite() || catalogRequest.hasChangeRules();
     }
 
-    /**
-     * Another change can make this one valid before an earlier, delayed attempt reaches the catalog, and an earlier
-     * attempt can precede the revocation of the token.
-     */
+    /** Another change can make this one valid before an earlier, delayed attempt reaches the catalog. */
     @Override
     boolean isRefusalFinal(ErrorCode code) {
         return switch (code) {
-            case INVALID_ARGUMENT, CONFIRMATION_REQUIRED, LIMIT_EXCEEDED, UNAUTHENTICATED -> false;
-            default -> true;
+            case INVALID_ARGUMENT, CONFIRMATION_REQUIRED, LIMIT_EXCEEDED -> false;
+            default -> super.isRefusalFinal(code);
         };
     }
 

@@ -34,6 +34,9 @@ abstract class RoutedCall<T> extends Call<T> {
     private final @Nullable String station;
     private final List<Attempt> attempts = new ArrayList<>(2);
     private int attemptCount;
+    /** Unlike {@link #attemptCount}, it includes the repeats for a newer version. */
+    private int sentAttemptCount;
+
     private int refusalCount;
     private @Nullable Failure lastRefusal;
     private long quietSinceNanos;
@@ -144,11 +147,7 @@ abstract class RoutedCall<T> extends Call<T> {
         }
         AttemptReason reason = findRetryReason(failure);
         if (reason == null) {
-            if (attemptCount > 1 && !isRefusalFinal(ErrorCode.valueOf(failure.getCode()))) {
-                failWithUnknownOutcome(failure);
-            } else {
-                fail(failure);
-            }
+            failWithRefusal(failure);
             return;
         }
 
@@ -171,9 +170,23 @@ abstract class RoutedCall<T> extends Call<T> {
         }
     }
 
-    /** Returns whether a request that was refused with {@code code} would be refused at any later time too. */
+    /** Fails with the refusal of one attempt, unless another may have taken effect in spite of it. */
+    final void failWithRefusal(Failure failure) {
+        if (sentAttemptCount > 1 && !isRefusalFinal(ErrorCode.valueOf(failure.getCode()))) {
+            failWithUnknownOutcome(failure);
+        } else {
+            fail(failure);
+        }
+    }
+
+    /** Returns whether every other attempt is refused too if one is refused with {@code code}. */
     boolean isRefusalFinal(ErrorCode code) {
-        return true;
+        // Another attempt can precede the revocation of the token, or the end of a scan's retention.
+        return code != ErrorCode.UNAUTHENTICATED && code != ErrorCode.OUTSIDE_RETENTION;
+    }
+
+    final int getSentAttemptCount() {
+        return sentAttemptCount;
     }
 
     /** Returns null if another coordinator would give the same answer. */
@@ -293,6 +306,7 @@ abstract class RoutedCall<T> extends Call<T> {
         attempt.setCall(this);
         attempts.add(attempt);
         attemptCount++;
+        sentAttemptCount += previousCall.sentAttemptCount;
     }
 
     final void cancelAttempts() {
@@ -313,6 +327,7 @@ abstract class RoutedCall<T> extends Call<T> {
         Attempt attempt = context.addAttempt(this, link, reason);
         attempts.add(attempt);
         attemptCount++;
+        sentAttemptCount++;
         onAttemptStarted();
         long timeoutNanos = Math.clamp(deadline.endNanos() - nanoTime(), 1_000, Limits.MAX_DEADLINE.toNanos());
         link.send(ClientMessage.newBuilder()

@@ -2,6 +2,7 @@ package io.shunt.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Progress;
@@ -94,6 +95,12 @@ final class ScreenCall extends QueryCall<ScreenResult> {
     @Override
     boolean needsRetryBudget() {
         return true;
+    }
+
+    /** No failure of a screen says whether its scans are stored, except that {@code UNAUTHENTICATED} promises that they are not. */
+    @Override
+    boolean hidesWrite(Failure failure) {
+        return getSentAttemptCount() > 0 && failure.getCode().equals(ErrorCode.UNAUTHENTICATED.name());
     }
 
     @Override

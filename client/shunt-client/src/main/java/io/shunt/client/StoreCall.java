@@ -70,6 +70,12 @@ final class StoreCall extends RoutedCall<Void> {
         return true;
     }
 
+    /** A screen with a scan outside the retention reports that cause, although its other scans are stored. */
+    @Override
+    boolean isRefusalFinal(ErrorCode code) {
+        return super.isRefusalFinal(code) || (screen != null && code == ErrorCode.OUTSIDE_RETENTION);
+    }
+
     @Override
     boolean failsWhenUnreachable() {
         return screen == null;
@@ -95,7 +101,7 @@ final class StoreCall extends RoutedCall<Void> {
     void onFailure(Attempt attempt, Failure failure) {
         context.removeAttempt(attempt);
         if (findRetryReason(failure) == null || !canAttempt()) {
-            fail(failure);
+            failWithRefusal(failure);
         }
     }
 

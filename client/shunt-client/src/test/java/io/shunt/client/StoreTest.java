@@ -9,7 +9,11 @@ import io.shunt.protocol.Failures;
 import io.shunt.protocol.wire.Response;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StoreTest {
     private final TestCluster cluster = new TestCluster(4);
@@ -25,6 +29,25 @@ class StoreTest {
         assertThat(cluster.waitFor(future)).isEqualTo(70);
         assertThat(future.resultNow().stored()).isTrue();
         assertThat(cluster.exchanges).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"screen, UNAUTHENTICATED", "store, UNAUTHENTICATED", "store, OUTSIDE_RETENTION"})
+    void reportsARefusalOnlyIfNoEarlierAttemptMayHaveStoredTheScans(String kind, ErrorCode refusal) {
+        Supplier<CompletableFuture<?>> call = () -> kind.equals("screen")
+                ? cluster.screen(0)
+                : cluster.client.store(List.of(TestCluster.createScan(0)), Duration.ofSeconds(5));
+        cluster.setHandler(
+                exchange -> exchange.fail(cluster.exchanges.size() == 1 ? ErrorCode.OUTCOME_UNKNOWN : refusal));
+
+        CompletableFuture<?> retried = call.get();
+        cluster.waitFor(retried);
+        CompletableFuture<?> refusedAtOnce = call.get();
+        cluster.waitFor(refusedAtOnce);
+
+        assertThat(cluster.exchanges).hasSize(3);
+        assertThat(TestCluster.getErrorCode(retried)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(TestCluster.getErrorCode(refusedAtOnce)).isEqualTo(refusal);
     }
 
     @Test

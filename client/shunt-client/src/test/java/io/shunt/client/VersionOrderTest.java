@@ -1,14 +1,14 @@
 package io.shunt.client;
 
-import java.time.Instant;
-import io.shunt.api.SweepRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ScreenRequest;
+import io.shunt.api.SweepRequest;
 import io.shunt.protocol.wire.SweepQuery;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -64,6 +64,7 @@ class VersionOrderTest {
 
     @Test
     void tellsCallsWithOneChosenQueryIdApartButNotTheAttemptsOfOne() {
+        cluster.exchanges.clear();
         cluster.setHandler(exchange -> {
             if (cluster.exchanges.size() == 1) {
                 exchange.fail(ErrorCode.INPUT_UNAVAILABLE);

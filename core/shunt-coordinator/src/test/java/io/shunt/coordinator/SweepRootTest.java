@@ -105,7 +105,8 @@ class SweepRootTest {
         cluster.await(cluster.screen(createScans(1), 300));
         cluster.scheduler.runFor(Duration.ofSeconds(1));
 
-        requestId = cluster.submit(Request.newBuilder().setSweep(TestCluster.createSweep().setCallId(CALL_ID)), 2_000);
+        requestId = cluster.submit(
+                Request.newBuilder().setSweep(TestCluster.createSweep().setCallId(CALL_ID)), 2_000);
     }
 
     private static TestCluster createCluster(String policy) {
@@ -218,7 +219,8 @@ class SweepRootTest {
         assertThat(cluster.findResponse(requestId)).isEmpty();
         assertThat(parts.subList(3, parts.size()))
                 .hasSize(3)
-                .allMatch(part -> part.request().getPart().getCallId() == CALL_ID && part.request().getSweep().getCallId() == 0);
+                .allMatch(part -> part.request().getPart().getCallId() == CALL_ID
+                        && part.request().getSweep().getCallId() == 0);
         parts.subList(3, 6).forEach(Part::sendResult);
         assertThat(awaitWholeResult().getRuleVersion()).isEqualTo(ruleVersion);
     }

@@ -1,7 +1,5 @@
 package io.shunt.coordinator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.shunt.protocol.wire.ScanRange;
 import static io.shunt.coordinator.TestCluster.assertExactResult;
 import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +14,7 @@ import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.RowVerdict;
 import io.shunt.protocol.wire.ScanPage;
+import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.SweepQuery;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SweepTest {
     private final TestCluster cluster = TestCluster.createWarm("adaptive", Map.of());

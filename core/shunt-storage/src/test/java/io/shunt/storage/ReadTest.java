@@ -206,7 +206,13 @@ class ReadTest {
             });
         }
 
-        cluster.get(0).replica.read(range.toBuilder().setCursor(pages.getFirst().getNextCursor()).build(), pages::add);
+        cluster.get(0)
+                .replica
+                .read(
+                        range.toBuilder()
+                                .setCursor(pages.getFirst().getNextCursor())
+                                .build(),
+                        pages::add);
 
         cluster.waitUntil(() -> pages.size() == 3);
         assertThat(pages.getLast().getRowsList()).isNotEmpty();

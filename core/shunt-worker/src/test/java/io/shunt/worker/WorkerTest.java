@@ -1,6 +1,5 @@
 package io.shunt.worker;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -29,6 +28,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -155,7 +155,9 @@ class WorkerTest {
                             peer, Envelope.newBuilder().setExecution(task).build(), 0));
         }
         run(100);
-        assertThat(outputs).hasSize(8).allMatch(output -> output.getRejection() == TaskOutput.Rejection.BUSY && !output.hasPage());
+        assertThat(outputs)
+                .hasSize(8)
+                .allMatch(output -> output.getRejection() == TaskOutput.Rejection.BUSY && !output.hasPage());
 
         isWritable.set(true);
         run(100);

@@ -1,12 +1,12 @@
 package io.shunt.query.execution;
 
-import io.shunt.api.ShuntException;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RowKey;
+import io.shunt.api.ShuntException;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.KeyedScan;
@@ -143,16 +143,25 @@ final class GroupRead {
     /** Sweeps that wait for busy replicas would restart their lists over and over, until none of them finishes. */
     private void refuseIfBusy() {
         if (!hasTooManyFailures()
-                && replicas.stream().filter(replica -> !replica.hasFailed && (!replica.isBusy || replica.isBetweenPages)).count() < group.getReadQuorum()) {
+                && replicas.stream()
+                                .filter(replica -> !replica.hasFailed && (!replica.isBusy || replica.isBetweenPages))
+                                .count()
+                        < group.getReadQuorum()) {
             throw new ShuntException(
                     ErrorCode.OVERLOADED,
-                    "cause=read: the replicas of stations=%s are busy with other sweeps".formatted(range.getStationsList()));
+                    "cause=read: the replicas of stations=%s are busy with other sweeps"
+                            .formatted(range.getStationsList()));
         }
     }
 
     Failure describeFailure() {
-        boolean lacksQuorum =
-                hasTooManyFailures() || replicas.stream().filter(replica -> replica.isBusy || replica.state == State.COMPLETE || replica.state == State.READING).count() < group.getReadQuorum();
+        boolean lacksQuorum = hasTooManyFailures()
+                || replicas.stream()
+                                .filter(replica -> replica.isBusy
+                                        || replica.state == State.COMPLETE
+                                        || replica.state == State.READING)
+                                .count()
+                        < group.getReadQuorum();
         String states = replicas.stream()
                 .map(replica -> replica.node + "="
                         + (replica.hasFailed ? "failed" : replica.state.name().toLowerCase(Locale.ROOT)))

@@ -1,7 +1,5 @@
 package io.shunt.query.execution;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.shunt.api.ErrorCode;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Topology;
@@ -13,7 +11,9 @@ import io.shunt.query.plan.PlanNode;
 import io.shunt.query.plan.Planner;
 import io.shunt.query.plan.Snapshot;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -86,8 +86,9 @@ final class PartExecution implements RowPipeline.Listener {
         if (coveredCallIds.add(subscription.request.message().getPart().getCallId())) {
             pipeline.runStep(nowNanos, () -> ((ScanExecution) scan).restartReads(nowNanos));
         }
-        if (!pipeline.isClosed() && subscription.request.message().getPart().getRuleVersion()
-                > pipeline.getPlan().getSnapshot().ruleVersion()) {
+        if (!pipeline.isClosed()
+                && subscription.request.message().getPart().getRuleVersion()
+                        > pipeline.getPlan().getSnapshot().ruleVersion()) {
             subscriptions.forEach(PartSubscription::stopResponding);
             pipeline.rebase(createPlan(subscription.request), nowNanos);
         }

@@ -108,12 +108,7 @@ public final class SweepExecution extends QueryExecution {
         for (PlanNode.Exchange.Part part : parts) {
             String previousCoordinator =
                     previousCoordinators.size() == parts.size() ? previousCoordinators.get(sources.size()) : null;
-            sources.add(new ExchangeSource(
-                    this,
-                    router,
-                    history,
-                    part,
-                    createPartRequest(part, plan.getSnapshot())));
+            sources.add(new ExchangeSource(this, router, history, part, createPartRequest(part, plan.getSnapshot())));
             sources.getLast().start(previousCoordinator, nowNanos);
         }
         previousSources.forEach(source -> source.release(nowNanos));
@@ -129,7 +124,7 @@ public final class SweepExecution extends QueryExecution {
                 .setSweep(query.toBuilder()
                         .setQueryId(getQueryId())
                         .clearCallId()
-.clearPartCoordinators()
+                        .clearPartCoordinators()
                         .setAllStations(false)
                         .clearStations()
                         .addAllStations(part.stations()))

@@ -1,8 +1,8 @@
 package io.shunt.query.execution;
 
-import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
+import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.query.cost.Lane;
