@@ -7,6 +7,7 @@ import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Failures;
+import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.Network;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
@@ -170,7 +171,8 @@ final class CoordinatorPool implements Coordinators {
         List<CoordinatorLink> memberLinks = new ArrayList<>();
         for (Member member : CoordinatorRouting.listCoordinators(state)) {
             String address = member.getClientAddress();
-            String peerId = seedAddresses.contains(address) ? address : member.getId();
+            boolean isSeed = seedAddresses.contains(address) && LoopIds.getLoopIndex(member.getId()) == 0;
+            String peerId = isSeed ? address : member.getId();
             removedLinks.remove(peerId);
             memberLinks.add(openLink(peerId, address));
             memberLinks.getLast().setMember(member);

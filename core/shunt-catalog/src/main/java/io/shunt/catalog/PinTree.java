@@ -1,5 +1,6 @@
 package io.shunt.catalog;
 
+import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Arranges the coordinators in levels, in order of membership. Only the first level asks the catalog replicas; every
@@ -28,6 +30,16 @@ final class PinTree {
     record Placement(int level, List<String> relayIds) {}
 
     static Placement placeCoordinator(Topology topology, String nodeId, RandomGenerator random) {
+        if (LoopIds.getLoopIndex(nodeId) > 0) {
+            // The loops of a process share the rounds of its first one.
+            String firstLoopId = LoopIds.getNodeId(nodeId);
+            Placement first = placeCoordinator(topology, firstLoopId, random);
+            return new Placement(
+                    first.level() + 1,
+                    Stream.concat(Stream.of(firstLoopId), first.relayIds().stream())
+                            .limit(RELAY_COUNT)
+                            .toList());
+        }
         List<String> ids = topology.getMembers(NodeRole.COORDINATOR).stream()
                 .map(Member::getId)
                 .toList();

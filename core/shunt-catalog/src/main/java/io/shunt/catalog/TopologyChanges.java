@@ -76,13 +76,19 @@ final class TopologyChanges {
     }
 
     private void addMember(Member member) {
-        if (topology.getMembersList().contains(member)) {
+        int index = findMemberIndex(member.getId());
+        // Adding a coordinator again publishes a change of its cores.
+        if (index >= 0
+                && member.equals(topology.getMembers(index).toBuilder()
+                        .setLoopCount(member.getLoopCount())
+                        .build())) {
+            topology.setMembers(index, member);
             placeNewStations(topology);
             return;
         }
         checkName("id", member.getId(), Topology.NAME_PATTERN);
         checkAddresses(member);
-        check(findMemberIndex(member.getId()) < 0, "a member with id='%s' exists", member.getId());
+        check(index < 0, "a member with id='%s' exists", member.getId());
         check(
                 topology.getMembersCount() < MAX_MEMBER_COUNT,
                 "the cluster has the limit of %d members",

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.ForwardedRequest;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
@@ -39,6 +41,26 @@ class TopologyChangeTest {
             assertThat(topology.findGroup("intake-4").getReplicasList())
                     .containsExactly("intake-4", "intake-1", "intake-2", "intake-3");
         });
+    }
+
+    @Test
+    void addingACoordinatorAgainChangesItsLoopCount() {
+        Member coordinator = createMember("coordinator-9", NodeRole.COORDINATOR, 0).toBuilder()
+                .setClientAddress("localhost:9")
+                .build();
+        ClusterState state = TopologyChanges.apply(
+                ClusterState.getDefaultInstance(),
+                CatalogRequest.newBuilder().setAddMember(coordinator).build());
+
+        state = TopologyChanges.apply(
+                state,
+                CatalogRequest.newBuilder()
+                        .setAddMember(coordinator.toBuilder().setLoopCount(2))
+                        .build());
+
+        assertThat(LoopIds.listLoops(state.getMembersList()))
+                .extracting(Member::getId)
+                .containsExactly("coordinator-9", "coordinator-9/1");
     }
 
     @Test

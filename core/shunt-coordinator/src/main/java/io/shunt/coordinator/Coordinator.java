@@ -29,6 +29,7 @@ import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import io.shunt.query.QueryEngine;
 import io.shunt.query.SchedulingPolicy;
+import io.shunt.query.admission.HeapBudget;
 import io.shunt.query.execution.ClientRequest;
 import io.shunt.query.execution.DeltaService;
 import io.shunt.query.execution.QueryObserver;
@@ -55,7 +56,7 @@ public final class Coordinator implements Component {
     public Coordinator(
             NodeContext context,
             SchedulingPolicy policy,
-            long maxHeapBytes,
+            HeapBudget heap,
             VersionPinner pinner,
             DeltaService deltas,
             CatalogGateway catalog,
@@ -63,7 +64,7 @@ public final class Coordinator implements Component {
             AdminHandler admin,
             List<QueryObserver> observers) {
         this.loop = context.loop();
-        this.engine = new QueryEngine(context, policy, maxHeapBytes, pinner, deltas, scanWriter, observers);
+        this.engine = new QueryEngine(context, policy, heap, pinner, deltas, scanWriter, observers);
         this.catalog = catalog;
         this.admin = admin;
     }

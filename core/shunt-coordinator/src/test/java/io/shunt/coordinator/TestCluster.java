@@ -51,6 +51,7 @@ import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import io.shunt.protocol.wire.VersionDelta;
 import io.shunt.query.SchedulingPolicy;
+import io.shunt.query.admission.HeapBudget;
 import io.shunt.query.execution.Decisions;
 import io.shunt.query.execution.DeltaService;
 import io.shunt.query.execution.EndedQuery;
@@ -221,7 +222,7 @@ final class TestCluster {
         coordinator = new Coordinator(
                 coordinatorNode.getContext(),
                 SchedulingPolicy.create(policy, tuning),
-                Runtime.getRuntime().maxMemory(),
+                new HeapBudget(Runtime.getRuntime().maxMemory()),
                 pinner,
                 new DeltaService(
                         loop,

@@ -30,9 +30,9 @@ public final class CoordinatorRouting {
 
     private CoordinatorRouting() {}
 
-    /** Returns the coordinators in the order that every caller derives alike. */
+    /** Returns the {@linkplain LoopIds event loops} of all coordinators, in the order that every caller derives alike. */
     public static List<Member> listCoordinators(ClusterState state) {
-        return state.getMembersList().stream()
+        return LoopIds.listLoops(state.getMembersList()).stream()
                 .filter(member -> member.getRole() == NodeRole.COORDINATOR)
                 .toList();
     }

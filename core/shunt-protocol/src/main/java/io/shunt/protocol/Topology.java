@@ -19,13 +19,15 @@ public final class Topology {
     public static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}");
 
     private final ClusterState state;
+    private final List<Member> loops;
     private final Map<String, Member> memberById = new HashMap<>();
     private final Map<String, ReplicaGroup> groupByStation = new HashMap<>();
     private final Map<ByteString, TokenGrant> grantByTokenHash = new HashMap<>();
 
     public Topology(ClusterState state) {
         this.state = state;
-        state.getMembersList().forEach(member -> memberById.put(member.getId(), member));
+        loops = LoopIds.listLoops(state.getMembersList());
+        loops.forEach(member -> memberById.put(member.getId(), member));
         for (ReplicaGroup group : state.getGroupsList()) {
             group.getStationsList().forEach(station -> groupByStation.put(station, group));
         }
@@ -40,6 +42,12 @@ public final class Topology {
         return state.getEpoch();
     }
 
+    /** Returns the members, and the further {@linkplain LoopIds event loops} of coordinators. */
+    public List<Member> getLoops() {
+        return loops;
+    }
+
+    /** Finds an event loop by its id too. */
     public @Nullable Member findMember(String nodeId) {
         return memberById.get(nodeId);
     }

@@ -20,6 +20,7 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.Request;
 import io.shunt.query.admission.Batcher;
+import io.shunt.query.admission.HeapBudget;
 import io.shunt.query.admission.InputShedder;
 import io.shunt.query.admission.LoadMeter;
 import io.shunt.query.admission.MemoryBudget;
@@ -89,7 +90,7 @@ public final class QueryEngine implements Component {
     public QueryEngine(
             NodeContext context,
             SchedulingPolicy policy,
-            long maxHeapBytes,
+            HeapBudget heap,
             VersionPinner pinner,
             DeltaService deltas,
             ScanWriter writer,
@@ -103,7 +104,7 @@ public final class QueryEngine implements Component {
         tasks = new TaskTracker(config, model, health, new Reoptimizer(policy.rules()), metrics, loop.random());
         queries = new QueryTracker(context, observers, metrics);
         scoreRecovery = new ScoreRecovery(context, model);
-        memory = new MemoryBudget(maxHeapBytes / 2, queries::sumObserverBacklogBytes);
+        memory = new MemoryBudget(heap, queries::sumObserverBacklogBytes);
         var selector = new NodeSelector(config, model, policy.ranking(), health, loop.random());
         screens = new PipelineFactory(
                 new RowScheduler(Lane.SCREEN, config, model, selector, tasks), memory, scoreRecovery, deltas);

@@ -15,9 +15,20 @@ public final class BackgroundThread implements BackgroundExecutor, AutoCloseable
     private final ExecutorService executor;
 
     public BackgroundThread(String threadName, EventLoop loop) {
+        this(
+                Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().name(threadName).daemon().factory()),
+                loop);
+    }
+
+    private BackgroundThread(ExecutorService executor, EventLoop loop) {
+        this.executor = executor;
         this.loop = loop;
-        executor = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name(threadName).daemon().factory());
+    }
+
+    /** Returns an executor on the same thread, whose callbacks run on {@code otherLoop}. */
+    public BackgroundExecutor shareWith(EventLoop otherLoop) {
+        return new BackgroundThread(executor, otherLoop);
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -73,9 +74,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
 
     void attach(Channel newChannel, @Nullable SslHandler tls) {
         channel = newChannel;
-        newChannel
-                .config()
-                .setRecvByteBufAllocator(network.loop().getReceiveBuffers().createAllocator(this::allowsNextRead));
+        network.loop().getReceiveBuffers().attach(newChannel, this::allowsNextRead);
         if (tls != null) {
             // The event loop has no thread to wait for a close_notify that a dead peer never takes.
             tls.setCloseNotifyFlushTimeoutMillis(1);
@@ -86,6 +85,16 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
             newChannel.pipeline().addLast(new FaultHandler(network.faults(), network.loop(), this));
         }
         newChannel.pipeline().addLast(this);
+    }
+
+    /** Gives up the channel before it has carried a byte, and leaves it open and without handlers. */
+    void detach() {
+        closed = true;
+        handshakeTimeout.cancel();
+        ChannelPipeline pipeline = requireNonNull(channel).pipeline();
+        while (pipeline.last() != null) {
+            pipeline.removeLast();
+        }
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.shunt.transport;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.ssl.SslContext;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A listening socket and the connections that it accepted. */
+/** The connections that one event loop has accepted at one address. The first loop's listener also has the socket. */
 final class Listener implements Connection.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
     private static final int MAX_CONNECTION_COUNT = 10_000;
@@ -34,10 +35,10 @@ final class Listener implements Connection.Owner {
     private final SequencedSet<Connection> handshakingConnections = new LinkedHashSet<>();
     private final Set<Connection> establishedConnections = new LinkedHashSet<>();
     private final String address;
-    private final Channel serverChannel;
+    private volatile @Nullable Channel serverChannel;
     private long nextLogNanos;
+    private boolean closed;
 
-    /** Binds {@code address}, and blocks until that is done. */
     Listener(
             NetworkContext network,
             String address,
@@ -47,6 +48,10 @@ final class Listener implements Connection.Owner {
         this.handshakeFactory = handshakeFactory;
         this.address = address;
         this.tls = tls;
+    }
+
+    /** Binds the address, and blocks until it can return the port. {@code loopListeners} start with this one. */
+    int bind(List<Listener> loopListeners) {
         InetSocketAddress parsed = Sockets.parseAddress(address);
         InetSocketAddress resolved = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
         if (resolved.isUnresolved()) {
@@ -55,7 +60,7 @@ final class Listener implements Connection.Owner {
         if (tls == null && !resolved.getAddress().isLoopbackAddress()) {
             throw new IllegalArgumentException("address=" + address + " is not loopback, so it requires TLS");
         }
-        ChannelFuture binding = Sockets.createServerBootstrap(network.loop(), this::accept)
+        ChannelFuture binding = Sockets.createServerBootstrap(network.loop(), channel -> route(channel, loopListeners))
                 .bind(resolved)
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
@@ -65,10 +70,7 @@ final class Listener implements Connection.Owner {
                     new IOException(binding.cause()));
         }
         serverChannel = binding.channel();
-    }
-
-    int getPort() {
-        return ((InetSocketAddress) serverChannel.localAddress()).getPort();
+        return ((InetSocketAddress) binding.channel().localAddress()).getPort();
     }
 
     @Override
@@ -97,13 +99,43 @@ final class Listener implements Connection.Owner {
     }
 
     void close() {
-        var _ = serverChannel.close();
+        closed = true;
+        Channel server = serverChannel;
+        if (server != null) {
+            var _ = server.close();
+        }
         IOException cause = new IOException("the network was closed");
         List.copyOf(handshakingConnections).forEach(connection -> connection.close(cause));
         List.copyOf(establishedConnections).forEach(connection -> connection.close(cause));
     }
 
-    private void accept(Channel channel) {
+    /** A channel counts as a handshake of this loop until its first byte, so an idle one is bounded like any other. */
+    private void route(Channel channel, List<Listener> loopListeners) {
+        Connection connection = accept(channel);
+        channel.pipeline().addFirst(LoopPrefix.createReader((input, loopIndex) -> {
+            channel.config().setAutoRead(false);
+            handshakingConnections.remove(connection);
+            connection.detach();
+            // The topology may name more loops than this process has.
+            Listener target = loopListeners.get(loopIndex % loopListeners.size());
+            var _ = channel.deregister().addListener(_ -> target.adopt(channel, input));
+        }));
+    }
+
+    /** Takes over a channel from which {@code input} was already read. Any thread may call it. */
+    private void adopt(Channel channel, ByteBuf input) {
+        var _ = network.loop().getIoLoop().register(channel).addListener(registration -> {
+            if (registration.isSuccess() && !closed) {
+                accept(channel);
+                channel.pipeline().fireChannelRead(input).fireChannelReadComplete();
+                channel.config().setAutoRead(true);
+            } else {
+                var _ = channel.close();
+            }
+        });
+    }
+
+    private Connection accept(Channel channel) {
         Connection connection = new Connection(network, handshakeFactory.apply(channel), this);
         connection.attach(channel, tls == null ? null : tls.newHandler(channel.alloc()));
         handshakingConnections.add(connection);
@@ -114,5 +146,6 @@ final class Listener implements Connection.Owner {
                     .getFirst()
                     .close(new IOException("handshake_count=" + MAX_HANDSHAKE_COUNT + " is the limit"));
         }
+        return connection;
     }
 }

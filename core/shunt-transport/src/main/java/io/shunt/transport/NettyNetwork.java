@@ -7,11 +7,13 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import io.shunt.protocol.Component;
+import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.Metrics;
 import io.shunt.protocol.Network;
 import io.shunt.protocol.Peer;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The TCP connections of one node or client. Every connection is authenticated before it carries a message, and an
+ * The TCP connections of one event loop of a node or client. Every connection is authenticated before it carries a message, and an
  * address other than loopback requires TLS.
  */
 public final class NettyNetwork implements Network, AutoCloseable {
@@ -35,10 +37,24 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private final @Nullable NodeCredentials credentials;
     private final Map<String, OutboundPeer> peerById = new HashMap<>();
     private final Map<String, String> addressById = new HashMap<>();
+    private final Map<String, LoopPeer> loopPeerById = new HashMap<>();
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+
+    /** The networks of all event loops of this process, by loop index. */
+    private final List<NettyNetwork> loopNetworks;
 
     private NettyNetwork(
             NetworkContext context, OutboundPeer.Connector connector, @Nullable NodeCredentials credentials) {
+        this(context, connector, credentials, new CopyOnWriteArrayList<>());
+        loopNetworks.add(this);
+    }
+
+    private NettyNetwork(
+            NetworkContext context,
+            OutboundPeer.Connector connector,
+            @Nullable NodeCredentials credentials,
+            List<NettyNetwork> loopNetworks) {
+        this.loopNetworks = loopNetworks;
         this.context = context;
         this.connector = connector;
         this.credentials = credentials;
@@ -87,6 +103,22 @@ public final class NettyNetwork implements Network, AutoCloseable {
                 null);
     }
 
+    /**
+     * Returns the network of this node's next {@linkplain LoopIds event loop}. It shares the buffer limits, and the
+     * addresses at which this network later listens. Every loop must be added before any sends a message.
+     */
+    public NettyNetwork addLoop(NettyEventLoop loop, Metrics metrics, @Nullable TransportFaults faults) {
+        var loopContext = NetworkContext.create(
+                loop,
+                metrics,
+                faults,
+                context.sendBudget().createShare(),
+                context.receiveBudget().createShare());
+        var network = new NettyNetwork(loopContext, connector, requireCredentials(), loopNetworks);
+        loopNetworks.add(network);
+        return network;
+    }
+
     /** Throws {@link IllegalArgumentException} unless {@code address} has the form {@code host:port}. */
     public static void validateAddress(String address) {
         Sockets.parseAddress(address);
@@ -109,7 +141,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     /**
      * Accepts clients at {@code host:port}, and returns the port. It blocks, so the event loop must not call it.
      *
-     * @param isTokenHashKnown runs on the event loop, with the SHA-256 hash of the token in each handshake; it may
+     * @param isTokenHashKnown runs on any event loop, with the SHA-256 hash of the token in each handshake; it may
      *     throw a {@code ShuntException}, which the client receives
      */
     public int listenForClients(String address, Predicate<ByteString> isTokenHashKnown) {
@@ -123,7 +155,17 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
     @Override
     public Peer getPeer(String nodeId) {
-        return getOutboundPeer(nodeId);
+        if (loopNetworks.size() == 1
+                || !LoopIds.getNodeId(nodeId).equals(requireCredentials().nodeId())) {
+            return getOutboundPeer(nodeId);
+        }
+        return loopPeerById.computeIfAbsent(
+                nodeId,
+                loopId -> new LoopPeer(
+                        loopId,
+                        loopNetworks.get(LoopIds.getLoopIndex(loopId) % loopNetworks.size()).context,
+                        LoopIds.formatLoopId(LoopIds.getNodeId(loopId), loopNetworks.indexOf(this)),
+                        context));
     }
 
     @Override
@@ -170,8 +212,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
 
     private int listen(String address, @Nullable SslContext tls, Function<Channel, Handshake> handshakeFactory) {
-        Listener listener = new Listener(context, address, tls, handshakeFactory);
-        listeners.add(listener);
-        return listener.getPort();
+        List<Listener> loopListeners = new ArrayList<>();
+        for (NettyNetwork network : loopNetworks) {
+            loopListeners.add(new Listener(network.context, address, tls, handshakeFactory));
+            network.listeners.add(loopListeners.getLast());
+        }
+        return loopListeners.getFirst().bind(loopListeners);
     }
 }

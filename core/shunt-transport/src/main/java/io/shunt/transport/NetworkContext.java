@@ -31,7 +31,15 @@ record NetworkContext(
 
     static NetworkContext create(
             NettyEventLoop loop, Metrics metrics, @Nullable TransportFaults faults, long bufferLimitBytes) {
-        MemoryBudget sendBudget = new MemoryBudget(bufferLimitBytes);
+        return create(loop, metrics, faults, new MemoryBudget(bufferLimitBytes), new MemoryBudget(bufferLimitBytes));
+    }
+
+    static NetworkContext create(
+            NettyEventLoop loop,
+            Metrics metrics,
+            @Nullable TransportFaults faults,
+            MemoryBudget sendBudget,
+            MemoryBudget receiveBudget) {
         metrics.registerGauge("transport_send_buffer_bytes", sendBudget::getUsedBytes);
         return new NetworkContext(
                 loop,
@@ -40,7 +48,7 @@ record NetworkContext(
                 faults,
                 ByteBuffer.allocate(Frame.MAX_SMALL_PAYLOAD_BYTES),
                 sendBudget,
-                new MemoryBudget(bufferLimitBytes),
+                receiveBudget,
                 metrics.getCounter("transport_frames_sent_total"),
                 metrics.getCounter("transport_bytes_sent_total"),
                 new PacketCounter(metrics),

@@ -8,6 +8,7 @@ import io.netty.util.NetUtil;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.Failures;
+import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
@@ -72,7 +73,7 @@ final class OutboundPeer implements Peer, Connection.Owner {
         }
         if (connection == null) {
             Connection newConnection =
-                    new Connection(network, connector.handshakeFactory().apply(peerId), this);
+                    new Connection(network, connector.handshakeFactory().apply(LoopIds.getNodeId(peerId)), this);
             connection = newConnection;
             network.loop().schedule(nextAttemptNanos - network.loop().nanoTime(), () -> resolveAddress(newConnection));
         }
@@ -181,11 +182,14 @@ final class OutboundPeer implements Peer, Connection.Owner {
             target.close(new GeneralSecurityException("host=" + host + " is not loopback, so it requires TLS"));
             return;
         }
-        var _ = Sockets.createBootstrap(
-                        network.loop(),
-                        channel -> target.attach(
-                                channel,
-                                tls == null ? null : tls.newHandler(channel.alloc(), host, resolved.getPort())))
+        int loopIndex = LoopIds.getLoopIndex(peerId);
+        var _ = Sockets.createBootstrap(network.loop(), channel -> {
+                    if (loopIndex > 0) {
+                        channel.pipeline().addLast(LoopPrefix.createWriter(loopIndex));
+                    }
+                    target.attach(
+                            channel, tls == null ? null : tls.newHandler(channel.alloc(), host, resolved.getPort()));
+                })
                 .connect(resolved)
                 .addListener(attempt -> {
                     if (!attempt.isSuccess()) {

@@ -3,6 +3,7 @@ package io.shunt.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
@@ -19,33 +20,51 @@ final class ReceiveBuffers {
 
     private final ByteBuf shared = Unpooled.directBuffer(BUFFER_BYTES, BUFFER_BYTES);
 
-    /** Returns the allocator of one socket. After each read, it asks {@code allowsNextRead} whether the poll may continue. */
-    RecvByteBufAllocator createAllocator(BooleanSupplier allowsNextRead) {
-        return new DefaultMaxMessagesRecvByteBufAllocator(MAX_READS_PER_POLL) {
-            @Override
-            public ExtendedHandle newHandle() {
-                return new MaxMessageHandle() {
-                    @Override
-                    public ByteBuf allocate(ByteBufAllocator allocator) {
-                        return shared.refCnt() == 1 ? shared.clear().retain() : super.allocate(allocator);
-                    }
-
-                    @Override
-                    public int guess() {
-                        return BUFFER_BYTES;
-                    }
-
-                    @Override
-                    public boolean continueReading(UncheckedBooleanSupplier hasMoreData) {
-                        return allowsNextRead.getAsBoolean() && super.continueReading(hasMoreData);
-                    }
-                };
-            }
-        };
+    /** Makes {@code channel} read into these buffers. After each read, it asks {@code allowsNextRead} whether the poll may continue. */
+    void attach(Channel channel, BooleanSupplier allowsNextRead) {
+        RecvByteBufAllocator previous = channel.config().getRecvByteBufAllocator();
+        if (previous instanceof Allocator allocator) {
+            // A channel that comes from another event loop keeps the handle of its first read.
+            allocator.shared = shared;
+            allocator.allowsNextRead = allowsNextRead;
+        } else {
+            channel.config().setRecvByteBufAllocator(new Allocator(shared, allowsNextRead));
+        }
     }
 
     /** Frees the shared buffer, once every socket is closed. */
     void release() {
         shared.release();
+    }
+
+    private static final class Allocator extends DefaultMaxMessagesRecvByteBufAllocator {
+        private ByteBuf shared;
+        private BooleanSupplier allowsNextRead;
+
+        Allocator(ByteBuf shared, BooleanSupplier allowsNextRead) {
+            super(MAX_READS_PER_POLL);
+            this.shared = shared;
+            this.allowsNextRead = allowsNextRead;
+        }
+
+        @Override
+        public ExtendedHandle newHandle() {
+            return new MaxMessageHandle() {
+                @Override
+                public ByteBuf allocate(ByteBufAllocator allocator) {
+                    return shared.refCnt() == 1 ? shared.clear().retain() : super.allocate(allocator);
+                }
+
+                @Override
+                public int guess() {
+                    return BUFFER_BYTES;
+                }
+
+                @Override
+                public boolean continueReading(UncheckedBooleanSupplier hasMoreData) {
+                    return allowsNextRead.getAsBoolean() && super.continueReading(hasMoreData);
+                }
+            };
+        }
     }
 }

@@ -22,8 +22,9 @@ import java.util.function.Consumer;
 
 /** The platform's socket implementation, and the options of every socket. */
 public final class Sockets {
-    /** One direct arena with 1 MiB chunks: a process has one I/O thread, and a host can have hundreds of processes. */
-    static final ByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(true, 1, 1, 8192, 7, 256, 64, true);
+    /** A direct arena for each processor, with 1 MiB chunks, because a host can have hundreds of processes. */
+    static final ByteBufAllocator ALLOCATOR =
+            new PooledByteBufAllocator(true, 1, Runtime.getRuntime().availableProcessors(), 8192, 7, 256, 64, true);
 
     /** The kernel first repeats a SYN after 1 s and then backs off, so a new attempt notices a healed network sooner. */
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
 import org.junit.jupiter.api.Test;
 
 class ReceiveBuffersTest {
     @Test
     void reusesTheSharedBufferOnlyAfterItsRelease() {
         var buffers = new ReceiveBuffers();
-        RecvByteBufAllocator allocator = buffers.createAllocator(() -> true);
+        var channel = new EmbeddedChannel();
+        buffers.attach(channel, () -> true);
+        RecvByteBufAllocator allocator = channel.config().getRecvByteBufAllocator();
         ByteBuf partialFrame = allocator.newHandle().allocate(Sockets.ALLOCATOR).writeByte(1);
 
         ByteBuf other = allocator.newHandle().allocate(Sockets.ALLOCATOR).writeByte(2);

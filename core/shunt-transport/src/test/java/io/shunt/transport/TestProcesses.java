@@ -36,6 +36,10 @@ final class TestProcesses implements AfterEachCallback {
                 new NodeCredentials(nodeId, TestProcess.SECRET, null)));
     }
 
+    TestProcess addLoop(TestProcess first) {
+        return start(process -> first.network.addLoop(process.loop, process.metrics, null));
+    }
+
     TestProcess startClient(String token, Path caCertificate) {
         return start(process -> NettyNetwork.createForClient(process.loop, process.metrics, token, caCertificate));
     }

@@ -49,6 +49,7 @@ public final class ThreadProcessor implements Processor {
     private final EventLoop loop;
     private final int threadCount;
     private final @Nullable Executor pool;
+    private int outstandingSliceCount;
 
     /** With {@code threadCount} 0, every slice runs on the event loop. */
     public ThreadProcessor(EventLoop loop, int threadCount) {
@@ -70,14 +71,19 @@ public final class ThreadProcessor implements Processor {
 
     @Override
     public void run(Runnable slice, long estimatedCpuNanos, Runnable onFinished) {
+        // Beside other slices, even a cheap one must leave the event loop, or that one thread would limit the worker.
+        boolean isAlone = outstandingSliceCount++ == 0;
         Runnable work = () -> {
             try {
                 slice.run();
             } finally {
-                loop.execute(onFinished);
+                loop.execute(() -> {
+                    outstandingSliceCount--;
+                    onFinished.run();
+                });
             }
         };
-        if (pool == null || estimatedCpuNanos <= MAX_INLINE_CPU_NANOS) {
+        if (pool == null || (isAlone && estimatedCpuNanos <= MAX_INLINE_CPU_NANOS)) {
             work.run();
         } else {
             pool.execute(work);

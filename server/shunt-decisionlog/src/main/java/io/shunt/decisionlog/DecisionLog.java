@@ -3,6 +3,7 @@ package io.shunt.decisionlog;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.LoopGroup;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.wire.DecisionsRequest;
@@ -11,6 +12,7 @@ import io.shunt.query.execution.Decisions;
 import io.shunt.query.execution.EndedQuery;
 import io.shunt.query.execution.QueryObserver;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -31,14 +33,18 @@ public final class DecisionLog implements QueryObserver {
 
     private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** The batches of several event loops overlap in time, by the batch delay and the duration of a write. */
+    private static final Duration MAX_DISORDER = Duration.ofSeconds(2);
+
     /** Retaining small screens would make young collections the coordinator's largest cost. See journal/roofline.md. */
     private static final int MAX_INLINE_ROW_COUNT = 32;
 
     private final String nodeId;
     private final Path directory;
     private final long maxScreenBacklogBytes;
-    private final AtomicLong screenBacklogBytes = new AtomicLong();
-    private final AtomicLong largeBacklogBytes = new AtomicLong();
+    private final AtomicLong screenBacklogBytes;
+    private final AtomicLong largeBacklogBytes;
+    private final LoopGroup<DecisionLog> loopLogs;
 
     // Confined to the event loop.
     private final EventLoop loop;
@@ -74,11 +80,32 @@ public final class DecisionLog implements QueryObserver {
         this.maxScreenBacklogBytes = maxScreenBacklogBytes;
         this.loop = context.loop();
         this.executor = executor;
+        screenBacklogBytes = new AtomicLong();
+        largeBacklogBytes = new AtomicLong();
+        loopLogs = new LoopGroup<>();
+        loopLogs.add(loop, this);
         writer = new LogWriter(context, directory, maxBytes);
         context.metrics()
                 .registerGauge("decision_log_backlog_bytes", () -> screenBacklogBytes.get() + largeBacklogBytes.get());
         isFlushPending = true;
         flush();
+    }
+
+    /**
+     * Lets another event loop write to the files of {@code first}, within the same limits. {@code executor} must run on the
+     * same thread as that of {@code first}.
+     */
+    public DecisionLog(DecisionLog first, EventLoop loop, BackgroundExecutor executor) {
+        this.loop = loop;
+        this.executor = executor;
+        nodeId = first.nodeId;
+        directory = first.directory;
+        maxScreenBacklogBytes = first.maxScreenBacklogBytes;
+        screenBacklogBytes = first.screenBacklogBytes;
+        largeBacklogBytes = first.largeBacklogBytes;
+        writer = first.writer;
+        loopLogs = first.loopLogs;
+        loopLogs.add(loop, this);
     }
 
     @Override
@@ -117,31 +144,48 @@ public final class DecisionLog implements QueryObserver {
         return hasWriteFailed || screenBacklogBytes.get() > maxScreenBacklogBytes / 2;
     }
 
-    /** Writes what is queued, marks the log as complete and runs {@code onClosed}. Only the event loop calls it. */
+    /** Writes what every event loop has queued, marks the log as complete and runs {@code onClosed}. Only the event loop calls it. */
     public void close(Runnable onClosed) {
-        closed = true;
-        flushTimer.cancel();
-        flush();
-        long nowMillis = loop.wallTimeMillis();
-        executor.submit(() -> writer.close(nowMillis), _ -> onClosed.run(), _ -> onClosed.run());
+        loopLogs.awaitActions(
+                loop,
+                (log, onFlushed) -> {
+                    log.closed = true;
+                    log.flushTimer.cancel();
+                    log.flush();
+                    onFlushed.run();
+                },
+                () -> {
+                    long nowMillis = loop.wallTimeMillis();
+                    executor.submit(() -> writer.close(nowMillis), _ -> onClosed.run(), _ -> onClosed.run());
+                });
     }
 
     /** Opens a search between two writes, so that it sees whole lines, and the records of every query that has ended. */
     void openSearch(DecisionsRequest request, Consumer<DecisionSearch> onOpened, Consumer<Exception> onFailure) {
-        followers.add(() -> executor.submit(
-                () -> {
-                    var search = new DecisionSearch(
-                            nodeId,
-                            directory,
-                            request.getParcel(),
-                            request.hasFrom() ? ScanCodec.decodeTime(request.getFrom()) : null);
-                    if (writer.hasFailed()) {
-                        search.addGap("the newest records are waiting for a disk that fails");
-                    }
-                    return search;
-                },
-                onOpened,
-                onFailure));
+        loopLogs.awaitActions(
+                loop,
+                DecisionLog::addFollower,
+                () -> executor.submit(
+                        () -> {
+                            var search = new DecisionSearch(
+                                    nodeId,
+                                    directory,
+                                    request.getParcel(),
+                                    request.hasFrom() ? ScanCodec.decodeTime(request.getFrom()) : null);
+                            if (loopLogs.getLoopCount() > 1) {
+                                search.setMaxDisorder(MAX_DISORDER);
+                            }
+                            if (writer.hasFailed()) {
+                                search.addGap("the newest records are waiting for a disk that fails");
+                            }
+                            return search;
+                        },
+                        onOpened,
+                        onFailure));
+    }
+
+    private void addFollower(Runnable follower) {
+        followers.add(follower);
         scheduleFlush();
     }
 

@@ -13,6 +13,7 @@ import io.shunt.protocol.wire.DecisionReport;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class DecisionSearch {
     private final Instant from;
     private final LogReader reader;
     private int reportBytes;
+    private Duration maxDisorder = Duration.ZERO;
 
     /** With a null {@code from}, it searches the whole log. */
     DecisionSearch(String coordinator, Path directory, String parcel, @Nullable Instant from) throws IOException {
@@ -58,6 +60,11 @@ public final class DecisionSearch {
         report.addGaps(DecisionCodec.encodeGap(null, null, reason));
     }
 
+    /** Sets how much older than an earlier line a record can be. An unfinished search ends that much earlier. */
+    void setMaxDisorder(Duration newMaxDisorder) {
+        maxDisorder = newMaxDisorder;
+    }
+
     /** Searches one more block, and returns all findings so far. */
     DecisionReport searchBlock() {
         if (!reader.readBlock()) {
@@ -65,10 +72,13 @@ public final class DecisionSearch {
         }
         boolean isFull = reportBytes > MAX_REPORT_BYTES;
         String reason = isFull ? "the findings reached their size limit" : "the search did not finish in time";
+        Instant lastTime = reader.getLastTime();
         return createReport()
                 .setFinished(isFull)
                 .addGaps(DecisionCodec.encodeGap(
-                        reader.getLastTime(), null, reason + "; search again from the gap's start"))
+                        lastTime == null ? null : lastTime.minus(maxDisorder),
+                        null,
+                        reason + "; search again from the gap's start"))
                 .build();
     }
 

@@ -22,6 +22,7 @@ import io.shunt.query.execution.Decisions;
 import io.shunt.query.execution.EndedQuery;
 import io.shunt.query.plan.Snapshot;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
+import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.VirtualScheduler;
@@ -417,6 +418,21 @@ class DecisionLogTest {
         log.close(() -> {});
         settle();
         return LogFiles.list(directory).getLast();
+    }
+
+    @Test
+    void closeWritesTheRecordsOfEveryEventLoop() throws IOException {
+        DecisionLog first = openLog(MAX_BYTES);
+        var otherLoop = new SimulatedEventLoop(scheduler);
+        var second = new DecisionLog(first, otherLoop, new SimulatedBackgroundExecutor(otherLoop, () -> 0));
+        first.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 1));
+        second.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 2));
+
+        first.close(() -> {});
+        settle();
+
+        assertThat(search("P").decisions()).hasSize(3);
+        assertThat(LogFiles.readLastLine(directory)).startsWith("{\"type\":\"stop\"");
     }
 
     private DecisionLog openLog(long maxBytes) {

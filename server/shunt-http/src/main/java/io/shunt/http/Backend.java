@@ -26,6 +26,11 @@ public interface Backend {
 
     OutcomeRecorder getOutcomeRecorder();
 
+    /** Returns how many event loops serve the requests. The server has an I/O thread for each. */
+    default int getLoopCount() {
+        return 1;
+    }
+
     /** Completes with an empty value if queries can be served, and otherwise with what they are waiting for. */
     CompletableFuture<Optional<String>> checkReadiness();
 }

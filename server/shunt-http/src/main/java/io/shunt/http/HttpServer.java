@@ -31,14 +31,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the HTTP API and the console on its own threads, so that no JSON is parsed on a node's event loop. */
 public final class HttpServer implements AutoCloseable {
-    private static final int IO_THREAD_COUNT = 2;
+    private static final int MIN_IO_THREAD_COUNT = 2;
     private static final int BULK_THREAD_COUNT = 2;
     private static final int MAX_ACCEPTS_PER_POLL = 1_024;
     private static final int MAX_CHUNK_BYTES = 64 << 10;
     private static final long CLOSE_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
-    private final EventLoopGroup ioThreads = new MultiThreadIoEventLoopGroup(
-            IO_THREAD_COUNT, new DefaultThreadFactory("http", /* daemon= */ true), NioIoHandler.newFactory());
+    private final EventLoopGroup ioThreads;
     // Its queue holds at most one task for each connection.
     private final ExecutorService bulkExecutor =
             Executors.newFixedThreadPool(BULK_THREAD_COUNT, new DefaultThreadFactory("http-bulk", /* daemon= */ true));
@@ -54,6 +53,10 @@ public final class HttpServer implements AutoCloseable {
             Metrics metrics,
             HttpLimits limits) {
         this.tlsContext = tlsContext;
+        this.ioThreads = new MultiThreadIoEventLoopGroup(
+                Math.max(MIN_IO_THREAD_COUNT, backend.getLoopCount()),
+                new DefaultThreadFactory("http", /* daemon= */ true),
+                NioIoHandler.newFactory());
         this.context = new ServerContext(
                 limits,
                 new Router(backend, Router.createRoutes(backend), limits, bulkExecutor),

@@ -2,6 +2,7 @@ package io.shunt.http;
 
 import io.shunt.json.JsonInput;
 import io.shunt.json.JsonOutput;
+import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.Tokens;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
@@ -112,6 +113,13 @@ final class OperatorRoutes {
                 case "address" -> member.setAddress(input.readRequiredString());
                 case "client_address" -> member.setClientAddress(input.readRequiredString());
                 case "http_url" -> member.setHttpUrl(input.readRequiredString());
+                case "loop_count" -> {
+                    Long count = input.readLong();
+                    if (count != null && (count < 1 || count > LoopIds.MAX_LOOP_COUNT)) {
+                        throw input.createTypeError("1 to " + LoopIds.MAX_LOOP_COUNT);
+                    }
+                    member.setLoopCount(count == null || count == 1 ? 0 : count.intValue());
+                }
                 default -> throw input.createUnknownFieldError();
             }
         }

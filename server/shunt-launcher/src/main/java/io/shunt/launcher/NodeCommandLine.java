@@ -93,7 +93,10 @@ public final class NodeCommandLine {
             command.add("-XX:+UseTransparentHugePages");
         }
         command.add("-XX:ActiveProcessorCount=" + (int) Math.ceil(cores));
-        command.addAll(getHeapFlags(member.role(), cores, config.retentionS()));
+        command.addAll(
+                member.countLoops() > 1
+                        ? getParallelHeapFlags(member.countLoops())
+                        : getHeapFlags(member.role(), cores, config.retentionS()));
         // A crowded machine whose members have no cores is for development, where a quick start matters most.
         Optional<Path> directivesFile = aotCache.filter(
                         _ -> defaultCores >= (member.cores() == null ? 1 : MIN_SHARED_CORES_FOR_C2))
@@ -108,6 +111,17 @@ public final class NodeCommandLine {
                 .forEach(command::add);
         command.addAll(List.of("-cp", classPath, mainClass.getName()));
         return command;
+    }
+
+    /** One thread cannot collect for several event loops. Each further loop has its own pending writes and caches. */
+    private static List<String> getParallelHeapFlags(int loopCount) {
+        return List.of(
+                "-XX:-UseSerialGC",
+                "-XX:+UseParallelGC",
+                "-XX:-UseAdaptiveSizePolicy",
+                "-Xmn" + 64 * loopCount + "m",
+                "-Xms" + 256 * loopCount + "m",
+                "-Xmx" + (4_096 + 256 * (loopCount - 1)) + "m");
     }
 
     /** A node with several cores can have so many queries in flight that a small young generation promotes them. */

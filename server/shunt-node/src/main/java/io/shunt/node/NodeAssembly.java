@@ -16,6 +16,8 @@ import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.MemberConfig;
 import io.shunt.node.fault.FaultDecorators;
 import io.shunt.protocol.Component;
+import io.shunt.protocol.LoopGroup;
+import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Processor;
@@ -24,6 +26,7 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.query.SchedulingPolicy;
+import io.shunt.query.admission.HeapBudget;
 import io.shunt.query.execution.DeltaService;
 import io.shunt.query.execution.QueryObserver;
 import io.shunt.storage.Disk;
@@ -42,7 +45,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The components of one node, composed by role, as a single component. {@link #start} gives them the cluster file's
+ * The components of one event loop of a node, composed by role, as a single component. {@link #start} gives them the cluster file's
  * topology, and they get each newer one that the node learns. Only the event loop calls it.
  */
 public final class NodeAssembly implements Component {
@@ -51,20 +54,40 @@ public final class NodeAssembly implements Component {
     private final NodeResources resources;
     private final FaultDecorators faults;
     private final List<Component> components = new ArrayList<>();
+    private final SharedState shared;
     private Topology topology;
     private Consumer<Runnable> drainAction = Runnable::run;
     private boolean draining;
 
+    /** What the event loops of a coordinator have in common. */
+    private record SharedState(LoopGroup<CoordinatorAdmin> admins, HeapBudget heap) {}
+
     /** Builds the node {@code context.nodeId()}. A production node passes {@link FaultDecorators#NONE}. */
     public NodeAssembly(ClusterFile clusterFile, NodeContext context, NodeResources resources, FaultDecorators faults)
             throws IOException {
+        this(
+                clusterFile,
+                context,
+                resources,
+                faults,
+                new SharedState(new LoopGroup<>(), new HeapBudget(resources.getMaxHeapBytes())));
+    }
+
+    private NodeAssembly(
+            ClusterFile clusterFile,
+            NodeContext context,
+            NodeResources resources,
+            FaultDecorators faults,
+            SharedState shared)
+            throws IOException {
+        this.shared = shared;
         this.clusterFile = clusterFile;
         this.context = new NodeContext(
                 context.nodeId(), faults.decorateLoop(context.loop()), context.network(), context.metrics());
         this.resources = resources;
         this.faults = faults;
         topology = new Topology(clusterFile.config().toClusterState());
-        MemberConfig member = clusterFile.config().getMember(context.nodeId());
+        MemberConfig member = clusterFile.config().getMember(LoopIds.getNodeId(context.nodeId()));
         switch (member.role()) {
             case CATALOG -> assembleCatalog();
             case COORDINATOR -> assembleCoordinator();
@@ -72,10 +95,15 @@ public final class NodeAssembly implements Component {
             case RULE, MIXED -> assembleWorker(member, null, createRuleSubscription(member));
             case NODE_ROLE_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("role=" + member.role());
         }
-        if (member.role() != NodeRole.CATALOG) {
+        if (member.role() != NodeRole.CATALOG && LoopIds.getLoopIndex(context.nodeId()) == 0) {
             add(new CatalogWitness(
                     this.context.loop(), resources.openWitnessStore(), resources.createExecutor("witness")));
         }
+    }
+
+    /** Builds a further {@linkplain LoopIds event loop} of this coordinator. That loop calls it, before any has started. */
+    public NodeAssembly assembleLoop(NodeContext loopContext, NodeResources loopResources) throws IOException {
+        return new NodeAssembly(clusterFile, loopContext, loopResources, faults, shared);
     }
 
     private void assembleCatalog() throws IOException {
@@ -89,7 +117,8 @@ public final class NodeAssembly implements Component {
     private void assembleCoordinator() throws IOException {
         var catalog = add(new CatalogClient(context, this::onTopology));
         var writer = add(new QuorumWriter(context));
-        var admin = add(new CoordinatorAdmin(context, this::getUnreadyReason, resources.createExecutor("admin")));
+        var admin = add(new CoordinatorAdmin(
+                context, this::getUnreadyReason, resources.createExecutor("admin"), shared.admins()));
         List<QueryObserver> observers = new ArrayList<>(List.of(admin));
         observers.addAll(resources.createQueryObservers(context));
         var deltas = new DeltaService(
@@ -100,8 +129,7 @@ public final class NodeAssembly implements Component {
         var policy = SchedulingPolicy.create(
                 clusterFile.config().policy(), clusterFile.config().tuning());
         drainAction = add(new Coordinator(
-                context, policy, resources.getMaxHeapBytes(), catalog, deltas, catalog, writer, admin, observers))
-                ::drain;
+                context, policy, shared.heap(), catalog, deltas, catalog, writer, admin, observers))::drain;
     }
 
     private void assembleIntake(MemberConfig member) throws IOException {
@@ -191,7 +219,7 @@ public final class NodeAssembly implements Component {
     @Override
     public void onTopology(Topology newTopology) {
         topology = newTopology;
-        for (Member member : newTopology.getState().getMembersList()) {
+        for (Member member : newTopology.getLoops()) {
             context.network().setAddress(member.getId(), member.getAddress());
         }
         components.forEach(component -> component.onTopology(newTopology));
@@ -217,8 +245,9 @@ public final class NodeAssembly implements Component {
         if (draining) {
             return "draining before it stops";
         }
-        if (topology.findMember(context.nodeId()) == null) {
-            return "not a member of the cluster; add it with: shunt node add " + context.nodeId();
+        String nodeId = LoopIds.getNodeId(context.nodeId());
+        if (topology.findMember(nodeId) == null) {
+            return "not a member of the cluster; add it with: shunt node add " + nodeId;
         }
         return components.stream()
                 .map(Component::getUnreadyReason)

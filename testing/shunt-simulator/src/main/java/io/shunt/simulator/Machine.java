@@ -10,19 +10,21 @@ import io.shunt.node.NodeAssembly;
 import io.shunt.node.NodeResources;
 import io.shunt.node.config.Address;
 import io.shunt.node.config.ClusterFile;
+import io.shunt.node.config.MemberConfig;
 import io.shunt.node.fault.FaultDecorators;
 import io.shunt.node.fault.FaultSettings;
 import io.shunt.node.fault.SlowDisk;
 import io.shunt.node.fault.SlowRequest;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.LoopIds;
+import io.shunt.protocol.Metrics;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Processor;
 import io.shunt.query.execution.QueryObserver;
 import io.shunt.storage.Disk;
 import io.shunt.storage.MemoryDisk;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
-import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.VirtualScheduler;
@@ -56,9 +58,10 @@ final class Machine {
     private long retiredCpuNanos;
     private boolean paused;
     private Cancellable pendingBoot = () -> {};
-    private @Nullable SimulatedNode process;
-    private @Nullable NodeAssembly assembly;
-    private @Nullable Resources resources;
+    /** The event loops of the running process. Each is a node of the simulated network. */
+    private final List<Loop> loops = new ArrayList<>();
+
+    private record Loop(SimulatedNode endpoint, NodeAssembly assembly, Resources resources) {}
 
     /** What the machines of a cluster share. */
     record Environment(
@@ -92,10 +95,12 @@ final class Machine {
     }
 
     void setPaused(boolean isPaused) {
-        if (process != null && isPaused && !paused) {
-            process.getLoop().pause();
-        } else if (process != null && !isPaused && paused) {
-            process.getLoop().resume();
+        for (Loop loop : loops) {
+            if (isPaused && !paused) {
+                loop.endpoint().getLoop().pause();
+            } else if (!isPaused && paused) {
+                loop.endpoint().getLoop().resume();
+            }
         }
         paused = isPaused;
     }
@@ -105,58 +110,78 @@ final class Machine {
         pendingBoot = environment.scheduler().schedule(Hardware.drawBootNanos(random), this::boot);
     }
 
+    /** Divides a limit on the process evenly among its event loops. 0 lifts it. */
+    void setCpuLimit(double cores) {
+        int loopCount = getConfig().countLoops();
+        for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
+            environment.network().setCpuLimit(LoopIds.formatLoopId(node.id(), loopIndex), cores / loopCount);
+        }
+    }
+
+    private MemberConfig getConfig() {
+        return environment.clusterFile().config().getMember(node.id());
+    }
+
     private void boot() {
-        SimulatedNode newProcess = environment.network().addNode(node.id());
-        SimulatedEventLoop loop = newProcess.getLoop();
-        loop.setWakeUpCostNanos(Hardware.WAKE_UP_CPU_NANOS);
-        process = newProcess;
-        resources = new Resources(newProcess);
-        NodeAssembly newAssembly;
+        for (int loopIndex = 0; loopIndex < getConfig().countLoops(); loopIndex++) {
+            loops.add(createLoop(loopIndex));
+        }
+        Address clientAddress = getConfig().clientAddress();
+        for (Loop loop : loops) {
+            loop.endpoint().start(loop.assembly());
+            if (clientAddress != null) {
+                loop.endpoint().listen(LoopIds.formatLoopId(clientAddress.toString(), loops.indexOf(loop)));
+            }
+            if (paused) {
+                loop.endpoint().getLoop().pause();
+            }
+        }
+    }
+
+    private Loop createLoop(int loopIndex) {
+        SimulatedNode endpoint = environment.network().addNode(LoopIds.formatLoopId(node.id(), loopIndex));
+        endpoint.getLoop().setWakeUpCostNanos(Hardware.WAKE_UP_CPU_NANOS);
+        var resources = new Resources(endpoint);
+        NodeAssembly assembly;
         try {
-            newAssembly = new NodeAssembly(
-                    environment.clusterFile(),
-                    newProcess.getContext(),
-                    resources,
-                    FaultDecorators.create(() -> settings, resources::getStageCpuNanos));
+            assembly = loopIndex > 0
+                    ? loops.getFirst().assembly().assembleLoop(endpoint.getContext(), resources)
+                    : new NodeAssembly(
+                            environment.clusterFile(),
+                            endpoint.getContext(),
+                            resources,
+                            FaultDecorators.create(() -> settings, resources::getStageCpuNanos));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        assembly = newAssembly;
         if (environment.checksInvariants()) {
-            newAssembly
-                    .findComponent(Coordinator.class)
-                    .ifPresent(coordinator -> loop.setAfterEachEvent(coordinator::checkInvariants));
+            assembly.findComponent(Coordinator.class)
+                    .ifPresent(coordinator -> endpoint.getLoop().setAfterEachEvent(coordinator::checkInvariants));
         }
-        newProcess.start(newAssembly);
-        Address clientAddress =
-                environment.clusterFile().config().getMember(node.id()).clientAddress();
-        if (clientAddress != null) {
-            newProcess.listen(clientAddress.toString());
-        }
-        if (paused) {
-            loop.pause();
-        }
+        return new Loop(endpoint, assembly, resources);
     }
 
     /** Ends the process. A power loss also drops its unsynced writes, and closes no connection. */
     void kill(boolean losesPower) {
         pendingBoot.cancel();
         paused = false;
-        if (process == null) {
+        if (loops.isEmpty()) {
             return;
         }
         addRunningCounters(retiredCounters);
         retiredCpuNanos = getCpuNanos();
-        requireNonNull(resources).interruptWrite();
-        if (losesPower) {
-            process.powerOff();
-            disk.losePower(random);
-        } else {
-            process.crash();
+        for (Loop loop : loops) {
+            loop.resources().interruptWrite();
+            if (losesPower) {
+                loop.endpoint().powerOff();
+            } else {
+                loop.endpoint().crash();
+            }
         }
-        process = null;
-        assembly = null;
-        resources = null;
+        if (losesPower) {
+            disk.losePower(random);
+        }
+        loops.clear();
     }
 
     void snapshotDisk(int snapshotId) {
@@ -180,14 +205,24 @@ final class Machine {
 
     @Nullable
     String getUnreadyReason() {
-        return assembly == null ? "not running" : assembly.getUnreadyReason();
+        return loops.isEmpty()
+                ? "not running"
+                : loops.stream()
+                        .map(loop -> loop.assembly().getUnreadyReason())
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
     }
 
     /** Returns a gauge of the running process, or 0. */
     double readGauge(String name) {
-        return process == null
-                ? 0
-                : process.getContext().metrics().takeSnapshot().getOrDefault(name, 0.0);
+        return takeSnapshot().getOrDefault(name, 0.0);
+    }
+
+    private Map<String, Double> takeSnapshot() {
+        return Metrics.mergeSnapshots(loops.stream()
+                .map(loop -> loop.endpoint().getContext().metrics().takeSnapshot())
+                .toList());
     }
 
     /** Adds the counters of all this machine's processes to {@code totals}. */
@@ -197,17 +232,18 @@ final class Machine {
     }
 
     private void addRunningCounters(Map<String, Double> totals) {
-        if (process != null) {
-            process.getContext().metrics().takeSnapshot().forEach((name, value) -> {
-                if (Measurements.isCounter(name)) {
-                    totals.merge(name, value, Double::sum);
-                }
-            });
-        }
+        takeSnapshot().forEach((name, value) -> {
+            if (Measurements.isCounter(name)) {
+                totals.merge(name, value, Double::sum);
+            }
+        });
     }
 
     long getCpuNanos() {
-        return retiredCpuNanos + (process == null ? 0 : process.getLoop().getConsumedCpuNanos());
+        return retiredCpuNanos
+                + loops.stream()
+                        .mapToLong(loop -> loop.endpoint().getLoop().getConsumedCpuNanos())
+                        .sum();
     }
 
     private final class Resources implements NodeResources {

@@ -22,6 +22,9 @@ final class RandomWorkload {
     /** From this seed on, a further client sends recalls while the faults last. */
     static final long FIRST_RECALL_SEED = 1_000_001;
 
+    /** From this seed on, each coordinator has three event loops. */
+    static final long FIRST_MULTI_LOOP_SEED = 5_000_001;
+
     private static final int RECOVERY_SECONDS = 6;
     private static final int LIVENESS_SECONDS = 2;
     private static final String ALL_ROLES = "[\"intake\", \"rule\", \"mixed\", \"coordinator\", \"catalog\"]";
@@ -49,7 +52,7 @@ final class RandomWorkload {
                 """
                 {"name": "random-faults", "seed": %s, "warmup_s": 0.5, "duration_s": %s,
                  "cluster": {"intake": %s, "rule": %s, "mixed": %s, "coordinators": %s, "catalog": %s, "racks": %s,
-                             "cpu_limit": {"intake": 0.5, "rule": 1, "mixed": %s},
+                             "cpu_limit": {"intake": 0.5, "rule": 1, "mixed": %s%s},
                              "rtt_ms": {"same_rack": 0.2, "cross_rack": %s}},
                  "scans": {"rate_per_s": %s, "streams": 12, "stream_zipf": 0.7, "key_zipf": 1.1,
                            "bursts": [{"at_s": %s, "for_s": %s, "factor": 0.15}],
@@ -77,6 +80,7 @@ final class RandomWorkload {
                 choose(random, 1, 3, 3, 5),
                 random.nextInt(1, 5),
                 choose(random, 1, 2),
+                seed >= FIRST_MULTI_LOOP_SEED ? ", \"coordinator\": 3" : "",
                 choose(random, 1, 1, 4),
                 hasManyRows ? 600 : choose(random, 40, 100),
                 FAULT_PHASE_SECONDS,

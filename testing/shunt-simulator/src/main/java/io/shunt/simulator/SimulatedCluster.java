@@ -11,6 +11,7 @@ import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.fault.FaultSettings;
 import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.Sha256;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Envelope;
@@ -165,7 +166,7 @@ final class SimulatedCluster implements FaultTarget {
 
     @Override
     public void applySettings(Node node, FaultSettings settings) {
-        network.setCpuLimit(node.id(), settings.computeProcessCoreLimit());
+        getMachine(node).setCpuLimit(settings.computeProcessCoreLimit());
         getMachine(node).applySettings(settings.removeCpuLimits());
         if (settings.dropTo().isEmpty() && settings.dropFrom().isEmpty()) {
             partitionedNodes.remove(node);
@@ -206,8 +207,10 @@ final class SimulatedCluster implements FaultTarget {
         traceHash ^= traceHash >>> 29;
     }
 
-    private boolean isPartitioned(String senderId, String receiverId) {
-        if (partitionedNodes.isEmpty()) {
+    private boolean isPartitioned(String senderLoopId, String receiverLoopId) {
+        String senderId = LoopIds.getNodeId(senderLoopId);
+        String receiverId = LoopIds.getNodeId(receiverLoopId);
+        if (partitionedNodes.isEmpty() || senderId.equals(receiverId)) {
             return false;
         }
         Machine sender = machineById.get(senderId);
@@ -225,13 +228,13 @@ final class SimulatedCluster implements FaultTarget {
     /** As in the real transport, a node adds half of the round trip for another node, and all of it for a client. */
     private long drawDelayNanos(SimulatedNode from, SimulatedNode to, RandomGenerator random) {
         long transitNanos = Hardware.drawTransitNanos(random);
-        Machine sender = machineById.get(from.getId());
-        if (sender == null) {
+        Machine sender = machineById.get(LoopIds.getNodeId(from.getId()));
+        Machine receiver = machineById.get(LoopIds.getNodeId(to.getId()));
+        if (sender == null || sender.equals(receiver)) {
             return transitNanos;
         }
         FaultSettings settings = sender.getSettings();
         transitNanos += settings.drawSendDelayNanos(random);
-        Machine receiver = machineById.get(to.getId());
         if (receiver == null) {
             return transitNanos + settings.crossRackRttNanos();
         }

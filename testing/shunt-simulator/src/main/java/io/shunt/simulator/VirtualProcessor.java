@@ -8,6 +8,7 @@ import io.shunt.worker.ThreadProcessor;
 /** Runs a slice at once, and finishes it after the CPU time that it consumed, as {@link ThreadProcessor} would. */
 final class VirtualProcessor extends SimulatedProcessor {
     private final int threadCount;
+    private int outstandingSliceCount;
 
     VirtualProcessor(VirtualScheduler scheduler, SimulatedEventLoop loop, int threadCount) {
         super(scheduler, loop);
@@ -24,12 +25,17 @@ final class VirtualProcessor extends SimulatedProcessor {
         long startCpuNanos = getConsumedCpuNanos();
         slice.run();
         long sliceCpuNanos = getConsumedCpuNanos() - startCpuNanos;
-        if (threadCount == 0 || estimatedCpuNanos <= ThreadProcessor.MAX_INLINE_CPU_NANOS) {
+        boolean isAlone = outstandingSliceCount++ == 0;
+        Runnable finish = () -> {
+            outstandingSliceCount--;
+            onFinished.run();
+        };
+        if (threadCount == 0 || (isAlone && estimatedCpuNanos <= ThreadProcessor.MAX_INLINE_CPU_NANOS)) {
             loop.consumeCpu(sliceCpuNanos);
-            loop.execute(onFinished);
+            loop.execute(finish);
         } else {
             long elapsedNanos = loop.recordOtherThreadCpu(sliceCpuNanos + Hardware.WAKE_UP_CPU_NANOS);
-            loop.schedule(elapsedNanos + Hardware.drawHandOffNanos(loop.random()), onFinished);
+            loop.schedule(elapsedNanos + Hardware.drawHandOffNanos(loop.random()), finish);
         }
     }
 

@@ -12,7 +12,9 @@ class RandomFaultRunTest {
         return Stream.of(
                         LongStream.rangeClosed(1, 40),
                         LongStream.range(RandomWorkload.FIRST_EXTENDED_SEED, RandomWorkload.FIRST_EXTENDED_SEED + 10),
-                        LongStream.range(RandomWorkload.FIRST_RECALL_SEED, RandomWorkload.FIRST_RECALL_SEED + 10))
+                        LongStream.range(RandomWorkload.FIRST_RECALL_SEED, RandomWorkload.FIRST_RECALL_SEED + 10),
+                        LongStream.range(
+                                RandomWorkload.FIRST_MULTI_LOOP_SEED, RandomWorkload.FIRST_MULTI_LOOP_SEED + 8))
                 .flatMapToLong(seeds -> seeds);
     }
 

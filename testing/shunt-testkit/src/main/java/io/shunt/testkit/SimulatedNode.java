@@ -2,6 +2,7 @@ package io.shunt.testkit;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.Component;
+import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.Metrics;
 import io.shunt.protocol.Network;
 import io.shunt.protocol.NodeContext;
@@ -187,7 +188,9 @@ public final class SimulatedNode implements Network {
         }
 
         private @Nullable Socket connect() {
-            SimulatedNode listener = address == null ? null : fabric.findNode(address);
+            SimulatedNode listener = address == null
+                    ? null
+                    : fabric.findNode(LoopIds.formatLoopId(address, LoopIds.getLoopIndex(nodeId)));
             SimulatedNode acceptor = listener != null ? listener : fabric.findNode(nodeId);
             if (acceptor != null && !acceptor.loop.isStopped()) {
                 return new Socket(SimulatedNode.this, this, acceptor);

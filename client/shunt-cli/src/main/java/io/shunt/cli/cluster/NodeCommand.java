@@ -95,6 +95,7 @@ public final class NodeCommand {
             name = "add",
             description = {
                 "Adds a worker or a coordinator. A new intake node is a new station.",
+                "For a coordinator that is a member, it publishes a change of its cores.",
                 "With --dir, it also starts the node, whose role follows from an id such as rule-3."
             })
     void addNode(

@@ -11,6 +11,8 @@ import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Component;
 import io.shunt.protocol.DecisionCodec;
 import io.shunt.protocol.Failures;
+import io.shunt.protocol.LoopGroup;
+import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.OutcomeRecorder;
 import io.shunt.protocol.Peer;
@@ -21,6 +23,7 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeProbe;
 import io.shunt.protocol.wire.NodeReport;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.TokenGrant;
@@ -47,6 +50,8 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
     private static final int MAX_WAITING_REQUEST_COUNT = 256;
 
     private final NodeContext context;
+    private final String nodeId;
+    private final LoopGroup<CoordinatorAdmin> loopAdmins;
     private final BackgroundExecutor background;
     private final QueryRecorder recorder;
     private final StatusReporter reporter;
@@ -58,29 +63,46 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
     private int waitingRequestCount;
     private DecisionSource decisionSource;
 
-    /** Reports the node as ready whenever {@code unreadyReason}, which runs on the event loop, returns null. */
+    /**
+     * Joins {@code loopAdmins}, which report as one node. That is ready whenever the {@code unreadyReason} of each, which
+     * runs on its event loop, returns null.
+     */
     public CoordinatorAdmin(
-            NodeContext context, Supplier<@Nullable String> unreadyReason, BackgroundExecutor background) {
+            NodeContext context,
+            Supplier<@Nullable String> unreadyReason,
+            BackgroundExecutor background,
+            LoopGroup<CoordinatorAdmin> loopAdmins) {
+        this.nodeId = LoopIds.getNodeId(context.nodeId());
+        this.loopAdmins = loopAdmins;
         this.context = context;
         this.background = background;
         this.recorder = new QueryRecorder(context, background);
         this.reporter = new StatusReporter(context, unreadyReason, this::extendReport);
-        this.collector = new ReportCollector(context, reporter::buildReport);
+        this.collector = new ReportCollector(context, this::collectOwnReport);
         this.decisionCollector = new DecisionCollector(context.loop(), collector);
-        this.decisionSource = _ -> DecisionCodec.createEmptyReport(context.nodeId(), "the decision log is turned off")
+        this.decisionSource = _ -> DecisionCodec.createEmptyReport(nodeId, "the decision log is turned off")
                 .setFinished(true)
                 .build();
+        loopAdmins.add(context.loop(), this);
     }
 
+    /** Only the source of the first event loop is searched. */
     public void setDecisionSource(DecisionSource decisionSource) {
         this.decisionSource = decisionSource;
     }
 
+    private void collectOwnReport(NodeProbe probe, Consumer<NodeReport> onReport) {
+        loopAdmins.<NodeReport>collectResults(
+                context.loop(),
+                (admin, onLoopReport) -> onLoopReport.accept(admin.reporter.buildReport(probe)),
+                reports -> onReport.accept(LoopReports.mergeReports(reports)));
+    }
+
     private void extendReport(AdminRequest request, NodeReport.Builder report) {
-        if (request.hasDecisions()) {
-            report.setDecisions(decisionSource.pollSearch(request.getDecisions()));
-        } else {
+        if (!request.hasDecisions()) {
             recorder.extendReport(request, report);
+        } else if (context.nodeId().equals(nodeId)) {
+            report.setDecisions(decisionSource.pollSearch(request.getDecisions()));
         }
     }
 
@@ -101,10 +123,13 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
 
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
-        if (envelope.hasAdmin() && envelope.getAdmin().hasReport() && sender.getTokenHash() == null) {
+        if (!envelope.hasAdmin() || sender.getTokenHash() != null) {
+            return;
+        }
+        if (envelope.getAdmin().hasReport()) {
             collector.onReport(sender, envelope.getAdmin().getReport());
-        } else {
-            reporter.onMessage(sender, envelope, delayNanos);
+        } else if (envelope.getAdmin().hasProbe()) {
+            collectOwnReport(envelope.getAdmin().getProbe(), report -> sender.send(StatusReporter.createReply(report)));
         }
     }
 
@@ -185,7 +210,7 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
             case METRICS ->
                 members.stream()
                         .filter(member -> request.getMetrics().getAllNodes()
-                                || member.getId().equals(context.nodeId()))
+                                || member.getId().equals(nodeId))
                         .toList();
             case KIND_NOT_SET -> throw ShuntException.invalidArgument("the admin request has no known kind");
         };
@@ -217,8 +242,8 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
             AdminRequest request, Topology probedTopology, List<Member> members, Map<String, Reply> replyByNode) {
         AdminResponse.Builder response = AdminResponse.newBuilder();
         if (request.hasStatus()) {
-            response.setStatus(statusBuilder.buildStatus(
-                    context.nodeId(), context.loop().wallTimeMillis(), probedTopology, replyByNode));
+            response.setStatus(
+                    statusBuilder.buildStatus(nodeId, context.loop().wallTimeMillis(), probedTopology, replyByNode));
         } else if (request.hasTraces()) {
             response.setTraces(QueryRecorder.mergeRecords(
                     replyByNode.values().stream().map(Reply::report).toList()));

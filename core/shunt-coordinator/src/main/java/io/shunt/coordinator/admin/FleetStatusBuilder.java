@@ -10,13 +10,11 @@ import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.NodeStatus;
 import io.shunt.protocol.wire.NodeStatus.Health;
 import io.shunt.protocol.wire.QueryInterval;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
-import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +75,7 @@ final class FleetStatusBuilder {
                 .setCollectedAtMillis(wallTimeMillis)
                 .setTopologyEpoch(topology.getEpoch())
                 .addAllLatencyBoundsMs(QueryStatistics.LATENCY_BOUNDS_MS)
-                .addAllIntervals(sumIntervals());
+                .addAllIntervals(IntervalCounts.sumIntervals(intervals.values()));
         for (Member member : topology.getState().getMembersList()) {
             Reply reply = replyByNode.get(member.getId());
             NodeStatus node = buildNodeStatus(member, reply);
@@ -172,15 +170,5 @@ final class FleetStatusBuilder {
             }
         }
         return cpuSeconds * 1000 / Math.max(1, elapsedMillis);
-    }
-
-    private List<QueryInterval> sumIntervals() {
-        Map<QueryInterval, IntervalCounts> sums = new TreeMap<>(
-                Comparator.comparingLong(QueryInterval::getEpochSecond).thenComparing(QueryInterval::getSweep));
-        for (QueryInterval interval : intervals.values()) {
-            sums.computeIfAbsent(interval, _ -> new IntervalCounts(interval.getEpochSecond(), interval.getSweep()))
-                    .addInterval(interval);
-        }
-        return sums.values().stream().map(IntervalCounts::buildInterval).toList();
     }
 }

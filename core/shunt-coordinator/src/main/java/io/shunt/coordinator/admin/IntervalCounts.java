@@ -2,6 +2,11 @@ package io.shunt.coordinator.admin;
 
 import io.shunt.protocol.wire.QueryInterval;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The mutable form of a {@link QueryInterval}. */
 final class IntervalCounts {
@@ -15,6 +20,17 @@ final class IntervalCounts {
     IntervalCounts(long epochSecond, boolean sweep) {
         this.epochSecond = epochSecond;
         this.sweep = sweep;
+    }
+
+    /** Returns one interval for each second and kind of query, in order of time. */
+    static List<QueryInterval> sumIntervals(Collection<QueryInterval> intervals) {
+        Map<QueryInterval, IntervalCounts> sums = new TreeMap<>(
+                Comparator.comparingLong(QueryInterval::getEpochSecond).thenComparing(QueryInterval::getSweep));
+        for (QueryInterval interval : intervals) {
+            sums.computeIfAbsent(interval, _ -> new IntervalCounts(interval.getEpochSecond(), interval.getSweep()))
+                    .addInterval(interval);
+        }
+        return sums.values().stream().map(IntervalCounts::buildInterval).toList();
     }
 
     void addInterval(QueryInterval interval) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.AdminMessage;
@@ -16,8 +17,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** Sends a probe to a set of nodes and gathers their reports. Only the event loop calls it. */
 final class ReportCollector {
@@ -32,10 +33,10 @@ final class ReportCollector {
     record Reply(NodeReport report, long roundTripNanos) {}
 
     private final NodeContext context;
-    private final Function<NodeProbe, NodeReport> localReporter;
+    private final BiConsumer<NodeProbe, Consumer<NodeReport>> localReporter;
     private final Map<Long, Round> roundById = new LinkedHashMap<>();
 
-    ReportCollector(NodeContext context, Function<NodeProbe, NodeReport> localReporter) {
+    ReportCollector(NodeContext context, BiConsumer<NodeProbe, Consumer<NodeReport>> localReporter) {
         this.context = context;
         this.localReporter = localReporter;
     }
@@ -88,10 +89,10 @@ final class ReportCollector {
                     .build();
             for (int count = 0; count < BATCH_SIZE && unprobedNodes.hasNext(); count++) {
                 String nodeId = unprobedNodes.next();
-                if (nodeId.equals(context.nodeId())) {
-                    replyByNode.put(nodeId, new Reply(localReporter.apply(probe), 0));
+                sendNanosByNode.put(nodeId, context.loop().nanoTime());
+                if (nodeId.equals(LoopIds.getNodeId(context.nodeId()))) {
+                    localReporter.accept(probe, report -> context.loop().execute(() -> recordReport(nodeId, report)));
                 } else {
-                    sendNanosByNode.put(nodeId, context.loop().nanoTime());
                     context.network().getPeer(nodeId).send(envelope);
                 }
             }

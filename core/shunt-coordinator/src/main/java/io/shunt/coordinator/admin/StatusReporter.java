@@ -49,7 +49,7 @@ public final class StatusReporter implements Component {
         NodeProbe probe = NodeProbe.newBuilder()
                 .setRequest(AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
                 .build();
-        var _ = createReply(probe).toByteString();
+        var _ = createReply(buildReport(probe)).toByteString();
     }
 
     @Override
@@ -60,13 +60,13 @@ public final class StatusReporter implements Component {
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         if (envelope.hasAdmin() && envelope.getAdmin().hasProbe() && sender.getTokenHash() == null) {
-            sender.send(createReply(envelope.getAdmin().getProbe()));
+            sender.send(createReply(buildReport(envelope.getAdmin().getProbe())));
         }
     }
 
-    private Envelope createReply(NodeProbe probe) {
+    static Envelope createReply(NodeReport report) {
         return Envelope.newBuilder()
-                .setAdmin(AdminMessage.newBuilder().setReport(buildReport(probe)))
+                .setAdmin(AdminMessage.newBuilder().setReport(report))
                 .build();
     }
 

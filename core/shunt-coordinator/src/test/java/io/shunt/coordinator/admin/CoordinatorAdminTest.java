@@ -8,6 +8,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.DecisionCodec;
 import io.shunt.protocol.Failures;
+import io.shunt.protocol.LoopGroup;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.AdminResponse;
@@ -67,6 +68,7 @@ class CoordinatorAdminTest {
     private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
     private final Map<String, SimulatedNode> nodeById = new HashMap<>();
     private final Map<String, String> unreadyReasonById = new HashMap<>();
+    private final Map<String, LoopGroup<CoordinatorAdmin>> loopAdminsById = new HashMap<>();
     private final List<CoordinatorAdmin> admins = new ArrayList<>();
 
     @Test
@@ -97,6 +99,40 @@ class CoordinatorAdminTest {
                         tuple("rule-1", Health.SLOW, 0L, ""),
                         tuple("rule-2", Health.UNREADY, 0L, "fetching rules"),
                         tuple("rule-3", Health.UNREACHABLE, 0L, ""));
+    }
+
+    @Test
+    void reportsTheEventLoopsOfACoordinatorAsOneNode() {
+        startCluster(1);
+        SimulatedNode secondLoop = network.addNode("coordinator-1/1");
+        var secondAdmin = new CoordinatorAdmin(
+                secondLoop.getContext(),
+                () -> "connecting",
+                new SimulatedBackgroundExecutor(secondLoop.getLoop(), () -> 0),
+                loopAdminsById.get("coordinator-1"));
+        admins.getLast().onQueryEnded(new TestQuery(1, 1, 0, ErrorCode.DEADLINE_EXCEEDED));
+        secondAdmin.onQueryEnded(new TestQuery(2, 1, 0, ErrorCode.DEADLINE_EXCEEDED));
+        setGauge("coordinator-1", "running_queries", 2);
+        secondLoop.getContext().metrics().registerGauge("running_queries", () -> 3);
+        scheduler.runFor(Duration.ofSeconds(2));
+
+        FleetStatus status = call(STATUS).getStatus();
+        AdminResponse metrics = call(AdminRequest.newBuilder()
+                .setMetrics(MetricsRequest.newBuilder().setAllNodes(true))
+                .build());
+
+        assertThat(status.getNodesCount()).isEqualTo(4);
+        assertThat(status.getNodes(1).getUnreadyReason()).isEqualTo("connecting");
+        assertThat(status.getIntervalsList().stream()
+                        .mapToLong(QueryInterval::getMissedCount)
+                        .sum())
+                .isEqualTo(2);
+        assertThat(call(TRACES).getTraces().getQueriesList())
+                .extracting(QueryRecord::getCoordinator)
+                .containsExactlyInAnyOrder("coordinator-1", "coordinator-1/1");
+        assertThat(metrics.getMetrics().getNodes(1).getValuesList())
+                .extracting(Metric::getName, Metric::getValue)
+                .containsOnlyOnce(tuple("running_queries", 5.0), tuple("ready", 0.0));
     }
 
     @Test
@@ -282,7 +318,10 @@ class CoordinatorAdminTest {
             Supplier<String> unreadyReason = () -> unreadyReasonById.get(member.getId());
             if (member.getRole() == NodeRole.COORDINATOR) {
                 admins.add(new CoordinatorAdmin(
-                        node.getContext(), unreadyReason, new SimulatedBackgroundExecutor(node.getLoop(), () -> 0)));
+                        node.getContext(),
+                        unreadyReason,
+                        new SimulatedBackgroundExecutor(node.getLoop(), () -> 0),
+                        loopAdminsById.computeIfAbsent(member.getId(), _ -> new LoopGroup<>())));
                 node.start(topology, admins.getLast());
             } else {
                 node.start(topology, new StatusReporter(node.getContext(), unreadyReason));

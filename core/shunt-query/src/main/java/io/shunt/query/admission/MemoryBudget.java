@@ -22,14 +22,17 @@ public final class MemoryBudget {
     private static final int RULE_ID_OVERHEAD_BYTES = 48;
 
     private final long limitBytes;
+    private final HeapBudget.Account account;
     private final LongSupplier logBacklogBytes;
     private final Set<Reservation> reservations = new HashSet<>();
     private long usedBytes;
     private long sweepBytes;
 
-    public MemoryBudget(long limitBytes, LongSupplier logBacklogBytes) {
+    /** The queries of all event loops that share {@code heap} may hold half of it. */
+    public MemoryBudget(HeapBudget heap, LongSupplier logBacklogBytes) {
         this.logBacklogBytes = logBacklogBytes;
-        this.limitBytes = limitBytes;
+        this.limitBytes = heap.getMaxHeapBytes() / 2;
+        this.account = heap.new Account();
     }
 
     /** Bytes that one query holds, and releases together. */
@@ -48,7 +51,8 @@ public final class MemoryBudget {
             long allowedBytes = lane == Lane.SWEEP ? limitBytes / 4 * 3 : limitBytes;
             long backlogBytes =
                     lane == Lane.SWEEP || heldBytes + bytes > MAX_SMALL_SCREEN_BYTES ? logBacklogBytes.getAsLong() : 0;
-            if (bytes <= 0 || usedBytes + backlogBytes + bytes <= allowedBytes) {
+            long processBytes = usedBytes + account.getOtherLoopsBytes();
+            if (bytes <= 0 || processBytes + backlogBytes + bytes <= allowedBytes) {
                 addBytes(bytes);
             } else if (sumQueryBytes() + bytes > allowedBytes) {
                 throw new ShuntException(
@@ -59,7 +63,7 @@ public final class MemoryBudget {
                 throw new ShuntException(
                         ErrorCode.OVERLOADED,
                         "cause=memory: running queries hold %d MiB, and verdicts that wait for the decision log %d MiB"
-                                .formatted(usedBytes >> 20, backlogBytes >> 20));
+                                .formatted(processBytes >> 20, backlogBytes >> 20));
             }
         }
 
@@ -81,6 +85,7 @@ public final class MemoryBudget {
             }
             heldBytes += bytes;
             usedBytes += bytes;
+            account.setUsedBytes(usedBytes);
             sweepBytes += lane == Lane.SWEEP ? bytes : 0;
         }
     }

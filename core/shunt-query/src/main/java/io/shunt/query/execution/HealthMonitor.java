@@ -84,7 +84,7 @@ public final class HealthMonitor {
                 probedLinks.remove(link);
             }
         }
-        for (Member member : topology.getState().getMembersList()) {
+        for (Member member : topology.getLoops()) {
             if (member.getRole() == NodeRole.CATALOG) {
                 continue;
             }

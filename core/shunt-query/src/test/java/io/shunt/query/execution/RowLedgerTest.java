@@ -10,6 +10,7 @@ import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.wire.Request;
 import io.shunt.query.Fixtures;
+import io.shunt.query.admission.HeapBudget;
 import io.shunt.query.admission.MemoryBudget;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.Lane;
@@ -27,7 +28,8 @@ class RowLedgerTest {
     private final Plan plan = Planner.planScreen(Fixtures.SNAPSHOT);
     private final TaskTracker tasks = new TaskTracker(CONFIG, model, null, null, null, new SplittableRandom(1));
     private final RowScheduler scheduler = new RowScheduler(Lane.SCREEN, CONFIG, model, null, tasks);
-    private final RowPipeline pipeline = new PipelineFactory(scheduler, new MemoryBudget(1 << 20, () -> 0), null, null)
+    private final RowPipeline pipeline = new PipelineFactory(
+                    scheduler, new MemoryBudget(new HeapBudget(2 << 20), () -> 0), null, null)
             .createPipeline(
                     plan,
                     new ClientRequest(new ClientRequest.Key(null, 1), Request.getDefaultInstance(), 0, 0, null),

@@ -1,6 +1,7 @@
 package io.shunt.node.config;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import java.util.List;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param clientAddress where the Java client reaches a coordinator
  * @param httpAddress where HTTP callers reach a coordinator
  * @param listen the addresses that the node binds, where they differ from those three
- * @param cores the CPU that a worker plans for; null for all of its machine's processors
+ * @param cores the CPU that a worker plans for, or null for all of its machine's processors. A coordinator has an event
+ *     loop for each whole core, and one for null
  */
 public record MemberConfig(
         String id,
@@ -89,12 +91,18 @@ public record MemberConfig(
         return Stream.of(address, clientAddress, httpAddress).filter(Objects::nonNull);
     }
 
+    public int countLoops() {
+        return role == NodeRole.COORDINATOR && cores != null
+                ? Math.clamp(cores.longValue(), 1, LoopIds.MAX_LOOP_COUNT)
+                : 1;
+    }
+
     public Member toMember(boolean hasTls) {
         var member = Member.newBuilder().setId(id).setRole(role).setRack(rack).setAddress(address.toString());
         if (clientAddress != null) {
             member.setClientAddress(clientAddress.toString())
                     .setHttpUrl((hasTls ? "https://" : "http://") + httpAddress);
         }
-        return member.build();
+        return member.setLoopCount(countLoops() > 1 ? countLoops() : 0).build();
     }
 }

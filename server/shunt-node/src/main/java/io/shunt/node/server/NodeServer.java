@@ -3,22 +3,13 @@ package io.shunt.node.server;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.shunt.catalog.CatalogClient;
-import io.shunt.coordinator.Coordinator;
-import io.shunt.coordinator.admin.CoordinatorAdmin;
-import io.shunt.http.CoordinatorBackend;
+import io.shunt.http.Backend;
 import io.shunt.http.HttpServer;
-import io.shunt.node.NodeAssembly;
+import io.shunt.http.LoopBackends;
 import io.shunt.node.config.Address;
-import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.MemberConfig;
-import io.shunt.node.fault.FaultDecorators;
 import io.shunt.protocol.Metrics;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.TokenLease;
-import io.shunt.transport.NettyEventLoop;
-import io.shunt.transport.NettyNetwork;
 import io.shunt.transport.NodeCredentials;
 import io.shunt.transport.TlsFiles;
 import java.io.IOException;
@@ -26,68 +17,55 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One running node: its components on an event loop, and its listeners. */
+/** One running node: its event loops and its listeners. */
 final class NodeServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
     private static final int MANY_ROWS_BYTES = 32 << 20;
 
-    private final Metrics metrics = new Metrics();
-    private final NettyEventLoop loop = new NettyEventLoop("event-loop", metrics);
-    private final ServerResources resources;
-    private final NettyNetwork network;
-    private final NodeAssembly assembly;
+    private final List<ServerLoop> loops = new ArrayList<>();
     private @Nullable HttpServer httpServer;
 
     /** Starts the node, and returns once it listens. */
     NodeServer(ClusterFile clusterFile, MemberConfig member, NodeOptions options) throws IOException {
-        FaultInjector faults =
-                options.faultFile() == null ? null : enableFaults(clusterFile.config(), member, options.faultFile());
         NodeCredentials credentials = readCredentials(clusterFile, member.id());
-        resources = new ServerResources(loop, clusterFile.config(), options, faults);
-        network = resources.register(NettyNetwork.createForNode(
-                loop, metrics, credentials, faults == null ? null : faults.getTransportFaults()));
-        var context = new NodeContext(member.id(), loop, network, metrics);
-        FaultDecorators decorators =
-                faults == null ? FaultDecorators.NONE : FaultDecorators.create(faults::getSettings);
-        assembly = EventLoops.call(loop, () -> new NodeAssembly(clusterFile, context, resources, decorators));
-
-        ProcessMetrics.registerGauges(metrics, credentials.tls());
-        Optional<CoordinatorBackend> httpBackend = EventLoops.call(loop, () -> {
-            Optional<CoordinatorBackend> backend = assembly.findComponent(Coordinator.class)
-                    .map(coordinator -> assembly.add(new CoordinatorBackend(
-                            loop, metrics, coordinator, getTokenLease()::isTokenKnown, assembly::getUnreadyReason)));
-            backend.ifPresent(present -> present.setOutcomeRecorder(
-                    assembly.findComponent(CoordinatorAdmin.class).orElseThrow().getHttpOutcomes()));
-            assembly.findComponent(CoordinatorAdmin.class).ifPresent(admin -> resources.serveDecisions(context, admin));
-            network.addComponent(assembly);
-            assembly.start();
-            return backend;
-        });
+        while (loops.size() < member.countLoops()) {
+            loops.add(new ServerLoop(clusterFile, options, credentials, List.copyOf(loops)));
+        }
+        ServerLoop first = loops.getFirst();
+        if (options.faultFile() != null) {
+            enableFaults(options.faultFile());
+        }
+        ProcessMetrics.registerGauges(first.getMetrics(), credentials.tls());
+        List<Backend> httpBackends = new ArrayList<>();
+        for (ServerLoop loop : loops) {
+            loop.start().ifPresent(httpBackends::add);
+        }
         MemberConfig local = member.withListenAddresses();
-        network.listenForNodes(local.address().toString());
-        if (httpBackend.isPresent()) {
+        first.getNetwork().listenForNodes(local.address().toString());
+        if (!httpBackends.isEmpty()) {
             Address httpAddress = requireNonNull(local.httpAddress());
             httpServer = HttpServer.start(
                     new InetSocketAddress(httpAddress.host(), httpAddress.port()),
                     credentials.tls(),
-                    httpBackend.get(),
-                    metrics);
-            network.listenForClients(String.valueOf(local.clientAddress()), getTokenLease()::isTokenKnown);
+                    httpBackends.size() == 1 ? httpBackends.getFirst() : new LoopBackends(httpBackends),
+                    first.getMetrics());
+            first.getNetwork()
+                    .listenForClients(String.valueOf(local.clientAddress()), first.getTokenLease()::isTokenKnown);
         }
-    }
-
-    private TokenLease getTokenLease() {
-        return assembly.findComponent(CatalogClient.class).orElseThrow().getTokenLease();
     }
 
     static NodeCredentials readCredentials(ClusterFile clusterFile, String nodeId) throws IOException {
@@ -97,30 +75,39 @@ final class NodeServer implements AutoCloseable {
                 clusterFile.config().tls() ? TlsFiles.locate(clusterFile.getSecretsDirectory(), nodeId) : null);
     }
 
-    private FaultInjector enableFaults(ClusterConfig config, MemberConfig member, Path faultFile) throws IOException {
+    private void enableFaults(Path faultFile) throws IOException {
         LOG.warn("Fault injection is enabled, through {}", faultFile);
-        var faults = new FaultInjector(config, member, loop);
-        new FaultChannel(faultFile).serve(faults::applySettings, () -> EventLoops.call(loop, metrics::takeSnapshot));
-        return faults;
+        new FaultChannel(faultFile)
+                .serve(settings -> loops.forEach(loop -> loop.applyFaults(settings)), this::readMetrics);
+    }
+
+    private SortedMap<String, Double> readMetrics() throws IOException {
+        List<Map<String, Double>> snapshots = new ArrayList<>();
+        for (ServerLoop loop : loops) {
+            snapshots.add(loop.readMetrics());
+        }
+        return Metrics.mergeSnapshots(snapshots);
     }
 
     /** Returns {@link StatusFile#READY}, or what the node waits for. */
     String readStatus() throws IOException {
-        return EventLoops.call(loop, () -> Objects.requireNonNullElse(assembly.getUnreadyReason(), StatusFile.READY));
+        for (ServerLoop loop : loops) {
+            Optional<String> reason = loop.readUnreadyReason();
+            if (reason.isPresent()) {
+                return reason.get();
+            }
+        }
+        return StatusFile.READY;
     }
 
     boolean holdsManyRows() throws IOException {
-        return EventLoops.call(
-                loop,
-                () -> assembly.findComponent(Coordinator.class).isPresent()
-                        && metrics.takeSnapshot().getOrDefault("buffered_row_bytes", 0.0) > MANY_ROWS_BYTES);
+        return httpServer != null && readMetrics().getOrDefault("buffered_row_bytes", 0.0) > MANY_ROWS_BYTES;
     }
 
     /** Directs new work to other nodes, and waits for the accepted work to end. */
     void drain() {
         LOG.info("Draining");
-
-        awaitCallback("The drain", onIdle -> loop.execute(() -> assembly.drain(onIdle)));
+        awaitCallbacks("The drain", loops, ServerLoop::drain);
     }
 
     @Override
@@ -129,17 +116,26 @@ final class NodeServer implements AutoCloseable {
             httpServer.close();
         }
         // A drained node still answers, so its decision log and executors must outlast every connection.
-        awaitCallback(
-                "Closing the sockets and the decision log",
-                onClosed -> network.closeSockets(() -> resources.closeDecisionLog(onClosed)));
-        resources.close();
-        loop.close();
+        awaitCallbacks(
+                "Closing the sockets",
+                loops,
+                (loop, onClosed) -> loop.getNetwork().closeSockets(onClosed));
+        awaitCallbacks("Closing the decision log", loops.subList(0, 1), ServerLoop::closeDecisionLog);
+        loops.reversed().forEach(ServerLoop::close);
     }
 
-    /** Starts {@code action}, and waits until it runs its callback or {@link #DRAIN_TIMEOUT} passes. */
-    private static void awaitCallback(String description, Consumer<Runnable> action) {
+    /** Starts {@code action} for each target, and waits until all have run their callback or {@link #DRAIN_TIMEOUT} passes. */
+    private static void awaitCallbacks(
+            String description, List<ServerLoop> targets, BiConsumer<ServerLoop, Runnable> action) {
         var finished = new CompletableFuture<Boolean>();
-        action.accept(() -> finished.complete(true));
+        var remainingCount = new AtomicInteger(targets.size());
+        for (ServerLoop target : targets) {
+            action.accept(target, () -> {
+                if (remainingCount.decrementAndGet() == 0) {
+                    finished.complete(true);
+                }
+            });
+        }
         if (!finished.completeOnTimeout(false, DRAIN_TIMEOUT.toMillis(), MILLISECONDS)
                 .join()) {
             LOG.warn("{} is still running after {} s", description, DRAIN_TIMEOUT.toSeconds());

@@ -1,5 +1,7 @@
 package io.shunt.node.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.WitnessFile;
 import io.shunt.catalog.WitnessStore;
@@ -19,21 +21,31 @@ import io.shunt.query.execution.QueryObserver;
 import io.shunt.raft.RatisLog;
 import io.shunt.storage.Disk;
 import io.shunt.storage.FileDisk;
+import io.shunt.transport.BackgroundThread;
 import io.shunt.worker.ThreadProcessor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The threads and files of a real node. */
+/** The threads and files of one event loop of a real node. */
 final class ServerResources extends ThreadResources {
     private final ClusterConfig config;
     private final NodeOptions options;
     private final @Nullable FaultInjector faults;
+    private final @Nullable ServerResources first;
     private @Nullable DecisionLog decisionLog;
+    private @Nullable BackgroundThread decisionLogThread;
 
-    ServerResources(EventLoop loop, ClusterConfig config, NodeOptions options, @Nullable FaultInjector faults) {
+    /** {@code first} belongs to the node's first event loop, and is null for that one. */
+    ServerResources(
+            EventLoop loop,
+            ClusterConfig config,
+            NodeOptions options,
+            @Nullable FaultInjector faults,
+            @Nullable ServerResources first) {
         super(loop);
+        this.first = first;
         this.config = config;
         this.options = options;
         this.faults = faults;
@@ -73,7 +85,9 @@ final class ServerResources extends ThreadResources {
     }
 
     @Override
-    public List<QueryObserver> createQueryObservers(NodeContext context) {
+    public List<QueryObserver> createQueryObservers(NodeContext loopContext) {
+        var context =
+                new NodeContext(options.nodeId(), loopContext.loop(), loopContext.network(), loopContext.metrics());
         List<QueryObserver> observers = new ArrayList<>();
         if (TraceExporter.isConfigured()) {
             observers.add(register(new TraceExporter(context, createExecutor("trace-export"))));
@@ -85,14 +99,25 @@ final class ServerResources extends ThreadResources {
         if (config.decisionLogMib() == 0) {
             return observers;
         }
-        decisionLog = new DecisionLog(
+        decisionLog = openDecisionLog(context);
+        observers.add(decisionLog);
+        return observers;
+    }
+
+    private DecisionLog openDecisionLog(NodeContext context) {
+        if (first != null) {
+            return new DecisionLog(
+                    requireNonNull(first.decisionLog),
+                    context.loop(),
+                    requireNonNull(first.decisionLogThread).shareWith(loop));
+        }
+        decisionLogThread = register(new BackgroundThread("decision-log", loop));
+        return new DecisionLog(
                 context,
-                createExecutor("decision-log"),
+                decisionLogThread,
                 options.dataDirectory().resolve(DecisionLog.DIRECTORY_NAME),
                 (long) config.decisionLogMib() << 20,
                 Runtime.getRuntime().maxMemory() / 8);
-        observers.add(decisionLog);
-        return observers;
     }
 
     /** Lets {@code admin} search the decision log, if there is one. */
