@@ -33,12 +33,23 @@ class RollingRestartIT {
             new TestCluster(new ClusterSpec().setNodeCounts(3, 1, 1, 2, 3), TestCluster.WITHOUT_FAULTS);
 
     @Test
+    void answersEveryQueryWhileANodeOfEachRoleIsStoppedWithoutADrain() throws Exception {
+        CheckedTraffic.publishRule(CLUSTER.getClient());
+        try (var traffic = new CheckedTraffic(CLUSTER.getClient(), List.of("intake-0", "intake-1", "intake-2"))) {
+            for (String nodeId : List.of(awaitLeaderId(), "intake-0", "rule-0", "mixed-0", "coordinator-0")) {
+                traffic.awaitRound();
+                CLUSTER.getProcesses().stop(List.of(nodeId));
+                traffic.awaitRound();
+                CLUSTER.start(nodeId);
+            }
+        }
+    }
+
+    @Test
     void restartCommandRestartsEveryNodeUnderTrafficAndKeepsOperatorsDrain() throws Exception {
         CheckedTraffic.publishRule(CLUSTER.getClient());
         List<Long> previousPids = listPids();
-        String leaderId = Awaitility.await()
-                .atMost(TestCluster.TIMEOUT)
-                .until(() -> StatusCommand.readStatus(CLUSTER.getClient()).getCatalogLeader(), id -> !id.isEmpty());
+        String leaderId = awaitLeaderId();
         CLUSTER.run("node", "drain", "intake-2");
 
         try (var traffic = new CheckedTraffic(CLUSTER.getClient(), List.of("intake-0", "intake-1", "intake-2"))) {
@@ -133,6 +144,12 @@ class RollingRestartIT {
             }
         }
         return parcels;
+    }
+
+    private static String awaitLeaderId() {
+        return Awaitility.await()
+                .atMost(TestCluster.TIMEOUT)
+                .until(() -> StatusCommand.readStatus(CLUSTER.getClient()).getCatalogLeader(), id -> !id.isEmpty());
     }
 
     private static List<Long> listPids() throws IOException {
