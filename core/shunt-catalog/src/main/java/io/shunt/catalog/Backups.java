@@ -23,7 +23,7 @@ import java.util.List;
 final class Backups {
     private static final int TARGET_PAGE_BYTES = 4 << 20;
 
-    /** Leaves room below the largest integer that JSON readers represent exactly. */
+    /** Far below the largest integer that JSON readers represent exactly. */
     private static final long MAX_VERSION_FLOOR = 1_000_000_000_000L;
 
     private Backups() {}

@@ -28,7 +28,7 @@ final class RuleChanges {
     private static final int MAX_COMMENT_LENGTH = 2_000;
     private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 256;
 
-    /** Leaves room for framing, so that every version can be read and backed up in one response. */
+    /** Excludes a margin for framing, so that every version can be read and backed up in one response. */
     private static final long MAX_CATALOG_BYTES = Limits.MAX_REQUEST_BYTES - (4L << 20);
 
     private final RuleTable base;

@@ -5,10 +5,4 @@ package io.shunt.protocol;
  *
  * @param firstScorerIndex in the topology's scorer names
  */
-public record ScoreStage(long scorerDigest, int firstScorerIndex, int scorerCount) {
-    /** Returns the stage that runs every active scorer. */
-    public static ScoreStage ofAllScorers(Topology topology) {
-        return new ScoreStage(
-                topology.getState().getScorerDigest(), 0, topology.getState().getScorerNamesCount());
-    }
-}
+public record ScoreStage(long scorerDigest, int firstScorerIndex, int scorerCount) {}

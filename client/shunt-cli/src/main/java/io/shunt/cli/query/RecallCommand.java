@@ -3,6 +3,7 @@ package io.shunt.cli.query;
 import io.shunt.api.QueryResult;
 import io.shunt.api.RecallRequest;
 import io.shunt.cli.ConnectionOptions;
+import io.shunt.cli.TimeOptions;
 import io.shunt.client.ShuntClient;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -53,8 +54,8 @@ public final class RecallCommand implements Callable<Integer> {
         Instant now = Instant.now();
         var request = new RecallRequest(
                 sinceVersion,
-                from == null ? null : SweepCommand.parseTime("--from", from, now),
-                to == null ? null : SweepCommand.parseTime("--to", to, now),
+                from == null ? null : TimeOptions.parseTime("--from", from, now),
+                to == null ? null : TimeOptions.parseTime("--to", to, now),
                 stations,
                 options.getDeadline(),
                 options.isExplained(),

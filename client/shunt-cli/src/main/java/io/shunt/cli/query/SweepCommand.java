@@ -4,13 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shunt.api.SweepRequest;
 import io.shunt.cli.ConnectionOptions;
+import io.shunt.cli.TimeOptions;
 import io.shunt.client.ShuntClient;
 import io.shunt.json.JsonInput;
-import io.shunt.json.Rfc3339;
 import io.shunt.rules.format.RuleJson;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -64,8 +63,8 @@ public final class SweepCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Instant now = Instant.now();
         SweepRequest request = new SweepRequest(
-                parseTime("--from", from, now),
-                parseTime("--to", to, now),
+                TimeOptions.parseTime("--from", from, now),
+                TimeOptions.parseTime("--to", to, now),
                 stations,
                 where == null
                         ? null
@@ -82,14 +81,5 @@ public final class SweepCommand implements Callable<Integer> {
                     spec.commandLine().getOut(), client.sweep(request).join(), null);
         }
         return 0;
-    }
-
-    public static Instant parseTime(String option, String text, Instant now) {
-        Instant time = text.matches("\\d{1,9}[smh]") ? now.minus(Duration.parse("PT" + text)) : Rfc3339.parseTime(text);
-        if (time == null) {
-            throw new IllegalArgumentException(
-                    option + "=\"" + text + "\", expected a time such as 2027-01-07T10:15:30Z or an age such as 5m");
-        }
-        return time;
     }
 }

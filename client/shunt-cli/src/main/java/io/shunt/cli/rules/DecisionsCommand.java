@@ -6,7 +6,7 @@ import io.shunt.api.Limits;
 import io.shunt.api.RuleMatcher.Match;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
-import io.shunt.cli.query.SweepCommand;
+import io.shunt.cli.TimeOptions;
 import io.shunt.client.ShuntClient;
 import io.shunt.decisionlog.DecisionLog;
 import io.shunt.decisionlog.DecisionSearch;
@@ -82,7 +82,7 @@ public final class DecisionsCommand implements Callable<Integer> {
     }
 
     private DecisionHistory findHistory() throws IOException {
-        Instant fromTime = from == null ? null : SweepCommand.parseTime("--from", from, Instant.now());
+        Instant fromTime = from == null ? null : TimeOptions.parseTime("--from", from, Instant.now());
         if (!logDirectories.isEmpty()) {
             return DecisionSearch.findByParcel(
                     logDirectories.stream()

@@ -74,10 +74,6 @@ final class ScanDecoder {
         return true;
     }
 
-    int getPayloadCount() {
-        return payloads.size();
-    }
-
     /** Returns the distinct scans in request order. */
     List<EncodedScan> getScans() {
         return scans;
