@@ -104,11 +104,16 @@ final class Blocks {
 
     /** Returns the offset of the first intact block at or after {@code fromOffset}, or -1. */
     static int findBlock(byte[] data, int fromOffset) {
-        for (int offset = fromOffset; offset <= data.length - HEADER_BYTES; offset++) {
+        return findBlock(data, fromOffset, data.length);
+    }
+
+    /** Like {@link #findBlock(byte[], int)}, but ignores the bytes from {@code endOffset}. */
+    static int findBlock(byte[] data, int fromOffset, int endOffset) {
+        for (int offset = fromOffset; offset <= endOffset - HEADER_BYTES; offset++) {
             if ((Bytes.getInt(data, offset) & MAGIC_MASK) == MAGIC) {
                 int length = getLength(data, offset);
                 if (length >= HEADER_BYTES
-                        && length <= data.length - offset
+                        && length <= endOffset - offset
                         && computeChecksum(data, offset) == Bytes.getInt(data, offset + CHECKSUM_OFFSET)) {
                     return offset;
                 }

@@ -16,6 +16,13 @@ public interface Disk {
     /** Reads {@code length} bytes, or fewer at the end of the file. */
     byte[] read(String name, int offset, int length) throws IOException;
 
+    /** Like {@link #read}, into the start of {@code buffer}. Returns the number of bytes. */
+    default int readInto(String name, int offset, int length, byte[] buffer) throws IOException {
+        byte[] content = read(name, offset, length);
+        System.arraycopy(content, 0, buffer, 0, content.length);
+        return content.length;
+    }
+
     /** Like {@link #read} at offset 0, but from the device, whose damage the page cache can hide. */
     byte[] readUncached(String name, int length) throws IOException;
 

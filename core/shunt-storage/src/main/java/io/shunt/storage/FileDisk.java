@@ -53,6 +53,16 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public int readInto(String name, int offset, int length, byte[] buffer) throws IOException {
+        try (var file = new RandomAccessFile(directory.resolve(name).toFile(), "r")) {
+            int readLength = Math.clamp(file.length() - offset, 0, length);
+            file.seek(offset);
+            file.readFully(buffer, 0, readLength);
+            return readLength;
+        }
+    }
+
+    @Override
     public byte[] readUncached(String name, int length) throws IOException {
         try (FileChannel channel = DirectIo.openChannel(directory.resolve(name), READ)) {
             byte[] content = new byte[Math.clamp(channel.size(), 0, length)];

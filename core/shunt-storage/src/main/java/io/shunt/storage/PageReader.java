@@ -66,6 +66,10 @@ final class PageReader {
     private final RowBuffer cachePage = new RowBuffer();
 
     private final Queue<DiskRead> queuedReads = new ArrayDeque<>();
+
+    /** Only the executor's thread uses it. */
+    private byte[] readBuffer = {};
+
     private int queuedBytes;
     private int runningBytes;
 
@@ -253,9 +257,13 @@ final class PageReader {
     private void readRange(SegmentRange range, RowFilter filter, ObjIntConsumer<byte[]> onRow) throws IOException {
         Segment segment = range.segment();
         int length = range.endOffset() - range.startOffset();
-        byte[] data = disk.read(Segment.formatFileName(segment.id), range.startOffset(), length);
+        if (readBuffer.length < length) {
+            readBuffer = new byte[length + length / 8];
+        }
+        byte[] data = readBuffer;
+        int readLength = disk.readInto(Segment.formatFileName(segment.id), range.startOffset(), length, data);
         for (int end = 0; end < length; ) {
-            int start = Blocks.findBlock(data, end);
+            int start = Blocks.findBlock(data, end, readLength);
             if (start != end
                     && (start < 0 || !segment.isKnownGap(range.startOffset() + end, range.startOffset() + start))) {
                 throw new IOException("no intact block at offset=" + (range.startOffset() + end));

@@ -28,6 +28,7 @@ final class SliceCollector implements SliceSource.RowVisitor {
     private final ScanParser parser = new ScanParser();
     private final PageFilter whereCache = new PageFilter();
     private final RowKeySet keys = new RowKeySet();
+    private final RowKeySet listedKeys = new RowKeySet();
     private final List<KeyedScan> listedRows = new ArrayList<>();
 
     /** In order of last use. */
@@ -45,6 +46,7 @@ final class SliceCollector implements SliceSource.RowVisitor {
         filter = request.hasDelta() ? getIndex(new DeltaKey(request.getDelta(), request.getScorerNamesList())) : null;
         where = request.hasWhere() ? whereCache.getPredicate(request.getWhere()) : null;
         keys.clear();
+        listedKeys.clear();
         listedRows.clear();
         listedBytes = 0;
     }
@@ -89,11 +91,13 @@ final class SliceCollector implements SliceSource.RowVisitor {
 
     @Override
     public void visitRow(long keyHigh, long keyLow, byte[] bytes, int payloadOffset, int payloadLength) {
-        if (!isFull()
-                && (where == null || where.test(locateFields(bytes, payloadOffset, payloadLength)))
-                && keys.add(keyHigh, keyLow)
-                && request.getListsRows()
-                && (filter == null || filter.isCandidate(locateFields(bytes, payloadOffset, payloadLength)))) {
+        if (isFull() || (where != null && !where.test(locateFields(bytes, payloadOffset, payloadLength)))) {
+            return;
+        }
+        keys.append(keyHigh, keyLow);
+        if (request.getListsRows()
+                && (filter == null || filter.isCandidate(locateFields(bytes, payloadOffset, payloadLength)))
+                && listedKeys.add(keyHigh, keyLow)) {
             listedRows.add(KeyedScan.newBuilder()
                     .setKeyHigh(keyHigh)
                     .setKeyLow(keyLow)

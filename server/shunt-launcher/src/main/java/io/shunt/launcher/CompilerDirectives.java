@@ -8,14 +8,21 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 
 /**
- * Restricts C2 to the code that runs for each packet or task, which a small node can compile during its warm-up. The JVM
+ * Restricts C2 to the code that runs for each packet or task, which a small node can compile during its warm-up, and to
+ * the code that a recall runs for each stored row. The JVM
  * reads the directives from a file, which is written with the {@link AotCache}. See journal/roofline.md.
  */
 final class CompilerDirectives {
     private static final String CONTENT = """
             [{"match": ["io/netty/*.*", "com/google/protobuf/*.*", "java/util/concurrent/*.*",
                         "io/shunt/transport/*.*", "io/shunt/worker/*.*", "io/shunt/protocol/wire/Envelope*.*",
-                        "io/shunt/protocol/wire/Execution*.*", "io/shunt/protocol/wire/Task*.*"],
+                        "io/shunt/protocol/wire/Execution*.*", "io/shunt/protocol/wire/Task*.*",
+                        "io/shunt/storage/PageReader.*", "io/shunt/storage/Rows.*", "io/shunt/storage/RowFilter.*",
+                        "io/shunt/protocol/RowKeySet.*", "io/shunt/protocol/ScanParser.*",
+                        "io/shunt/rules/DeltaIndex.isCandidate", "io/shunt/rules/RuleIndex.*atch*",
+                        "io/shunt/rules/RuleIndex.loadFeatures", "io/shunt/rules/Segment.findCandidates",
+                        "io/shunt/rules/Scan*.*", "io/shunt/rules/PhraseSearch.*", "io/shunt/rules/KeyFilter.has*",
+                        "io/shunt/rules/CandidateTree.*", "io/shunt/rules/Bounds.computePoint"],
               "c2": {"Exclude": false}},
              {"match": "*.*", "c2": {"Exclude": true}}]
             """;
