@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param stations null for all stations; an empty list is invalid
  * @param includeScans whether each listed row carries its scan
  * @param proposal upserts and deletions that the result applies to its rule version, without publishing them
+ * @param allowsOlderVersion whether the result keeps the version that was active at the start, even if the same client has
+ *     delivered a newer one by its end. Otherwise each newer version makes the recall read all its rows again
  */
 public record RecallRequest(
         long sinceVersion,
@@ -24,9 +26,30 @@ public record RecallRequest(
         boolean explain,
         boolean includeScans,
         OnScoreError onScoreError,
-        @Nullable RuleChange proposal) {
+        @Nullable RuleChange proposal,
+        boolean allowsOlderVersion) {
+    /** Creates a recall whose result is delivered in order of rule version. */
+    public RecallRequest(
+            long sinceVersion,
+            @Nullable Instant from,
+            @Nullable Instant to,
+            @Nullable List<String> stations,
+            Duration deadline,
+            boolean explain,
+            boolean includeScans,
+            OnScoreError onScoreError,
+            @Nullable RuleChange proposal) {
+        this(sinceVersion, from, to, stations, deadline, explain, includeScans, onScoreError, proposal, false);
+    }
+
     /** Recalls everything that is retained. */
     public RecallRequest(long sinceVersion, Duration deadline) {
         this(sinceVersion, null, null, null, deadline, false, false, OnScoreError.FAIL, null);
+    }
+
+    /** Returns this request with {@code allowsOlderVersion}. */
+    public RecallRequest allowOlderVersion() {
+        return new RecallRequest(
+                sinceVersion, from, to, stations, deadline, explain, includeScans, onScoreError, proposal, true);
     }
 }

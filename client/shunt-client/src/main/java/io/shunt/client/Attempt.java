@@ -47,7 +47,7 @@ final class Attempt {
 
     ResultAssembler getAssembler() {
         if (assembler == null) {
-            assembler = new ResultAssembler();
+            assembler = new ResultAssembler(call.context.getCoordinators() instanceof LocalCoordinator);
         }
         return assembler;
     }

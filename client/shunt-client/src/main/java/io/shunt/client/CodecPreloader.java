@@ -25,7 +25,7 @@ final class CodecPreloader {
                 .addRows(ByteString.EMPTY)
                 .build();
         ByteString encoded = summary.toByteString();
-        var _ = new ResultAssembler()
+        var _ = new ResultAssembler(/* isInCoordinator= */ false)
                 .buildResult(CatalogCodec.parse(ResultSummary.parser(), encoded), Request.getDefaultInstance())
                 .rows()
                 .getFirst();

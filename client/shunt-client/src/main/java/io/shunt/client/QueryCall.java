@@ -26,9 +26,9 @@ abstract class QueryCall<T> extends RoutedCall<T> {
     /** The lowest version that the newest attempt can return. */
     private long newestAttemptVersion;
 
-    QueryCall(CallContext context, Request request, Deadline deadline, @Nullable String station) {
+    QueryCall(CallContext context, Request request, Deadline deadline, @Nullable String station, boolean isOrdered) {
         super(context, request, deadline, station);
-        sequencer = context.getSequencer();
+        sequencer = isOrdered ? context.getSequencer() : null;
     }
 
     /** Receives the result that this call will deliver, and calls {@link #release} now or later. */

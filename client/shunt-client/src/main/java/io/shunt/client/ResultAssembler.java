@@ -1,6 +1,5 @@
 package io.shunt.client;
 
-import com.google.protobuf.ByteString;
 import io.shunt.api.QueryResult;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.FailedRows;
@@ -10,7 +9,7 @@ import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.StoreOutcome;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HexFormat;
@@ -20,8 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the messages of one query attempt, which can arrive in any order and more than once. */
 final class ResultAssembler {
-    private final ResultPages pages = new ResultPages();
+    private final ResultPages pages;
     private @Nullable StoreOutcome storeOutcome;
+
+    /** A client inside a coordinator holds large results off the heap, which it shares with the screens. */
+    ResultAssembler(boolean isInCoordinator) {
+        pages = new ResultPages(isInCoordinator ? ByteBuffer::allocateDirect : ByteBuffer::allocate);
+    }
 
     void add(ClientMessage message) {
         pages.add(message);
@@ -45,11 +49,6 @@ final class ResultAssembler {
         long requestedQueryId = request.hasSweep()
                 ? request.getSweep().getQueryId()
                 : request.getScreen().getQueryId();
-        List<ByteString> rows = complete.getRowsList();
-        if (complete.getPageCount() > 0) {
-            rows = new ArrayList<>();
-            pages.listPages().forEach(rows::addAll);
-        }
         Map<Verdict, Long> verdictCounts = new EnumMap<>(Verdict.class);
         verdictCounts.put(
                 Verdict.CLEAR,
@@ -66,7 +65,9 @@ final class ResultAssembler {
                 complete.getReplanCount(),
                 request.getSweep().hasRecall() ? Map.of() : Collections.unmodifiableMap(verdictCounts),
                 complete.getRuleCountsMap(),
-                new ResultRows(rows, complete.getScorerNamesList()),
+                new ResultRows(
+                        complete.getPageCount() == 0 ? List.of(complete.getRowsList()) : pages.listPages(),
+                        complete.getScorerNamesList()),
                 complete.hasTrace() ? TraceCodec.decode(complete.getTrace()) : null,
                 HexFormat.of().toHexDigits(complete.getScorerDigest()),
                 complete.getFailedRowsCount() == 0

@@ -10,30 +10,46 @@ import io.shunt.protocol.RowVerdictCodec;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.wire.RowVerdict;
 import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.RandomAccess;
 
 /** An immutable list that converts each row when it is read, so that a large result does not stall the event loop. */
 final class ResultRows extends AbstractList<ResultRow> implements RandomAccess, EncodedRows {
-    private final List<ByteString> rows;
+    private final List<List<ByteString>> pages;
+
+    /** The number of rows up to the end of each page. No page is empty, so they are distinct. */
+    private final int[] endIndexes;
+
     private final List<String> scorerNames;
 
-    ResultRows(List<ByteString> rows, List<String> scorerNames) {
-        this.rows = rows;
+    ResultRows(List<List<ByteString>> allPages, List<String> scorerNames) {
+        this.pages = new ArrayList<>(allPages);
+        pages.removeIf(List::isEmpty);
+        this.endIndexes = new int[pages.size()];
+        Arrays.setAll(
+                endIndexes,
+                index -> (index == 0 ? 0 : endIndexes[index - 1])
+                        + pages.get(index).size());
         this.scorerNames = scorerNames;
     }
 
     @Override
     public int size() {
-        return rows.size();
+        return endIndexes.length == 0 ? 0 : endIndexes[endIndexes.length - 1];
     }
 
     @Override
     public ByteString getEncodedRow(int index) {
-        return rows.get(index);
+        int position = Arrays.binarySearch(endIndexes, Objects.checkIndex(index, size()) + 1);
+        int pageIndex = position < 0 ? -position - 1 : position;
+        List<ByteString> page = pages.get(pageIndex);
+        return page.get(index - endIndexes[pageIndex] + page.size());
     }
 
     @Override
@@ -43,7 +59,7 @@ final class ResultRows extends AbstractList<ResultRow> implements RandomAccess, 
 
     @Override
     public ResultRow get(int index) {
-        RowVerdict row = RowVerdictCodec.decode(rows.get(index));
+        RowVerdict row = RowVerdictCodec.decode(getEncodedRow(index));
         RuleMatcher.Match match = RowVerdictCodec.decodeMatch(row);
         return new ResultRow(
                 new RowKey(row.getKeyHigh(), row.getKeyLow()),

@@ -32,7 +32,7 @@ final class ScreenCall extends QueryCall<ScreenResult> {
     private boolean hasPostponedHedge;
 
     ScreenCall(CallContext context, Request request, Deadline deadline, @Nullable String station) {
-        super(context, request, deadline, station);
+        super(context, request, deadline, station, /* isOrdered= */ true);
     }
 
     @Override

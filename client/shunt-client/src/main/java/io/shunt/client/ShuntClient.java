@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every future completes by its deadline, with a complete answer or a {@link ShuntException}. Cancelling a future
  * ends its work. Futures complete on the client's event loop, so a dependent action must not block. Query results are
- * delivered in non-decreasing order of rule version.
+ * delivered in non-decreasing order of rule version, except a recall that {@linkplain RecallRequest#allowsOlderVersion opts out}.
  *
  * <p>The client moves requests away from a coordinator that is silent, slow or unavailable. Each request is sent and
  * validated on its own, so invalid input fails only the request that holds it.
@@ -282,6 +282,7 @@ public final class ShuntClient implements AutoCloseable {
                 context,
                 Requests.encodeSweep(request, queryId),
                 Deadline.after(startNanos, request.deadline()),
+                /* isOrdered= */ true,
                 _ -> {}));
     }
 
@@ -291,6 +292,7 @@ public final class ShuntClient implements AutoCloseable {
                 context,
                 Requests.encodeRecall(request, queryId),
                 Deadline.after(startNanos, request.deadline()),
+                !request.allowsOlderVersion(),
                 progressListener));
     }
 

@@ -20,8 +20,9 @@ final class SweepCall extends QueryCall<QueryResult> {
     private long callId;
     private List<String> partCoordinators = List.of();
 
-    SweepCall(CallContext context, Request request, Deadline deadline, LongConsumer progressListener) {
-        super(context, request, deadline, null);
+    SweepCall(
+            CallContext context, Request request, Deadline deadline, boolean isOrdered, LongConsumer progressListener) {
+        super(context, request, deadline, null, isOrdered);
         this.progressListener = progressListener;
         queryId = request.getSweep().getQueryId();
     }

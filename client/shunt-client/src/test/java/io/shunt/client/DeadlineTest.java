@@ -67,13 +67,13 @@ class DeadlineTest {
         var future = cluster.sweep();
         cluster.runFor(5);
         var exchange = cluster.exchanges.getFirst();
+        exchange.respond(
+                Response.newBuilder().setResult(exchange.createSummary().setPageCount(1)));
+        cluster.runFor(5);
         exchange.send(ClientMessage.newBuilder()
                 .setResultPage(ResultPage.newBuilder()
                         .setRequestId(exchange.request.getId())
                         .addAllRows(Collections.nCopies(1_000_000, ByteString.EMPTY))));
-        cluster.runFor(5);
-        exchange.respond(
-                Response.newBuilder().setResult(exchange.createSummary().setPageCount(1)));
         chargeTimeForAllocations(/* nanosPerByte= */ 200);
 
         cluster.waitFor(future);

@@ -64,6 +64,21 @@ class RebaseTest {
         assertJoinsAgain();
     }
 
+    /** A part keeps only its first 4,096 rows on the heap. With one rule, it joins them again. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10_000})
+    void rebasesArchivedRows(int ruleCount) {
+        List<EncodedScan> scans = TestCluster.createScans(5_500);
+        cluster.storeEverywhere(scans.subList(SCANS.size(), scans.size()));
+        cluster.ruleCount = ruleCount;
+        cluster.coordinatorNode.getLoop().setAfterEachEvent(() -> {});
+        sweepAt(1, 0);
+        sweepAt(2, 5_000);
+
+        assertExactResult(cluster.await(sweepAt(3, 5_400)), scans, 3);
+        assertThat(joinedRowCount >= 5_000 + scans.size()).isEqualTo(ruleCount == 1);
+    }
+
     private void assertJoinsAgain() {
         sweepAt(1, 0);
 

@@ -266,9 +266,7 @@ class SweepRootTest {
     void refusesResultsThatTogetherExceedItsHeap() {
         // The simulated network passes the row by reference.
         List<ByteString> rows = List.of(ByteString.copyFrom(new byte[16 << 20]));
-        for (int index = 0;
-                index < Runtime.getRuntime().maxMemory() / rows.getFirst().size();
-                index++) {
+        for (int index = 0; index < TestCluster.MAX_HEAP_BYTES / rows.getFirst().size(); index++) {
             Part part = parts.get(index % 3);
             part.sendMessage(ClientMessage.newBuilder()
                     .setResultPage(ResultPage.newBuilder()

@@ -16,6 +16,7 @@ import io.shunt.protocol.wire.RowVerdict;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.SweepQuery;
+import io.shunt.protocol.wire.Task;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -177,6 +179,36 @@ class SweepTest {
                         .filter(scan -> ScanCodec.decode(scan.payload()).weightG() <= 1_000)
                         .toList(),
                 1);
+    }
+
+    /** Twenty sweeps have more lists on a replica than it keeps ids for. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20})
+    void sendsALongFilterAgainOnlyIfTheReplicaHasLostIt(int sweepCount) {
+        List<EncodedScan> scans = createScans(1_000);
+        cluster.storeEverywhere(scans);
+        ConditionsRecord where = ConditionsRecord.newBuilder()
+                .setMaxWeightG(0)
+                .addAllMissing(Collections.nCopies(200, "shipper"))
+                .build();
+        List<Task> laterPageReads = new ArrayList<>();
+        cluster.network.observe((_, _, envelope) -> {
+            if (!envelope.getExecution().getTask().getRange().getCursor().isEmpty()) {
+                laterPageReads.add(envelope.getExecution().getTask());
+            }
+        });
+
+        List<Long> requestIds = Stream.generate(() -> cluster.submit(
+                        Request.newBuilder().setSweep(TestCluster.createSweep().setWhere(where)), 20_000))
+                .limit(sweepCount)
+                .toList();
+
+        List<EncodedScan> expectedScans = scans.stream()
+                .filter(scan -> ScanCodec.decode(scan.payload()).weightG() == 0)
+                .toList();
+        requestIds.forEach(requestId -> assertExactResult(cluster.await(requestId), expectedScans, 1));
+        assertThat(laterPageReads).isNotEmpty();
+        assertThat(laterPageReads.stream().anyMatch(Task::hasWhere)).isEqualTo(sweepCount > 1);
     }
 
     @Test

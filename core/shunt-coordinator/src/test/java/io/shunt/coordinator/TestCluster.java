@@ -89,6 +89,8 @@ final class TestCluster {
     static final Instant NOW = Instant.ofEpochMilli(VirtualScheduler.START_EPOCH_MILLIS);
     static final List<String> INTAKE_IDS = List.of("intake-0", "intake-1", "intake-2", "intake-3");
     static final List<String> JOIN_IDS = List.of("rule-0", "rule-1", "rule-2", "mixed-0");
+    static final long MAX_HEAP_BYTES = 256 << 20;
+
     private static final ByteString TOKEN_HASH = ByteString.copyFromUtf8("token");
     private static final int PAGE_ROW_COUNT = 300;
 
@@ -222,7 +224,7 @@ final class TestCluster {
         coordinator = new Coordinator(
                 coordinatorNode.getContext(),
                 SchedulingPolicy.create(policy, tuning),
-                new HeapBudget(Runtime.getRuntime().maxMemory()),
+                new HeapBudget(MAX_HEAP_BYTES),
                 pinner,
                 new DeltaService(
                         loop,
@@ -351,7 +353,9 @@ final class TestCluster {
                 processor,
                 intake
                         ? new FilteredScanSource(
-                                worker, new SimulatedBackgroundExecutor(worker.node.getLoop(), () -> 0))
+                                worker,
+                                new SimulatedBackgroundExecutor(worker.node.getLoop(), () -> 0),
+                                worker.node.getLoop().random())
                         : null,
                 intake ? null : worker);
         worker.node.start(topology, worker.component);

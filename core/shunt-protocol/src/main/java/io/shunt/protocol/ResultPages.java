@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.ResultPage;
 import io.shunt.protocol.wire.ResultSummary;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -15,13 +16,23 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the pages and the summary of one request's result, which can arrive in any order and more than once. */
 public final class ResultPages {
     private @Nullable ResultSummary summary;
     /** A request that is duplicated or rebased has several results. */
-    private final Map<Long, SortedMap<Integer, ResultPage>> pagesByResultId = new HashMap<>();
+    private final Map<Long, SortedMap<Integer, Page>> pagesByResultId = new HashMap<>();
+
+    private final IntFunction<ByteBuffer> allocator;
+
+    private record Page(List<ByteString> rows, List<ByteString> flaggedScans) {}
+
+    /** {@code allocator} provides the buffers of a large result. A coordinator's collector must not have to copy them. */
+    public ResultPages(IntFunction<ByteBuffer> allocator) {
+        this.allocator = allocator;
+    }
 
     /** Returns the id of the request that a coordinator's message answers, or 0. */
     public static long getRequestId(ClientMessage message) {
@@ -40,10 +51,16 @@ public final class ResultPages {
             ResultPage page = message.getResultPage();
             pagesByResultId
                     .computeIfAbsent(page.getResultId(), _ -> new TreeMap<>())
-                    .put(page.getPageIndex(), page);
+                    .put(
+                            page.getPageIndex(),
+                            new Page(packRows(page.getRowsList()), packRows(page.getFlaggedScansList())));
         } else if (summary == null && message.getResponse().hasResult()) {
             summary = message.getResponse().getResult();
         }
+    }
+
+    private List<ByteString> packRows(List<ByteString> rows) {
+        return rows.isEmpty() ? List.of() : new PackedRows(rows, allocator);
     }
 
     /** Returns null until the summary and all of its pages have arrived. */
@@ -53,16 +70,16 @@ public final class ResultPages {
 
     /** Returns the encoded rows of a complete result, page by page. */
     public List<List<ByteString>> listPages() {
-        return collectPages(ResultPage::getRowsList, ResultSummary::getRowsList);
+        return collectPages(Page::rows, ResultSummary::getRowsList);
     }
 
     /** Returns the scans of a complete part's flagged rows, page by page. */
     public List<List<ByteString>> listFlaggedScans() {
-        return collectPages(ResultPage::getFlaggedScansList, ResultSummary::getFlaggedScansList);
+        return collectPages(Page::flaggedScans, ResultSummary::getFlaggedScansList);
     }
 
     private List<List<ByteString>> collectPages(
-            Function<ResultPage, List<ByteString>> pageField, Function<ResultSummary, List<ByteString>> summaryField) {
+            Function<Page, List<ByteString>> pageField, Function<ResultSummary, List<ByteString>> summaryField) {
         ResultSummary complete = requireNonNull(findCompleteSummary());
         List<List<ByteString>> pages = new ArrayList<>();
         getLeadingPages(complete).forEach(page -> pages.add(pageField.apply(page)));
@@ -70,7 +87,7 @@ public final class ResultPages {
         return pages;
     }
 
-    private Collection<ResultPage> getLeadingPages(ResultSummary result) {
+    private Collection<Page> getLeadingPages(ResultSummary result) {
         return pagesByResultId
                 .getOrDefault(result.getResultId(), Collections.emptySortedMap())
                 .values();

@@ -29,7 +29,10 @@ public final class PageFilter {
         if (where == null) {
             return page;
         }
-        Predicate<ScanFields> predicate = getPredicate(where);
+        return applyPredicate(page, getPredicate(where));
+    }
+
+    static ScanPage applyPredicate(ScanPage page, Predicate<ScanFields> predicate) {
         var parser = new ScanParser();
         return page.toBuilder()
                 .clearRows()

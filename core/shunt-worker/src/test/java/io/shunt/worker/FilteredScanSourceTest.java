@@ -3,18 +3,21 @@ package io.shunt.worker;
 import static io.shunt.worker.FilteredScanSource.MAX_BACKGROUND_READ_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.Scan;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.ScanPage;
+import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.Task;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -40,7 +43,25 @@ class FilteredScanSourceTest {
                 public <T> void submit(Callable<T> work, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
                     backgroundWork.add(() -> onSuccess.accept(work.call()));
                 }
-            });
+            },
+            new SplittableRandom(1));
+
+    @Test
+    void returnsTheSameCursorAndNoRowsForAnUnknownWhereId() {
+        ByteString cursor = ByteString.copyFromUtf8("cursor");
+        Task request = Task.newBuilder()
+                .setWhereId(5)
+                .setRange(ScanRange.newBuilder().setCursor(cursor))
+                .build();
+
+        source.read(request, () -> false, (page, _) -> pages.add(page));
+
+        assertThat(pages)
+                .containsExactly(ScanPage.newBuilder()
+                        .setStatus(ScanPage.Status.PARTIAL)
+                        .setNextCursor(cursor)
+                        .build());
+    }
 
     @Test
     void filtersOnTheEventLoopWithoutTextConditions() {

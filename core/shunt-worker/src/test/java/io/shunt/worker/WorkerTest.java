@@ -66,7 +66,8 @@ class WorkerTest {
                 processor,
                 new FilteredScanSource(
                         (_, onPage) -> onPage.accept(createPage()),
-                        new SimulatedBackgroundExecutor(node.getLoop(), () -> 0)),
+                        new SimulatedBackgroundExecutor(node.getLoop(), () -> 0),
+                        node.getLoop().random()),
                 null);
         node.start(worker);
         coordinator.start(new Component() {

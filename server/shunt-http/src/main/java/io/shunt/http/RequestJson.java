@@ -118,7 +118,9 @@ final class RequestJson {
                 explain,
                 includeScans,
                 onScoreError,
-                /* proposal= */ null);
+                /* proposal= */ null,
+                // HTTP promises no order among overlapping results, and a gateway's client also serves screens.
+                /* allowsOlderVersion= */ true);
     }
 
     static RuleChange readRuleChange(JsonInput input) {

@@ -136,8 +136,13 @@ public final class NodeAssembly implements Component {
         Disk disk = resources.openDisk();
         var replica = add(new ScanReplica(
                 context, disk, resources.createExecutor("scan-write"), resources.createExecutor("scan-read")));
-        Worker worker =
-                assembleWorker(member, new FilteredScanSource(replica, resources.createExecutor("scan-filter")), null);
+        Worker worker = assembleWorker(
+                member,
+                new FilteredScanSource(
+                        replica,
+                        resources.createExecutor("scan-filter"),
+                        context.loop().random()),
+                null);
         worker.setSliceReader(new SliceReader(
                 context.loop(),
                 replica,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
+import io.shunt.api.ErrorCode;
 import io.shunt.api.OnScoreError;
 import io.shunt.api.QueryResult;
 import io.shunt.api.RecallRequest;
@@ -13,15 +14,21 @@ import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
+import io.shunt.api.ShuntException;
 import io.shunt.api.SweepRequest;
 import io.shunt.checker.NaiveMatcher;
+import io.shunt.node.fault.FaultSettings;
+import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.testkit.VirtualScheduler;
+import io.shunt.workload.Node;
+import io.shunt.workload.Role;
 import io.shunt.workload.Workload;
 import io.shunt.workload.WorkloadParser;
 import io.shunt.workload.generator.ScanGenerator;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -59,31 +66,68 @@ class LongSweepTest {
 
     @Test
     void finishesThroughAClientThatAlsoScreens() {
-        List<Long> deliveredVersions = new ArrayList<>();
-        List<CompletableFuture<Long>> screenLatencies = new ArrayList<>();
-        VirtualScheduler scheduler = simulation.getScheduler();
-        CompletableFuture<QueryResult> sweep =
-                startSweep().whenComplete((result, _) -> deliveredVersions.add(result.ruleVersion()));
-        while (!sweep.isDone()) {
-            long startNanos = scheduler.nanoTime();
-            var request =
-                    new ScreenRequest(List.of(createScan(ROW_COUNT + screenLatencies.size())), Duration.ofMillis(150));
-            screenLatencies.add(client.api().screen(request).thenApply(screen -> {
-                deliveredVersions.add(screen.result().ruleVersion());
-                return scheduler.nanoTime() - startNanos;
-            }));
-            scheduler.runFor(Duration.ofMillis(20));
-        }
+        CompletableFuture<QueryResult> sweep = startSweep();
+
+        Screens screens = screenUntilDone(sweep);
 
         assertEqualsWholeEvaluation(sweep.join());
-        assertThat(deliveredVersions).isSorted();
-        assertThat(sweep.join().ruleVersion() - deliveredVersions.getFirst()).isBetween(64L, 100L);
-        assertThat(screenLatencies.stream()
-                        .mapToLong(simulation::await)
-                        .average()
-                        .orElseThrow())
+        assertThat(screens.deliveredVersions()).isSorted();
+        assertThat(sweep.join().ruleVersion() - screens.deliveredVersions().getFirst())
+                .isBetween(64L, 100L);
+        assertThat(screens.meanLatencyNanos())
                 .as("screens seldom wait for the sweep")
                 .isLessThan(40e6);
+    }
+
+    @Test
+    void recallFinishesThroughAClientThatAlsoScreens() {
+        RecallRequest request = prepareRecallOfAllRows();
+        CompletableFuture<QueryResult> recall = client.api().recall(request);
+
+        Screens screens = screenUntilDone(recall);
+
+        assertEqualsWholeEvaluation(recall.join());
+        assertThat(screens.deliveredVersions()).isSorted();
+        assertThat(recall.join().ruleVersion()).isGreaterThan(request.sinceVersion() + 64);
+    }
+
+    @Test
+    void recallThatAllowsAnOlderVersionOutlastsTheVersionsThatWorkersHold() {
+        RecallRequest request = prepareRecallOfAllRows();
+        CompletableFuture<QueryResult> recall = client.api().recall(request.allowOlderVersion());
+
+        Screens screens = screenUntilDone(recall);
+
+        assertEqualsWholeEvaluation(recall.join());
+        assertThat(recall.join().ruleVersion()).isLessThan(request.sinceVersion() + 4);
+        assertThat(Collections.max(screens.deliveredVersions())).isGreaterThan(request.sinceVersion() + 64);
+    }
+
+    @Test
+    void recallNamesTheStationsThatLackAReadQuorum() {
+        RecallRequest request = prepareRecallOfAllRows();
+        ReplicaGroup group = simulation.getCluster().getInitialTopology().requireGroup("intake-0");
+        workload.cluster().getNodes(Role.INTAKE).stream()
+                .filter(node -> group.getReplicasList().indexOf(node.id()) > 0)
+                .forEach(simulation.getCluster()::kill);
+        // A failure that a coordinator sent at the deadline would arrive after the caller's own timeout.
+        for (Node coordinator : workload.cluster().getNodes(Role.COORDINATOR)) {
+            simulation
+                    .getCluster()
+                    .applySettings(
+                            coordinator,
+                            FaultSettings.builder()
+                                    .sendDelayNanos(MILLISECONDS.toNanos(20))
+                                    .build());
+        }
+
+        Throwable failure = simulation.await(client.api().recall(request).handle((_, cause) -> cause));
+
+        assertThat(failure)
+                .isInstanceOfSatisfying(
+                        ShuntException.class,
+                        cause -> assertThat(cause.getCode()).isEqualTo(ErrorCode.INPUT_UNAVAILABLE))
+                .hasMessageContaining("intake-0");
     }
 
     @Test
@@ -93,27 +137,52 @@ class LongSweepTest {
 
     @Test
     void recallReportsTheRowsThatItHasRead() {
+        List<Long> readRowCounts = new ArrayList<>();
+
+        assertEqualsWholeEvaluation(
+                simulation.await(client.api().recall(prepareRecallOfAllRows(), readRowCounts::add)));
+
+        assertThat(readRowCounts).isSorted().endsWith((long) ROW_COUNT);
+    }
+
+    private record Screens(List<Long> deliveredVersions, double meanLatencyNanos) {}
+
+    /** The delivered versions include that of {@code query}. */
+    private Screens screenUntilDone(CompletableFuture<QueryResult> query) {
+        List<Long> deliveredVersions = new ArrayList<>();
+        List<CompletableFuture<Long>> latencies = new ArrayList<>();
+        VirtualScheduler scheduler = simulation.getScheduler();
+        CompletableFuture<Void> delivery = query.thenAccept(result -> deliveredVersions.add(result.ruleVersion()));
+        while (!delivery.isDone()) {
+            long startNanos = scheduler.nanoTime();
+            var request = new ScreenRequest(List.of(createScan(ROW_COUNT + latencies.size())), Duration.ofMillis(150));
+            latencies.add(client.api().screen(request).thenApply(screen -> {
+                deliveredVersions.add(screen.result().ruleVersion());
+                return scheduler.nanoTime() - startNanos;
+            }));
+            scheduler.runFor(Duration.ofMillis(20));
+        }
+        return new Screens(
+                deliveredVersions,
+                latencies.stream().mapToLong(simulation::await).average().orElseThrow());
+    }
+
+    /** Publishes a rule that matches every scan, and returns a recall since the version before it. */
+    private RecallRequest prepareRecallOfAllRows() {
         var rule = new Rule(
                 "all", Action.INSPECT, "", Conditions.builder().minScore(0).build());
         long version = simulation.await(
                 client.api().changeRules(RuleChange.of(List.of(rule), List.of()), Duration.ofSeconds(5)));
-        List<Long> readRowCounts = new ArrayList<>();
-        var request = new RecallRequest(
+        return new RecallRequest(
                 version - 1,
                 FROM,
-                FROM.plusMillis(3_000),
+                FROM.plusMillis(ROW_COUNT),
                 null,
                 Duration.ofSeconds(20),
                 false,
-                false,
+                true,
                 OnScoreError.FAIL,
                 null);
-
-        assertThat(simulation
-                        .await(client.api().recall(request, readRowCounts::add))
-                        .rows())
-                .hasSize(3_000);
-        assertThat(readRowCounts).isSorted().endsWith(3_000L);
     }
 
     private Scan createScan(int index) {
@@ -130,6 +199,7 @@ class LongSweepTest {
         var matcher = new NaiveMatcher(simulation
                 .await(client.api().getRules(result.ruleVersion(), Duration.ofSeconds(5)))
                 .rules());
+        assertThat(result.rowCount()).isEqualTo(ROW_COUNT);
         assertThat(result.rows()).hasSize(ROW_COUNT);
         for (ResultRow row : result.rows()) {
             assertThat(row.ruleIds())

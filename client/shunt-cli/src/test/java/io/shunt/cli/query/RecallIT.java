@@ -22,7 +22,6 @@ import io.shunt.cli.TestCluster;
 import io.shunt.json.ResultJson;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.workload.generator.ScanGenerator;
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -138,16 +137,17 @@ class RecallIT {
     }
 
     @Test
-    void answersAlikeOverHttpAndTheCommandLine() throws IOException {
+    void answersAlikeOverHttpTheGatewayAndTheCommandLine() throws Exception {
         ApiCaller api = ApiCaller.create(CLUSTER, "coordinator-0");
+        String body = "{\"since_version\": 3, \"stations\": [\"intake-1\"]}";
         List<String> expectedRows = startRecall(3).join().rows().stream()
                 .filter(row -> row.station().equals("intake-1"))
                 .map(row -> row.parcel() + ResultJson.formatVerdict(row.previousVerdict()))
                 .toList();
 
         for (JsonNode result : List.of(
-                api.post("/v1/recall", "{\"since_version\": 3, \"stations\": [\"intake-1\"]}")
-                        .assertSuccess(),
+                api.post("/v1/recall", body).assertSuccess(),
+                postToGateway("/v1/recall", body),
                 ApiCaller.JSON.readTree(CLUSTER.run("recall", "--since-version", "3", "--station", "intake-1", "--json")
                         .output()))) {
             assertThat(result.get("row_count").asInt()).isEqualTo(Math.ceilDiv(SCANS.size(), 9));
@@ -169,6 +169,26 @@ class RecallIT {
     void refusesAVersionThatDoesNotExist(long sinceVersion) {
         assertThatThrownBy(startRecall(sinceVersion)::join)
                 .hasMessageContaining("since_version=%d, expected 1 to 4", sinceVersion);
+    }
+
+    private static JsonNode postToGateway(String path, String body) throws Exception {
+        Process gateway = TestCluster.createCommandProcess(
+                        "gateway",
+                        "--port",
+                        "0",
+                        "--dir",
+                        CLUSTER.getDirectory().getRoot().toString())
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        try {
+            String baseUrl = gateway.inputReader().readLine().replace("Listening on ", "");
+            return new ApiCaller(baseUrl, CLUSTER.getDirectory().readToken())
+                    .post(path, body)
+                    .assertSuccess();
+        } finally {
+            gateway.destroy();
+            gateway.waitFor();
+        }
     }
 
     private static void changeRules(List<String> deletedIds, Rule... upserts) {

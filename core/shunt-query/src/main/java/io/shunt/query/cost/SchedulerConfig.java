@@ -62,7 +62,7 @@ public final class SchedulerConfig {
     public final int shardsPerWorker;
     /** A part reads this many further pages at once, so that a large sweep leaves the event loop to other queries too. */
     public final int maxPageReadCount;
-    /** A part stops reading while this many of its rows are unfinished. */
+    /** A part stops reading while this many of its rows are unfinished. They fit into a survivor space. */
     public final int maxUnfinishedRowCount;
 
     public SchedulerConfig(Tuning tuning) {
@@ -94,7 +94,7 @@ public final class SchedulerConfig {
         joinWorkersPerShard = tuning.takeCount("join_workers_per_shard", 24);
         shardsPerWorker = tuning.takeCount("shards_per_worker", 3);
         maxPageReadCount = tuning.takeCount("max_page_reads", 4);
-        maxUnfinishedRowCount = tuning.takeCount("max_unfinished_rows", 32_768);
+        maxUnfinishedRowCount = tuning.takeCount("max_unfinished_rows", 8_192);
     }
 
     /** Returns the longest running time of a batch for a query with this timeout. */

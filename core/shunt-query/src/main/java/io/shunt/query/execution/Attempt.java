@@ -2,7 +2,6 @@ package io.shunt.query.execution;
 
 import io.shunt.query.plan.Snapshot;
 import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One query's rows in one task. */
@@ -14,7 +13,7 @@ final class Attempt {
     /** How many attempts the rows have left since their last checkpoint. */
     final int moveCount;
 
-    final List<Row> rows = new ArrayList<>(4);
+    final ArrayList<Row> rows = new ArrayList<>(4);
     final PlanHistory.Entry history;
     private final int endStageIndex;
     private int firstOpenIndex;
@@ -41,6 +40,13 @@ final class Attempt {
         rows.add(row);
         history.rowCount++;
         history.estimatedCpuNanos += (long) workNanos;
+    }
+
+    /** The query's history retains this attempt after its task has ended, and must not retain the rows that it has passed on. */
+    void releaseRows() {
+        rows.removeIf(row -> !row.isOwnedBy(this));
+        rows.trimToSize();
+        firstOpenIndex = 0;
     }
 
     /** Returns whether the query has ended, or other attempts have committed all that this one would. */

@@ -106,6 +106,7 @@ final class BatchTask extends WorkerTask {
         for (Attempt attempt : attempts) {
             attempt.pipeline.commitResults(attempt, results, firstRowIndex, nowNanos);
             firstRowIndex += attempt.rows.size();
+            attempt.releaseRows();
         }
         if (results.hasScorerFault()) {
             return State.REJECTED;

@@ -57,7 +57,7 @@ final class GroupRead {
         this.pipeline = pipeline;
         this.group = group;
         this.range = range;
-        this.rowIndex = new RowIndex(pipeline.getLedger().getRows());
+        this.rowIndex = new RowIndex(pipeline.getLedger().getArchive());
         nodes.forEach(node -> replicas.add(new Replica(node)));
     }
 
@@ -81,14 +81,17 @@ final class GroupRead {
      * before the deadline, or the caller's own timer would hide the cause.
      */
     void continueReads(long nowNanos) {
-        if (pipeline.getDeadlineNanos() - nowNanos < Math.min(MAX_FAILURE_MARGIN_NANOS, (nowNanos - startNanos) / 8)
-                && hasTooManyFailures()) {
+        if (isFailureDue(startNanos, pipeline.getDeadlineNanos(), nowNanos) && hasTooManyFailures()) {
             throw Failures.toException(describeFailure());
         }
         for (Replica replica : replicas) {
             replica.continueRead(nowNanos);
         }
         startReads(0, nowNanos);
+    }
+
+    static boolean isFailureDue(long startNanos, long deadlineNanos, long nowNanos) {
+        return deadlineNanos - nowNanos < Math.min(MAX_FAILURE_MARGIN_NANOS, (nowNanos - startNanos) / 8);
     }
 
     private void startReads(int spareCount, long nowNanos) {
@@ -180,6 +183,9 @@ final class GroupRead {
     /** One replica's list. */
     final class Replica {
         final NodeModel node;
+        /** From the last page. */
+        long whereId;
+
         private State state = State.IDLE;
         private @Nullable ReadTask task;
         /** Where the list continues, which is empty for its first page. */
@@ -219,6 +225,7 @@ final class GroupRead {
                 return;
             }
             hasFailed = false;
+            whereId = page.getWhereId();
             addPage(attempt, page, results, nowNanos);
             state = page.getStatus() == ScanPage.Status.COMPLETE ? State.COMPLETE : State.READING;
             isBetweenPages = state == State.READING;

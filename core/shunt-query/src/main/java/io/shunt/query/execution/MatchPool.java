@@ -11,10 +11,11 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds the matches that one query retains. They share their rule ids, so a collection has few objects to copy. */
+/** Bounds the matches that one query retains. Equal matches and equal rule ids are shared, so a collection has few objects to copy. */
 final class MatchPool {
     private final MemoryBudget.Reservation memory;
     private final Map<String, String> ruleIds = new HashMap<>();
+    private final Map<RuleMatcher.Match, RuleMatcher.Match> matches = new HashMap<>();
     private long matchCount;
 
     MatchPool(MemoryBudget.Reservation memory) {
@@ -35,9 +36,15 @@ final class MatchPool {
         if (match.ruleIds().isEmpty()) {
             return match;
         }
+        RuleMatcher.Match sharedMatch = matches.get(match);
+        if (sharedMatch != null) {
+            return sharedMatch;
+        }
         String[] sharedIds = new String[match.ruleIds().size()];
         Arrays.setAll(
                 sharedIds, index -> ruleIds.computeIfAbsent(match.ruleIds().get(index), id -> id));
-        return new RuleMatcher.Match(match.verdict(), List.of(sharedIds));
+        sharedMatch = new RuleMatcher.Match(match.verdict(), List.of(sharedIds));
+        matches.put(sharedMatch, sharedMatch);
+        return sharedMatch;
     }
 }

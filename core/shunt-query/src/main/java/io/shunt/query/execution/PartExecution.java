@@ -7,7 +7,6 @@ import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.PartQuery;
 import io.shunt.protocol.wire.SweepQuery;
 import io.shunt.query.plan.Plan;
-import io.shunt.query.plan.PlanNode;
 import io.shunt.query.plan.Planner;
 import io.shunt.query.plan.Snapshot;
 import java.util.ArrayList;
@@ -26,10 +25,17 @@ final class PartExecution implements RowPipeline.Listener {
     private final ClientRequest firstRequest;
     private final Topology topology;
     private final RowPipeline pipeline;
+    private final DeltaService deltas;
+    private final int maxUnfinishedRowCount;
     private final PartInput scan;
     private final List<PartSubscription> subscriptions = new ArrayList<>(1);
     /** The calls that began before the current reads. */
     private final Set<Long> coveredCallIds = new HashSet<>();
+
+    /** Has the version of the result. The pipeline of a long recall joins under a newer one. */
+    private Plan plan;
+
+    private boolean isFreed;
 
     PartExecution(
             PartRegistry registry,
@@ -37,20 +43,25 @@ final class PartExecution implements RowPipeline.Listener {
             TaskTracker tasks,
             ClientRequest request,
             Topology topology,
-            PlanHistory history) {
+            PlanHistory history,
+            RandomGenerator random) {
         this.registry = registry;
         this.firstRequest = request;
         this.topology = topology;
         coveredCallIds.add(request.message().getPart().getCallId());
-        this.pipeline = pipelines.createPipeline(createPlan(request), request, history, this);
+        this.deltas = pipelines.getDeltaService();
+        this.maxUnfinishedRowCount = pipelines.getScheduler().getConfig().maxUnfinishedRowCount;
+        this.plan = createPlan(request);
+        this.pipeline = pipelines.createPipeline(plan, request, history, this);
         this.scan = request.message().getSweep().hasRecall()
                 ? new RecallScan(
                         pipelines,
                         tasks,
                         pipeline,
                         topology,
-                        request.message().getSweep().getRecall())
-                : new ScanExecution(pipelines.getScheduler(), tasks, pipeline, topology);
+                        request.message().getSweep().getRecall(),
+                        random)
+                : new ScanExecution(pipelines.getScheduler(), tasks, pipeline, topology, random);
     }
 
     private Plan createPlan(ClientRequest request) {
@@ -58,23 +69,22 @@ final class PartExecution implements RowPipeline.Listener {
                 request.message().getSweep(), Snapshot.of(request.message().getPart()), topology);
     }
 
-    void start(double expectedRowCount, RandomGenerator random, long nowNanos) {
+    void start(double expectedRowCount, long nowNanos) {
         pipeline.runStep(nowNanos, () -> {
             pipeline.admitUnread(expectedRowCount, nowNanos);
-            scan.start((PlanNode.QuorumScan) pipeline.getPlan().getLeaf(), random, nowNanos);
+            scan.start(nowNanos);
         });
     }
 
     /**
-     * Returns whether this part can give {@code request} every scan that was confirmed before its call. A recall has
-     * discarded rows that a newer version may match, and cannot restart its reads.
+     * Returns whether this part can give {@code request} every scan that was confirmed before its call. A recall does
+     * not restart its reads for another call.
      */
     boolean canServe(ClientRequest request) {
         PartQuery first = firstRequest.message().getPart();
         PartQuery part = request.message().getPart();
         return (coveredCallIds.contains(part.getCallId()) || (!pipeline.isFinished() && scan instanceof ScanExecution))
                 && request.message().getSweep().equals(firstRequest.message().getSweep())
-                && (!getQuery().hasRecall() || part.getRuleVersion() <= first.getRuleVersion())
                 && part.getTokenHash().equals(first.getTokenHash())
                 && part.getScorerDigest() == first.getScorerDigest()
                 && part.getTopologyEpoch() == first.getTopologyEpoch()
@@ -88,9 +98,15 @@ final class PartExecution implements RowPipeline.Listener {
         }
         if (!pipeline.isClosed()
                 && subscription.request.message().getPart().getRuleVersion()
-                        > pipeline.getPlan().getSnapshot().ruleVersion()) {
+                        > plan.getSnapshot().ruleVersion()) {
             subscriptions.forEach(PartSubscription::stopResponding);
-            pipeline.rebase(createPlan(subscription.request), nowNanos);
+            plan = createPlan(subscription.request);
+            if (scan instanceof RecallScan recall) {
+                recall.rebase(plan.getSnapshot());
+            }
+            if (plan.getSnapshot().ruleVersion() > getJoinVersion()) {
+                pipeline.rebase(plan, nowNanos);
+            }
         }
         if (pipeline.isFinished()) {
             onRowsFinished(nowNanos);
@@ -99,10 +115,52 @@ final class PartExecution implements RowPipeline.Listener {
 
     void detach(PartSubscription subscription) {
         subscriptions.remove(subscription);
+        freeRowsIfUnused();
+    }
+
+    void close() {
+        pipeline.close();
+        freeRowsIfUnused();
+    }
+
+    /** A result that is being sent still needs the rows of a closed part. Unmapping them takes tens of milliseconds. */
+    private void freeRowsIfUnused() {
+        RowArchive rows = pipeline.getLedger().getArchive();
+        if (pipeline.isClosed() && subscriptions.isEmpty() && rows.hasNativeMemory() && !isFreed) {
+            isFreed = true;
+            deltas.runInBackground(
+                    () -> {
+                        rows.freeNativeMemory();
+                        return rows;
+                    },
+                    _ -> {},
+                    _ -> {});
+        }
+    }
+
+    /** Lets a recall join under a version that the workers still hold. Its result keeps its version, so it reads no row again. */
+    void advanceJoinVersion(Snapshot newest, long nowNanos) {
+        if (newest.ruleVersion() > getJoinVersion() + SweepExecution.MAX_VERSION_LAG
+                && newest.scorerDigest() == plan.getSnapshot().scorerDigest()
+                && scan instanceof RecallScan recall
+                && recall.hasRowsToJoin()) {
+            pipeline.runStep(nowNanos, () -> pipeline.rebase(Planner.planPart(getQuery(), newest, topology), nowNanos));
+        }
+    }
+
+    private long getJoinVersion() {
+        return pipeline.getPlan().getSnapshot().ruleVersion();
+    }
+
+    Plan getPlan() {
+        return plan;
     }
 
     void tick(long nowNanos) {
-        pipeline.runStep(nowNanos, () -> scan.continueReads(nowNanos));
+        pipeline.runStep(nowNanos, () -> {
+            pipeline.getLedger().queueStaleRows(maxUnfinishedRowCount, nowNanos);
+            scan.continueReads(nowNanos);
+        });
     }
 
     @Override

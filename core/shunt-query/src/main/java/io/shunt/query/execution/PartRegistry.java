@@ -59,14 +59,15 @@ public final class PartRegistry {
                         router.getTaskTracker(),
                         request,
                         getTopology(),
-                        subscription.tracker.createHistory());
+                        subscription.tracker.createHistory(),
+                        loop.random());
         partByKey.put(Key.of(query), part);
         partByRequest.put(request.key(), part);
         subscription.setPart(part);
         part.attach(subscription, nowNanos);
         if (isNew) {
             expiryByPart.put(part, loop.schedule(request.deadlineNanos() - nowNanos, () -> expirePart(part)));
-            part.start(estimateRowCount(query), loop.random(), nowNanos);
+            part.start(estimateRowCount(query), nowNanos);
         }
     }
 
@@ -128,7 +129,7 @@ public final class PartRegistry {
     }
 
     void closePart(PartExecution part) {
-        part.getPipeline().close();
+        part.close();
         partByKey.remove(Key.of(part.getQuery()), part);
         partByRequest.values().removeIf(part::equals);
         Cancellable expiry = expiryByPart.remove(part);

@@ -7,6 +7,7 @@ import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.query.admission.PinRounds;
 import io.shunt.query.plan.Plan;
+import io.shunt.query.plan.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /** One root's request for a part of its sweep, which a {@link PartExecution} computes. */
@@ -17,11 +18,13 @@ public final class PartSubscription extends QueryExecution {
     // Another root can rebase the part after this request has ended.
     private @Nullable Plan plan;
     private int replanCount;
+    private long versionCheckedNanos;
 
     public PartSubscription(ClientRequest request, QueryTracker tracker, PartRegistry registry, PinRounds pins) {
         super(request, tracker);
         this.registry = registry;
         this.pins = pins;
+        this.versionCheckedNanos = request.arrivalNanos();
     }
 
     @Override
@@ -37,13 +40,13 @@ public final class PartSubscription extends QueryExecution {
 
     void setPart(PartExecution newPart) {
         part = newPart;
-        plan = newPart.getPipeline().getPlan();
+        plan = newPart.getPlan();
     }
 
     void sendResult(RowPipeline pipeline) {
         runStep(() -> {
             if (!isResponding()) {
-                plan = pipeline.getPlan();
+                plan = requireNonNull(part).getPlan();
                 replanCount = pipeline.getHistory().getReplanCount();
                 respond(ResultSummary.newBuilder(), tracker.aggregateRows(pipeline));
             }
@@ -54,6 +57,11 @@ public final class PartSubscription extends QueryExecution {
     void onTick(long nowNanos) {
         if (part != null) {
             part.tick(nowNanos);
+            if (part.getQuery().hasRecall()
+                    && nowNanos - versionCheckedNanos > SweepExecution.VERSION_CHECK_INTERVAL_NANOS) {
+                versionCheckedNanos = nowNanos;
+                pins.add(pin -> runStep(() -> requireNonNull(part).advanceJoinVersion(Snapshot.of(pin), nanoTime())));
+            }
         }
     }
 

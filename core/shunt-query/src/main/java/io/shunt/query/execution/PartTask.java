@@ -14,11 +14,12 @@ import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.plan.Fragment;
 import io.shunt.query.replan.Trigger;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The request for a part of a sweep, to one coordinator. */
 final class PartTask extends RemoteTask {
-    final ResultPages result = new ResultPages();
+    final ResultPages result = new ResultPages(ByteBuffer::allocateDirect);
     final PlanHistory.Entry history;
     /** The task was replaced because its coordinator was silent or stalling. */
     boolean isReplacedForHealth;

@@ -38,6 +38,9 @@ final class ReadTask extends WorkerTask {
                 .setRange(range)
                 .setTimeLimitNanos(timeLimitNanos)
                 .setRowScoreWorkNanos((long) (scorerWorkNanos * getFragment().getScorerCount()));
+        if (replica.whereId != 0 && !range.getCursor().isEmpty()) {
+            task.clearWhere().setWhereId(replica.whereId);
+        }
         sendTask(task, attempt.pipeline.getDueNanos(), attempt.pipeline.getDeadlineNanos(), 0);
     }
 

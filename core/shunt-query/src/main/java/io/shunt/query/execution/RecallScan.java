@@ -23,6 +23,7 @@ import io.shunt.query.cost.FilterPlacement;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.plan.PlanNode;
+import io.shunt.query.plan.Snapshot;
 import io.shunt.query.replan.TaskStatus;
 import io.shunt.query.replan.Trigger;
 import io.shunt.rules.DeltaIndex;
@@ -36,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,7 @@ final class RecallScan implements PartInput {
     private final TaskTracker tasks;
     private final DeltaService deltas;
     private final RowPipeline pipeline;
+    private final RandomGenerator random;
     private final Topology topology;
     private final RecallQuery query;
     private final List<Group> groups = new ArrayList<>();
@@ -60,9 +63,29 @@ final class RecallScan implements PartInput {
     /** The slices that have been read. The first is being filtered. */
     private final Queue<ListedSlice> listedSlices = new ArrayDeque<>();
 
-    private DeltaService.@Nullable Delta delta;
+    private final RowIndex candidateIndex;
+    private Pass pass;
     private FilterPlacement placement = new FilterPlacement(0);
-    private long rowCount;
+    private int reservedDeltaBytes;
+    private int rebaseCount;
+    private long startNanos;
+
+    /** One reading of all rows, for the result under {@code snapshot}. */
+    private static final class Pass {
+        final Snapshot snapshot;
+        DeltaService.@Nullable Delta delta;
+        long rowCount;
+
+        /** The candidates among {@link #rowCount}. */
+        int candidateCount;
+
+        /** Every row is read, and every candidate is joined. */
+        boolean isJoined;
+
+        Pass(Snapshot snapshot) {
+            this.snapshot = snapshot;
+        }
+    }
 
     /** A replica group, and its unfinished slices in order of time. */
     static final class Group {
@@ -92,34 +115,80 @@ final class RecallScan implements PartInput {
     private record FilteredSlice(long rowCount, List<KeyedScan> candidates) {}
 
     RecallScan(
-            PipelineFactory pipelines, TaskTracker tasks, RowPipeline pipeline, Topology topology, RecallQuery query) {
+            PipelineFactory pipelines,
+            TaskTracker tasks,
+            RowPipeline pipeline,
+            Topology topology,
+            RecallQuery query,
+            RandomGenerator random) {
         this.config = pipelines.getScheduler().getConfig();
         this.deltas = pipelines.getDeltaService();
         this.tasks = tasks;
         this.pipeline = pipeline;
         this.topology = topology;
+        this.random = random;
         this.query = query;
+        this.candidateIndex = new RowIndex(pipeline.getLedger().getArchive());
+        this.pass = new Pass(pipeline.getPlan().getSnapshot());
     }
 
     @Override
-    public void start(PlanNode.QuorumScan scan, RandomGenerator random, long nowNanos) {
-        deltas.loadDelta(
-                query.getSinceVersion(),
-                pipeline.getPlan().getSnapshot(),
-                query.getProposal(),
-                Limits.MAX_REQUEST_BYTES,
-                pipeline.getDeadlineNanos() - nowNanos,
-                loadedDelta -> pipeline.runStep(deltas.nanoTime(), () -> {
-                    pipeline.reserveMemory(4L * loadedDelta.encoding().size());
-                    delta = loadedDelta;
-                    placement = new FilterPlacement(loadedDelta.encoding().size());
-                    scan.ranges().forEach(range -> addGroup(range, random));
-                    continueReads(deltas.nanoTime());
-                }),
-                pipeline::fail);
+    public void start(long nowNanos) {
+        startNanos = nowNanos;
+        startPass();
     }
 
-    private void addGroup(ScanRange range, RandomGenerator random) {
+    /**
+     * Reads all rows again, because {@code snapshot} may match those that were discarded. The candidates keep their scores
+     * and verdicts.
+     */
+    void rebase(Snapshot snapshot) {
+        groups.forEach(group -> group.reads.forEach(SliceRead::end));
+        groups.clear();
+        listedSlices.clear();
+        rebaseCount++;
+        pass = new Pass(snapshot);
+        pipeline.reopenInput();
+        startPass();
+    }
+
+    private void startPass() {
+        loadDelta(query.getSinceVersion(), pass.snapshot, query.getProposal(), delta -> {
+            pipeline.reserveMemory(4L * (delta.encoding().size() - reservedDeltaBytes));
+            reservedDeltaBytes = delta.encoding().size();
+            pass.delta = delta;
+            placement = new FilterPlacement(reservedDeltaBytes);
+            ((PlanNode.QuorumScan) pipeline.getPlan().getLeaf()).ranges().forEach(this::addGroup);
+            continueReads(deltas.nanoTime());
+        });
+    }
+
+    private void loadDelta(long fromVersion, Snapshot target, ByteString proposal, Consumer<DeltaService.Delta> step) {
+        deltas.loadDelta(
+                fromVersion,
+                target,
+                proposal,
+                Limits.MAX_REQUEST_BYTES,
+                pipeline.getDeadlineNanos() - deltas.nanoTime(),
+                bindToPass(step),
+                bindToPass(pipeline::fail));
+    }
+
+    /** Returns a callback that runs {@code step}, unless a rebase has replaced the present pass by then. */
+    private <T> Consumer<T> bindToPass(Consumer<T> step) {
+        Pass boundPass = pass;
+        return value -> {
+            if (boundPass.equals(pass)) {
+                pipeline.runStep(deltas.nanoTime(), () -> step.accept(value));
+            }
+        };
+    }
+
+    boolean hasRowsToJoin() {
+        return !pass.isJoined;
+    }
+
+    private void addGroup(ScanRange range) {
         ReplicaGroup replicaGroup = topology.requireGroup(range.getStations(0));
         List<NodeModel> nodes = replicaGroup.getReplicasList().stream()
                 .map(tasks.getHealth()::findNode)
@@ -141,6 +210,13 @@ final class RecallScan implements PartInput {
     /** The groups share replicas, so they take turns. Each works on its leading slices only, which bounds the listed rows. */
     @Override
     public void continueReads(long nowNanos) {
+        if (GroupRead.isFailureDue(startNanos, pipeline.getDeadlineNanos(), nowNanos)) {
+            Failure failure = findQuorumFailure();
+            if (failure != null) {
+                throw Failures.toException(failure);
+            }
+        }
+        closeInputIfJoined(nowNanos);
         if (pipeline.getLedger().getUnfinishedCount() >= config.maxUnfinishedRowCount) {
             return;
         }
@@ -195,7 +271,7 @@ final class RecallScan implements PartInput {
             @Nullable SliceTask replacedTask,
             long nowNanos) {
         if (request.getListsRows() && placement.prefersPushdown()) {
-            request.setDelta(requireNonNull(delta).encoding())
+            request.setDelta(requireNonNull(pass.delta).encoding())
                     .addAllScorerNames(pipeline.getPlan().getSnapshot().scorerNames());
         }
         var task = new SliceTask(tasks, pipeline, read, node, request.getListsRows(), replacedTask, nowNanos);
@@ -214,11 +290,11 @@ final class RecallScan implements PartInput {
 
     private void filterNextSlice() {
         List<SliceReply> lists = listedSlices.element().lists();
-        DeltaIndex index = requireNonNull(delta).index();
+        DeltaIndex index = requireNonNull(pass.delta).index();
         deltas.runInBackground(
                 () -> filterSlice(lists, index),
-                slice -> pipeline.runStep(deltas.nanoTime(), () -> commitSlice(slice, deltas.nanoTime())),
-                pipeline::fail);
+                bindToPass(slice -> commitSlice(slice, deltas.nanoTime())),
+                bindToPass(pipeline::fail));
     }
 
     /** Runs in the background. Testing the few rows that a replica has filtered already costs almost nothing. */
@@ -244,31 +320,65 @@ final class RecallScan implements PartInput {
     }
 
     private void commitSlice(FilteredSlice filtered, long nowNanos) {
-        if (pipeline.getLedger().getRows().size() + filtered.candidates().size() > Limits.MAX_ROWS_PER_SWEEP) {
+        for (KeyedScan row : filtered.candidates()) {
+            addCandidate(new RowKey(row.getKeyHigh(), row.getKeyLow()), row.getPayload(), nowNanos);
+        }
+        pass.rowCount += filtered.rowCount();
+        pass.candidateCount += filtered.candidates().size();
+        reviewPlacement(filtered, nowNanos);
+        ListedSlice slice = listedSlices.remove();
+        slice.group().reads.remove(slice.read());
+        groups.removeIf(group -> group.reads.isEmpty());
+        if (!listedSlices.isEmpty()) {
+            filterNextSlice();
+        }
+        closeInputIfJoined(nowNanos);
+    }
+
+    private void addCandidate(RowKey key, ByteString payload, long nowNanos) {
+        if (candidateIndex.findRow(key) != null) {
+            return;
+        }
+        if (pipeline.getLedger().getRows().size() == Limits.MAX_ROWS_PER_SWEEP) {
             throw new ShuntException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "the changed rules may match over %d scans; narrow the recall's window or stations"
                             .formatted(Limits.MAX_ROWS_PER_SWEEP));
         }
-        for (KeyedScan row : filtered.candidates()) {
-            pipeline.startRow(
-                    pipeline.addRow(new RowKey(row.getKeyHigh(), row.getKeyLow()), row.getPayload()), nowNanos);
+        Row row = pipeline.addRow(key, payload);
+        candidateIndex.addLastRow();
+        pipeline.startRow(row, nowNanos);
+    }
+
+    /** The input stays open until the last join, because only then is the version of the joins final. */
+    private void closeInputIfJoined(long nowNanos) {
+        if (pass.isJoined || !isRead() || pipeline.getLedger().getUnfinishedCount() > 0) {
+            return;
         }
-        rowCount += filtered.rowCount();
-        reviewPlacement(filtered, nowNanos);
-        ListedSlice slice = listedSlices.remove();
-        slice.group().reads.remove(slice.read());
-        groups.removeIf(group -> group.reads.isEmpty());
-        if (groups.isEmpty()) {
-            pipeline.setComparison(new RecallComparison(
-                    requireNonNull(delta).index(),
-                    query,
-                    pipeline.getPlan().getSnapshot().ruleVersion(),
-                    rowCount));
-            pipeline.closeInput(nowNanos);
-        } else if (!listedSlices.isEmpty()) {
-            filterNextSlice();
+        pass.isJoined = true;
+        Snapshot joined = pipeline.getPlan().getSnapshot();
+        if (joined.ruleVersion() == pass.snapshot.ruleVersion()) {
+            closeInput(null, nowNanos);
+        } else {
+            loadDelta(
+                    pass.snapshot.ruleVersion(),
+                    joined,
+                    ByteString.EMPTY,
+                    delta -> closeInput(
+                            new RecallComparison.JoinDelta(delta.index(), joined.ruleVersion()), deltas.nanoTime()));
         }
+    }
+
+    private boolean isRead() {
+        return pass.delta != null && groups.isEmpty();
+    }
+
+    private void closeInput(RecallComparison.@Nullable JoinDelta joinDelta, long nowNanos) {
+        // An earlier pass may have read an unconfirmed or expiring candidate that this one has not.
+        long rowCount = pass.rowCount + pipeline.getLedger().getRows().size() - pass.candidateCount;
+        pipeline.setComparison(new RecallComparison(
+                requireNonNull(pass.delta).index(), query, pass.snapshot.ruleVersion(), joinDelta, rowCount));
+        pipeline.closeInput(nowNanos);
     }
 
     private void reviewPlacement(FilteredSlice slice, long nowNanos) {
@@ -292,7 +402,7 @@ final class RecallScan implements PartInput {
 
     /** Returns the number of distinct scans that have been read, candidates or not. */
     long getRowCount() {
-        return rowCount;
+        return pass.rowCount;
     }
 
     ShuntException createRetentionError() {
@@ -301,9 +411,27 @@ final class RecallScan implements PartInput {
 
     @Override
     public Failure describeMissingInput() {
-        if (delta == null) {
-            return Failures.create(ErrorCode.DEADLINE_EXCEEDED, "cause=pin: the changed rules were still being loaded");
+        Failure quorumFailure = findQuorumFailure();
+        if (quorumFailure != null) {
+            return quorumFailure;
         }
+        String cause;
+        if (isRead() && !pass.isJoined) {
+            cause = pipeline.describeDelay();
+        } else if (rebaseCount > 0) {
+            cause = ("cause=version: the recall had to read its rows again for newer rule versions, rebase_count=%d;"
+                            + " let it allow an older version")
+                    .formatted(rebaseCount);
+        } else if (pass.delta == null || pass.isJoined) {
+            cause = "cause=pin: the changed rules were still being loaded";
+        } else {
+            cause = "cause=read: the recall had read row_count=%d; extend its deadline or narrow its window"
+                    .formatted(pass.rowCount);
+        }
+        return Failures.create(ErrorCode.DEADLINE_EXCEEDED, cause);
+    }
+
+    private @Nullable Failure findQuorumFailure() {
         for (Group group : groups) {
             long healthyCount = group.replicas.stream()
                     .filter(node -> isHealthy(node, deltas.nanoTime()))
@@ -318,9 +446,6 @@ final class RecallScan implements PartInput {
                                         group.reads.getFirst().slice.getRange().getStationsList()));
             }
         }
-        return Failures.create(
-                ErrorCode.DEADLINE_EXCEEDED,
-                "cause=read: the recall had read row_count=%d; extend its deadline or narrow its window"
-                        .formatted(rowCount));
+        return null;
     }
 }

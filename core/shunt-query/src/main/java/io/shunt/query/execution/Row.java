@@ -33,6 +33,9 @@ final class Row {
     /** Valid below {@link #stageIndex}. */
     final int[] scores;
 
+    /** The position in its ledger. */
+    int index;
+
     State state = State.HELD;
     /** The next stage that the row needs. */
     int stageIndex;
@@ -49,13 +52,21 @@ final class Row {
     float joinWorkNanos;
 
     Row(RowKey key, ByteString payload, ScanFields fields, int scorerCount) {
-        this.keyHigh = key.high();
-        this.keyLow = key.low();
+        this(key.high(), key.low(), payload, hashStream(fields), new int[scorerCount]);
+    }
+
+    Row(long keyHigh, long keyLow, ByteString payload, int streamHash, int[] scores) {
+        this.keyHigh = keyHigh;
+        this.keyLow = keyLow;
         this.payload = payload;
-        this.scores = new int[scorerCount];
+        this.streamHash = streamHash;
+        this.scores = scores;
+    }
+
+    private static int hashStream(ScanFields fields) {
         int hash = hashField(
                 fields, ScanRecord.SCANNER_FIELD_NUMBER, hashField(fields, ScanRecord.STATION_FIELD_NUMBER, 0));
-        this.streamHash = hash ^ (hash >>> 16);
+        return hash ^ (hash >>> 16);
     }
 
     private static int hashField(ScanFields fields, int fieldNumber, int seed) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class RowAggregation implements Aggregation {
     private static final int PAGE_ROW_COUNT = 1_024;
     private static final int TARGET_PAGE_BYTES = 1 << 20;
-    private static final int MAX_VISITED_ROW_COUNT = 32 * PAGE_ROW_COUNT;
+    private static final int MAX_VISITED_ROW_COUNT = 2 * PAGE_ROW_COUNT;
 
     private final List<Row> rows;
     private final PlanNode.Aggregate operator;

@@ -1,10 +1,10 @@
 package io.shunt.query.execution;
 
 import io.shunt.api.RowKey;
-import java.util.List;
+import java.nio.LongBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Finds some of a query's rows by key. It has no object or reference for a row, so a collection does not visit it. */
+/** Finds some of a query's rows by key. The tables of a large query are in the native memory of its archive. */
 final class RowIndex {
     private static final int INITIAL_SLOT_COUNT = 32;
 
@@ -13,24 +13,25 @@ final class RowIndex {
 
     private static final int SPLIT_TABLE_COUNT = 64;
 
-    private final List<Row> rows;
+    private final RowArchive rows;
 
     /** Bits of the key select the table. */
     private Table[] tables = createTables(1);
 
     private int rowCount;
 
-    RowIndex(List<Row> rows) {
+    RowIndex(RowArchive rows) {
         this.rows = rows;
     }
 
     @Nullable
     Row findRow(RowKey key) {
-        long[] slots = getTable((int) key.high()).slots;
-        int mask = slots.length - 1;
-        for (int index = (int) key.high() & mask; slots[index] != 0; index = (index + 1) & mask) {
-            if (slots[index] >> Integer.SIZE == (int) key.high()) {
-                Row row = rows.get((int) slots[index] - 1);
+        LongBuffer slots = getTable((int) key.high()).slots;
+        int mask = slots.capacity() - 1;
+        for (int index = (int) key.high() & mask; slots.get(index) != 0; index = (index + 1) & mask) {
+            long slot = slots.get(index);
+            if (slot >> Integer.SIZE == (int) key.high()) {
+                Row row = rows.get((int) slot - 1);
                 if (row.keyHigh == key.high() && row.keyLow == key.low()) {
                     return row;
                 }
@@ -42,16 +43,11 @@ final class RowIndex {
     /** Indexes the row that was last appended to the query's rows. */
     void addLastRow() {
         if (++rowCount == SPLIT_ROW_COUNT) {
-            long[] slots = tables[0].slots;
+            LongBuffer slots = tables[0].slots;
             tables = createTables(SPLIT_TABLE_COUNT);
             addSlots(slots);
         }
         addSlot(rows.getLast().keyHigh << Integer.SIZE | rows.size());
-    }
-
-    void clear() {
-        tables = createTables(1);
-        rowCount = 0;
     }
 
     /** The load factors span one doubling. */
@@ -67,8 +63,9 @@ final class RowIndex {
         return tables[(hash >>> 24) & (tables.length - 1)];
     }
 
-    private void addSlots(long[] slots) {
-        for (long slot : slots) {
+    private void addSlots(LongBuffer slots) {
+        for (int index = 0; index < slots.capacity(); index++) {
+            long slot = slots.get(index);
             if (slot != 0) {
                 addSlot(slot);
             }
@@ -82,7 +79,7 @@ final class RowIndex {
     /** An open-addressing table. A slot has 32 bits of the key, and then the row's index plus 1. 0 is a free slot. */
     private final class Table {
         private final double loadFactor;
-        private long[] slots = new long[INITIAL_SLOT_COUNT];
+        private LongBuffer slots = LongBuffer.allocate(INITIAL_SLOT_COUNT);
         private int usedSlotCount;
 
         Table(double loadFactor) {
@@ -90,18 +87,21 @@ final class RowIndex {
         }
 
         void insertSlot(long slot) {
-            if (usedSlotCount >= loadFactor * slots.length) {
-                long[] oldSlots = slots;
-                slots = new long[2 * oldSlots.length];
+            if (usedSlotCount >= loadFactor * slots.capacity()) {
+                LongBuffer oldSlots = slots;
+                int slotCount = 2 * oldSlots.capacity();
+                slots = rows.size() > RowArchive.HEAP_ROW_COUNT
+                        ? rows.allocateNative(Long.BYTES * slotCount).asLongBuffer()
+                        : LongBuffer.allocate(slotCount);
                 usedSlotCount = 0;
                 addSlots(oldSlots);
             }
-            int mask = slots.length - 1;
+            int mask = slots.capacity() - 1;
             int index = (int) (slot >> Integer.SIZE) & mask;
-            while (slots[index] != 0) {
+            while (slots.get(index) != 0) {
                 index = (index + 1) & mask;
             }
-            slots[index] = slot;
+            slots.put(index, slot);
             usedSlotCount++;
         }
     }

@@ -3,7 +3,9 @@ package io.shunt.query.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.RuleMatcher;
+import io.shunt.query.cost.Lane;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -13,14 +15,21 @@ import org.jspecify.annotations.Nullable;
  * attempt, and the first result for a stage wins. So every row counts once, whatever is moved or repeated.
  */
 final class RowLedger {
-    private final List<Row> rows = new ArrayList<>(4);
+    private final List<Row> rows;
     private final List<StageExecution> stages;
+
+    /** The archived rows whose verdicts were discarded. They count as held until they are queued again. */
+    private @Nullable BitSet staleIndexes;
+
+    private int staleCount;
     private int heldCount;
     private int runningCount;
     private int finishedCount;
     private int checkpointedCount;
 
-    RowLedger(List<StageExecution> stages) {
+    RowLedger(List<StageExecution> stages, Lane lane) {
+        // The decision log reads a screen's rows after it has ended, so they stay on the heap.
+        this.rows = lane == Lane.SWEEP ? new RowArchive() : new ArrayList<>(4);
         this.stages = stages;
     }
 
@@ -39,6 +48,7 @@ final class RowLedger {
 
     /** Adds a row that the caller holds. */
     void addRow(Row row) {
+        row.index = rows.size();
         rows.add(row);
         heldCount++;
     }
@@ -87,6 +97,51 @@ final class RowLedger {
         checkpointedCount += row.stageIndex == 0 ? 1 : 0;
         row.stageIndex = row.scores.length;
         row.match = match;
+        saveVerdict(row);
+    }
+
+    /** Must follow a change to the verdict of a joined row, which may be a copy. */
+    void saveVerdict(Row row) {
+        if (rows instanceof RowArchive archive) {
+            archive.archiveRow(row);
+        }
+    }
+
+    /** Has every row that is joined, or is being joined, joined again. Archived ones wait for {@link #queueStaleRows}. */
+    void discardVerdicts(long nowNanos) {
+        BitSet archivedIndexes = rows instanceof RowArchive archive ? archive.getArchivedIndexes() : new BitSet(0);
+        int addedCount = archivedIndexes.cardinality() - staleCount;
+        staleIndexes = (BitSet) archivedIndexes.clone();
+        staleCount += addedCount;
+        heldCount += addedCount;
+        finishedCount -= addedCount;
+        for (int index = archivedIndexes.nextClearBit(0);
+                index < rows.size();
+                index = archivedIndexes.nextClearBit(index + 1)) {
+            Row row = rows.get(index);
+            if (row.state == Row.State.JOINED
+                    || (row.state == Row.State.RUNNING
+                            && requireNonNull(row.attempt).task.getFragment().hasJoin())) {
+                queueRow(row, null, nowNanos);
+            }
+        }
+    }
+
+    /** Queues stale rows until {@code maxActiveCount} unfinished rows are on the heap. */
+    void queueStaleRows(int maxActiveCount, long nowNanos) {
+        while (staleCount > 0 && getUnfinishedCount() - staleCount < maxActiveCount) {
+            int index = requireNonNull(staleIndexes).length() - 1;
+            staleIndexes.clear(index);
+            staleCount--;
+            Row row = ((RowArchive) rows).restoreRow(index);
+            row.state = Row.State.HELD;
+            queueRow(row, null, nowNanos);
+        }
+    }
+
+    /** Throws {@link ClassCastException} unless this is the ledger of a sweep's part. */
+    RowArchive getArchive() {
+        return (RowArchive) rows;
     }
 
     private void setState(Row row, Row.State state, @Nullable Attempt attempt) {

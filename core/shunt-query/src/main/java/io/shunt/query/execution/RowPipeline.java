@@ -77,7 +77,7 @@ final class RowPipeline implements AdmissionController.Candidate {
         this.listener = listener;
         this.sequence = scheduler.allocateSequence();
         this.stages = scheduler.createStages(this, plan);
-        this.ledger = new RowLedger(stages);
+        this.ledger = new RowLedger(stages, scheduler.getLane());
         this.rebaser = new VerdictRebaser(this, deltas);
         boolean listsFailedRows = request.message().getScreen().getListFailedRows()
                 || request.message().getSweep().getListFailedRows();
@@ -122,9 +122,10 @@ final class RowPipeline implements AdmissionController.Candidate {
         scheduler.getAdmission().confirmSize(this, nowNanos);
     }
 
-    /** Notes that further rows may be added. The pipeline must not have finished. */
+    /** Notes that further rows may be added. */
     void reopenInput() {
         inputKnownNanos = RequestTimeline.NOT_REACHED;
+        scheduler.getAdmission().add(this);
     }
 
     /** Applies one event. An exception fails this query and no other. */
@@ -233,6 +234,9 @@ final class RowPipeline implements AdmissionController.Candidate {
             }
             history.addRevision(trigger, reason, attempt.history, ledger.getCheckpointedCount(), nowNanos);
             ownedRows.forEach(row -> ledger.queueRow(row, attempt, nowNanos));
+            if (attempt.task.getEndNanos() >= 0) {
+                attempt.releaseRows();
+            }
             ledger.checkCoverage();
         });
     }
@@ -273,13 +277,7 @@ final class RowPipeline implements AdmissionController.Candidate {
     void rejoinRows(long nowNanos) {
         rebaser.clear();
         history.discardVerdicts();
-        for (Row row : ledger.getRows()) {
-            if (row.state == Row.State.JOINED
-                    || (row.state == Row.State.RUNNING
-                            && requireNonNull(row.attempt).task.getFragment().hasJoin())) {
-                ledger.queueRow(row, null, nowNanos);
-            }
-        }
+        ledger.discardVerdicts(nowNanos);
         ledger.checkCoverage();
         if (!isFinished()) {
             scheduler.getAdmission().add(this);

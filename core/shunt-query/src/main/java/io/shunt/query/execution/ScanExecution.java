@@ -26,12 +26,19 @@ final class ScanExecution implements PartInput {
     private final TaskTracker tasks;
     private final RowPipeline pipeline;
     private final Topology topology;
+    private final RandomGenerator random;
     private final List<GroupRead> reads = new ArrayList<>();
     private final List<GroupRead> openReads = new ArrayList<>();
     /** The reads of pages after a replica's first. */
     private final List<ReadTask> pageReads = new ArrayList<>(0);
 
-    ScanExecution(RowScheduler scheduler, TaskTracker tasks, RowPipeline pipeline, Topology topology) {
+    ScanExecution(
+            RowScheduler scheduler,
+            TaskTracker tasks,
+            RowPipeline pipeline,
+            Topology topology,
+            RandomGenerator random) {
+        this.random = random;
         this.config = scheduler.getConfig();
         this.model = scheduler.getCostModel();
         this.tasks = tasks;
@@ -40,11 +47,11 @@ final class ScanExecution implements PartInput {
     }
 
     @Override
-    public void start(PlanNode.QuorumScan scan, RandomGenerator random, long nowNanos) {
+    public void start(long nowNanos) {
         boolean prefersReplica = model.prefersScoringAtReplica(pipeline.getDeadlineNanos() - nowNanos);
-        for (ScanRange range : scan.ranges()) {
+        for (ScanRange range : ((PlanNode.QuorumScan) pipeline.getPlan().getLeaf()).ranges()) {
             ReplicaGroup group = topology.requireGroup(range.getStations(0));
-            List<NodeModel> nodes = rankReplicas(group, random, nowNanos);
+            List<NodeModel> nodes = rankReplicas(group, nowNanos);
             var read = new GroupRead(this, pipeline, group, range, nodes);
             reads.add(read);
             openReads.add(read);
@@ -61,7 +68,7 @@ final class ScanExecution implements PartInput {
     }
 
     /** Returns the replicas in random order, except that the unhealthy ones are last. */
-    private List<NodeModel> rankReplicas(ReplicaGroup group, RandomGenerator random, long nowNanos) {
+    private List<NodeModel> rankReplicas(ReplicaGroup group, long nowNanos) {
         List<NodeModel> nodes = new ArrayList<>(group.getReplicasCount());
         for (String nodeId : group.getReplicasList()) {
             NodeModel node = tasks.getHealth().findNode(nodeId);

@@ -118,7 +118,7 @@ final class SliceRead {
     }
 
     /** The query's history retains this read, and must not retain its rows. */
-    private void end() {
+    void end() {
         ended = true;
         listByNode.clear();
     }

@@ -41,9 +41,9 @@ public final class SweepExecution extends QueryExecution {
     private static final long COUNT_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
     /** Workers hold the newest 64 versions, so a long sweep is rebased before it falls that far behind. */
-    private static final int MAX_VERSION_LAG = 16;
+    static final int MAX_VERSION_LAG = 16;
 
-    private static final long VERSION_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+    static final long VERSION_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
     private final SweepQuery query;
     private final PinRounds pins;

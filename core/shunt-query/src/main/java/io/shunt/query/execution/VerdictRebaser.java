@@ -6,6 +6,7 @@ import io.shunt.protocol.ScanParser;
 import io.shunt.query.plan.Snapshot;
 import io.shunt.rules.DeltaIndex;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +32,19 @@ final class VerdictRebaser {
 
     /** Joined rows whose verdicts have the same version. */
     private static final class Cohort {
-        final List<Row> rows = new ArrayList<>();
+        int[] rowIndexes = new int[4];
+        int rowCount;
         long version;
 
         Cohort(long version) {
             this.version = version;
+        }
+
+        void addRow(Row row) {
+            if (rowCount == rowIndexes.length) {
+                rowIndexes = Arrays.copyOf(rowIndexes, 2 * rowCount);
+            }
+            rowIndexes[rowCount++] = row.index;
         }
     }
 
@@ -49,12 +58,12 @@ final class VerdictRebaser {
     /** Adds a row that was joined under {@code version}, which a rebase may have replaced meanwhile. */
     void addRow(Row row, long version) {
         Cohort cohort = openCohort;
-        if (cohort == null || cohort.version != version || cohort.rows.size() == MAX_COHORT_ROW_COUNT) {
+        if (cohort == null || cohort.version != version || cohort.rowCount == MAX_COHORT_ROW_COUNT) {
             cohort = new Cohort(version);
             cohorts.add(cohort);
             openCohort = cohort;
         }
-        cohort.rows.add(row);
+        cohort.addRow(row);
         if (version != pipeline.getPlan().getSnapshot().ruleVersion()) {
             startPass();
         }
@@ -115,13 +124,13 @@ final class VerdictRebaser {
 
         private void onDelta(DeltaService.Delta delta) {
             double joinCount = staleCohorts.stream()
-                    .mapToDouble(cohort -> cohort.rows.size() * computeShare(delta, cohort))
+                    .mapToDouble(cohort -> cohort.rowCount * computeShare(delta, cohort))
                     .sum();
             if (pipeline.predictLocalJoinNanos(joinCount) > pipeline.predictRejoinNanos()) {
                 pipeline.rejoinRows(deltas.nanoTime());
             } else {
                 deltas.runInBackground(
-                        () -> findChanges(delta),
+                        () -> findChangesUnlessAbandoned(delta),
                         changes -> runStep(() -> commitChanges(changes)),
                         failure -> runStep(() -> pipeline.fail(failure)));
             }
@@ -133,6 +142,18 @@ final class VerdictRebaser {
                     / Math.max(1, delta.ruleCount());
         }
 
+        private List<Change> findChangesUnlessAbandoned(DeltaService.Delta delta) {
+            try {
+                return findChanges(delta);
+            } catch (IllegalStateException e) {
+                if (!pipeline.isClosed()) {
+                    throw e;
+                }
+                // The archived rows were freed.
+                return List.of();
+            }
+        }
+
         /** Runs in the background. The event loop changes no joined row until the pass ends or is abandoned. */
         private List<Change> findChanges(DeltaService.Delta delta) {
             List<Change> changes = new ArrayList<>();
@@ -142,7 +163,8 @@ final class VerdictRebaser {
                     break;
                 }
                 double costFactorSum = 0;
-                for (Row row : cohort.rows) {
+                for (int position = 0; position < cohort.rowCount; position++) {
+                    Row row = pipeline.getLedger().getRows().get(cohort.rowIndexes[position]);
                     ScanFields scan = parser.locateFields(row.payload);
                     costFactorSum += scan.getCostFactor();
                     List<DeltaIndex.Form> forms = delta.index().findForms(scan, row.scores);
@@ -157,7 +179,10 @@ final class VerdictRebaser {
         }
 
         private void commitChanges(List<Change> changes) {
-            changes.forEach(change -> pipeline.setMatch(change.row(), change.match()));
+            for (Change change : changes) {
+                pipeline.setMatch(change.row(), change.match());
+                pipeline.getLedger().saveVerdict(change.row());
+            }
             staleCohorts.forEach(cohort -> cohort.version = target.ruleVersion());
             runningPass = null;
             startPass();

@@ -7,8 +7,6 @@ import io.shunt.api.RowKey;
 import io.shunt.api.Scan;
 import io.shunt.protocol.ScanCodec;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +16,7 @@ class RowIndexTest {
         ByteString payload = ScanCodec.encode(
                 Scan.builder("intake-0", "1", Instant.EPOCH, "parcel").build());
         var random = new SplittableRandom(1);
-        List<Row> rows = new ArrayList<>();
+        var rows = new RowArchive();
         var index = new RowIndex(rows);
         while (rows.size() < 100_000) {
             var key = new RowKey(random.nextLong(), random.nextLong());
@@ -28,5 +26,6 @@ class RowIndexTest {
         }
 
         assertThat(rows).allMatch(row -> row.equals(index.findRow(row.getKey())));
+        rows.freeNativeMemory();
     }
 }

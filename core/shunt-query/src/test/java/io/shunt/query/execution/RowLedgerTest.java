@@ -36,7 +36,7 @@ class RowLedgerTest {
                     new PlanHistory(null),
                     null);
     private final List<StageExecution> stages = scheduler.createStages(pipeline, plan);
-    private final RowLedger ledger = new RowLedger(stages);
+    private final RowLedger ledger = new RowLedger(stages, Lane.SCREEN);
     private final Row row = addQueuedRow();
 
     @Test
