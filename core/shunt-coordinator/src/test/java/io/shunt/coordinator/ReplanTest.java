@@ -99,6 +99,8 @@ class ReplanTest {
 
     @Test
     void keepsTheFinishedRowsOfAWorkerThatSlowsDownHalfway() {
+        // With one batch on each worker, the join has started when its worker slows down.
+        TestCluster cluster = TestCluster.createWarm("adaptive", Map.of("window_batches", "0.5"));
         List<EncodedScan> scans = createScans(400);
         long requestId = cluster.screen(scans, 400);
         TestCluster.TestWorker slow = cluster.runUntilTask(JOINS.and(task -> task.getScorerIndexesCount() == 0));

@@ -168,6 +168,25 @@ class SweepRootTest {
     }
 
     @Test
+    void avoidsACoordinatorWhileItAnswersEveryProbeLate() {
+        SimulatedNode delayedNode = parts.getFirst().node();
+        cluster.network.setLinkModel((sender, _, _) -> sender.equals(delayedNode) ? 40_000_000 : 100_000);
+        runMillis(700);
+        assertThat(listNodesOfNextSweep()).hasSize(3).doesNotContain(delayedNode);
+
+        cluster.network.setLinkModel((_, _, _) -> 100_000);
+        runMillis(700);
+        assertThat(listNodesOfNextSweep()).hasSize(3).contains(delayedNode);
+    }
+
+    private List<SimulatedNode> listNodesOfNextSweep() {
+        int previousCount = parts.size();
+        cluster.sweep(2_000);
+        runMillis(5);
+        return parts.stream().skip(previousCount).map(Part::node).toList();
+    }
+
+    @Test
     void hedgeBaselineCopiesOnlyThePartOfASilentCoordinator() {
         cluster = createCluster("hedge");
         parts.clear();

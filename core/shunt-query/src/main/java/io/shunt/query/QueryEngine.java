@@ -57,8 +57,6 @@ public final class QueryEngine implements Component {
     /** A pin that has been outstanding this long, beyond the round trips, counts as a full load. */
     private static final double FULL_LOAD_PIN_WAIT_NANOS = MILLISECONDS.toNanos(50);
 
-    private static final int TICKS_PER_MODEL_REFRESH = 4;
-
     private final NodeContext context;
     private final EventLoop loop;
     private final SchedulerConfig config;
@@ -85,7 +83,7 @@ public final class QueryEngine implements Component {
     /** -1 while the engine is idle. */
     private long tickDueNanos = -1;
 
-    private long tickCount;
+    private long reviewedAtNanos;
 
     public QueryEngine(
             NodeContext context,
@@ -113,7 +111,7 @@ public final class QueryEngine implements Component {
         router = new PartRouter(tasks);
         parts = new PartRegistry(sweeps, router, loop);
         pins = new PinRounds(pinner, loop, pin -> onTopology(pin.topology()));
-        batcher = new Batcher(config, pins, writer);
+        batcher = new Batcher(config, model, pins, writer);
         loadMeter = new LoadMeter(loop);
         context.metrics().registerGauge("buffered_row_bytes", memory::getUsedBytes);
     }
@@ -132,7 +130,6 @@ public final class QueryEngine implements Component {
                     topology, config.groupsPerShard, config.joinWorkersPerShard, config.shardsPerWorker);
             health.setLayout(layout);
             router.setLayout(layout);
-            sweeps.getScheduler().getAdmission().setExpectedShare(layout.getWorkerShare());
         }
     }
 
@@ -267,8 +264,12 @@ public final class QueryEngine implements Component {
             loadMeter.recordStall(lateNanos - 2 * config.tickNanos);
             tasks.recordOwnStall(lateNanos, nowNanos);
         }
-        if (tickCount++ % TICKS_PER_MODEL_REFRESH == 0) {
+        if (nowNanos - reviewedAtNanos >= config.maxBatchNanos / 2) {
+            // Workers report at the pace of their batches.
+            reviewedAtNanos = nowNanos;
             model.refresh();
+            screens.getScheduler().getAdmission().review(nowNanos);
+            sweeps.getScheduler().getAdmission().review(nowNanos);
         }
         health.checkProbes(nowNanos);
         queries.tick(getStatus().getLoad() <= CoordinatorRouting.STALLING_LOAD, nowNanos);

@@ -1,7 +1,5 @@
 package io.shunt.query.admission;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.query.cost.CostModel;
@@ -9,49 +7,35 @@ import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.cost.Work;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses the queries of one lane that its queue cannot finish in time. Rows wait on the coordinator, so it sees the
+ * Sheds the fewest queries of one lane that let the others finish in time. Rows wait on the coordinator, so it sees the
  * backlog itself, and it measures how fast that drains whatever the bottleneck and whoever else uses the workers.
+ *
+ * <p>The check is repeated while a backlog lasts, so a query can be admitted on a doubtful estimate. A sweep ends on all
+ * its shards when one sheds its part, so the shard with the longest backlog decides for the others.
  */
 public final class AdmissionController {
-    /** A new query is not refused for the sake of one that is this many times as large. */
-    private static final int MAX_PROTECTED_SIZE_RATIO = 4;
-
-    private static final double REFUSAL_GAIN = 1.0 / 32;
-    private static final double OVERLOAD_REFUSED_SHARE = 4 * REFUSAL_GAIN;
-    /** Bounds the reads that a burst wastes. */
-    private static final int MAX_PROVISIONAL_QUERY_COUNT = 2;
-    /** {@link #capacityShare} predicts the throughput for this multiple of its memory. */
-    private static final double SHORT_TERM_MEMORY_RATIO = 4;
-    /** The memory of {@link #longTermShare}, in the same unit. */
-    private static final double LONG_TERM_MEMORY_RATIO = 20;
-
     private final SchedulerConfig config;
     private final CostModel model;
-    private final Map<Candidate, Long> initialRowCountByQuery = new LinkedHashMap<>();
-    private final Set<Candidate> provisionalQueries = new HashSet<>();
-    private long initialRowCount;
+    private final Set<Candidate> queries = new LinkedHashSet<>();
     /** The share of the join workers' capacity that this lane gets while it has a backlog. */
-    private double capacityShare = 1;
-    /** The same share with a longer memory, so that a brief drop is not extrapolated to a distant deadline. */
-    private double longTermShare = 1;
+    private double measuredShare = 1;
+    // These two fade more slowly than a queue drains, or refusals would cause further ones until it is empty.
+    private double recentQueryCount;
+    private double recentShedCount;
 
-    private double expectedShare = 1;
-    /** In lasting overload a long queue gains nothing, so the margin grows with the recent share of refusals. */
-    private double refusedShare;
+    /** The unfinished rows at the last review, and those that have arrived since. */
+    private double backlogRowCount;
 
     private long finishedRowCount;
     private long sampledAtNanos;
-    private boolean hadEnoughRows;
-
-    private record Overrun(double queuedNanos, double limitNanos) {}
+    private boolean hasBacklog;
 
     /** A query as admission sees it. */
     public interface Candidate {
@@ -59,140 +43,150 @@ public final class AdmissionController {
 
         long getTimeoutNanos();
 
-        /** Estimates the rows that are not joined yet, read or unread. */
-        double estimateUnfinishedRowCount();
+        /** Returns the rows that have been read and are not joined yet. */
+        int getUnfinishedRowCount();
+
+        double estimateUnreadRowCount();
+
+        boolean isMostlyFinished();
+
+        /** Ends the query, which then {@linkplain #remove removes} itself. */
+        void shed(String reason);
     }
+
+    private record Entry(Candidate query, double drainNanos, double savingNanos) {}
 
     public AdmissionController(SchedulerConfig config, CostModel model) {
         this.config = config;
         this.model = model;
     }
 
-    /** Throws {@code OVERLOADED} if {@code query}, or one that it would overtake, could not finish in time. */
+    /** Throws {@code OVERLOADED} if {@code query} is one of those that would have to be shed. */
     public void admit(Candidate query, long nowNanos) {
-        remove(query);
-        refusedShare *= 1 - REFUSAL_GAIN;
-        Overrun overrun = findOverrun(query, nowNanos);
-        if (overrun != null) {
-            refusedShare += REFUSAL_GAIN;
-            throw new ShuntException(
-                    ErrorCode.OVERLOADED,
-                    "cause=capacity: the join workers need predicted_ms=%.0f, and the deadlines allow limit_ms=%.0f"
-                            .formatted(overrun.queuedNanos() / 1e6, overrun.limitNanos() / 1e6));
-        }
-        add(query);
-    }
-
-    /**
-     * Like {@link #admit}, for a query that has yet to read its rows. Their estimate can be several times too high, so
-     * unless recent refusals show an overload, a few queries that seem not to fit are checked in {@link #confirmSize}.
-     */
-    public void admitUnread(Candidate query, long nowNanos) {
-        if (refusedShare < OVERLOAD_REFUSED_SHARE
-                && provisionalQueries.size() < MAX_PROVISIONAL_QUERY_COUNT
-                && findOverrun(query, nowNanos) != null) {
-            add(query);
-            provisionalQueries.add(query);
-        } else {
-            admit(query, nowNanos);
+        queries.add(query);
+        backlogRowCount += query.estimateUnreadRowCount();
+        // A short queue is not worth sorting.
+        boolean isRefused = predictDrainNanos(backlogRowCount) > 2 * config.getStepNanos(query.getTimeoutNanos())
+                && selectVictims(query, nowNanos).contains(query);
+        recentQueryCount++;
+        if (isRefused) {
+            recentShedCount++;
+            queries.remove(query);
+            throw new ShuntException(ErrorCode.OVERLOADED, describeBacklog());
         }
     }
 
-    /** Records that {@code query} has read all its rows. Throws {@code OVERLOADED} if a deferred check fails. */
-    public void confirmSize(Candidate query, long nowNanos) {
-        if (provisionalQueries.contains(query)) {
-            admit(query, nowNanos);
-        } else {
-            add(query);
-        }
-    }
-
-    private @Nullable Overrun findOverrun(Candidate query, long nowNanos) {
-        double nanosPerRow = predictDrainNanos(1);
-        double ownNanos = query.estimateUnfinishedRowCount() * nanosPerRow;
-        if (ownNanos == 0 || initialRowCount * nanosPerRow + ownNanos <= (query.getDeadlineNanos() - nowNanos) / 2.0) {
-            return null;
-        }
-        List<Candidate> queue = new ArrayList<>(initialRowCountByQuery.keySet());
-        queue.add(query);
-        queue.sort(Comparator.comparingLong(Candidate::getDeadlineNanos));
-        double queuedNanos = 0;
-        boolean isDelayed = false;
-        for (Candidate other : queue) {
-            double otherNanos = other.estimateUnfinishedRowCount() * nanosPerRow;
-            queuedNanos += otherNanos;
-            isDelayed |= other.equals(query);
-            double slackNanos = (double) (other.getDeadlineNanos() - nowNanos);
-            double limitNanos = computeCapacityNanos(
-                    slackNanos - (config.admissionMarginShare + refusedShare / 2) * other.getTimeoutNanos());
-            // A query that is most of the queue is not the victim of an overload, and its size may be misjudged.
-            if (isDelayed
-                    && queuedNanos > Math.max(limitNanos, 2 * otherNanos)
-                    && otherNanos <= MAX_PROTECTED_SIZE_RATIO * ownNanos) {
-                return new Overrun(queuedNanos, limitNanos);
-            }
-            // A query's rows are dropped at its deadline.
-            queuedNanos = Math.min(queuedNanos, computeCapacityNanos(Math.max(0, slackNanos)));
-        }
-        return null;
-    }
-
-    /** Returns the work that finishes within {@code horizonNanos}, as the time that it takes at the current throughput. */
-    private double computeCapacityNanos(double horizonNanos) {
-        double longTermNanos = Math.max(0, horizonNanos - SHORT_TERM_MEMORY_RATIO * config.throughputMemoryNanos);
-        double speedup = Math.max(1, longTermShare / Math.max(config.minLaneShare, capacityShare));
-        return horizonNanos + longTermNanos * (speedup - 1);
-    }
-
-    /** Predicts the time in which this lane finishes {@code rowCount} rows. */
-    public double predictDrainNanos(double rowCount) {
-        return rowCount
-                * model.getJoinPool().predictDrainNanos(getRowWork())
-                / Math.max(config.minLaneShare, capacityShare);
-    }
-
-    /** Counts a query in the backlog without a check, or corrects its size. */
+    /** Counts a query in the backlog without a check. */
     public void add(Candidate query) {
-        remove(query);
-        long rowCount = (long) query.estimateUnfinishedRowCount();
-        initialRowCountByQuery.put(query, rowCount);
-        initialRowCount += rowCount;
+        queries.add(query);
     }
 
     public void remove(Candidate query) {
-        initialRowCount -= requireNonNullElse(initialRowCountByQuery.remove(query), 0L);
-        provisionalQueries.remove(query);
+        queries.remove(query);
     }
 
     public void recordFinishedRow() {
         finishedRowCount++;
     }
 
-    /** Sets the share of the workers that this lane is assumed to get until a backlog shows otherwise. */
-    public void setExpectedShare(double share) {
-        expectedShare = share;
+    /** Measures the throughput, and sheds the queries that no longer fit. */
+    public void review(long nowNanos) {
+        double retainedShare = Math.exp((sampledAtNanos - nowNanos) / (4.0 * config.memoryNanos));
+        recentQueryCount *= retainedShare;
+        recentShedCount *= retainedShare;
+        sampleThroughput(nowNanos);
+        if (hasBacklog) {
+            List<Candidate> victims = selectVictims(null, nowNanos);
+            String reason = victims.isEmpty() ? "" : describeBacklog();
+            recentShedCount += victims.size();
+            victims.forEach(victim -> victim.shed(reason));
+        }
     }
 
-    /** Updates the throughput, which is known only while the lane has enough rows to keep its workers busy. */
-    public void sampleThroughput(boolean hasWaitingRows, long nowNanos) {
-        boolean hasEnoughRows = initialRowCount * model.getJoinPool().predictDrainNanos(getRowWork())
-                > 2 * expectedShare * config.maxBatchNanos;
+    /** The throughput is known only while the lane has enough rows to keep its workers busy. */
+    private void sampleThroughput(long nowNanos) {
         // An idle coordinator takes no samples, so the interval may have begun long before these rows arrived.
-        boolean hasBacklog = hasWaitingRows || (hadEnoughRows && hasEnoughRows);
-        hadEnoughRows = hasEnoughRows;
+        boolean hadBacklog = hasBacklog;
+        backlogRowCount = (double) countUnfinishedRows();
+        hasBacklog = backlogRowCount * predictRowNanos() > 2 * model.getWorkerShare() * config.maxBatchNanos;
         double elapsedNanos = (double) Math.max(1, nowNanos - sampledAtNanos);
-        double sample = hasBacklog
-                ? model.getJoinPool().predictDrainNanos(getRowWork()) * finishedRowCount / elapsedNanos
-                : expectedShare;
-        capacityShare += (sample - capacityShare) * elapsedNanos / (elapsedNanos + config.throughputMemoryNanos);
-        longTermShare += (sample - longTermShare)
-                * elapsedNanos
-                / (elapsedNanos + LONG_TERM_MEMORY_RATIO * config.throughputMemoryNanos);
+        double sample =
+                hadBacklog && hasBacklog ? predictRowNanos() * finishedRowCount / elapsedNanos : model.getWorkerShare();
+        measuredShare += (sample - measuredShare) * elapsedNanos / (elapsedNanos + config.memoryNanos);
         finishedRowCount = 0;
         sampledAtNanos = nowNanos;
     }
 
-    private Work getRowWork() {
-        return new Work(0, model.getJoinCosts().getMeanCpuNanos());
+    /** The algorithm of Moore and Hodgson: whenever a query would be late, drop the largest that is due no later. */
+    private List<Candidate> selectVictims(@Nullable Candidate newcomer, long nowNanos) {
+        List<Candidate> queue = new ArrayList<>(queries);
+        queue.sort(Comparator.comparingLong(Candidate::getDeadlineNanos));
+        var entries = new PriorityQueue<>(
+                Comparator.comparingDouble(Entry::savingNanos).reversed());
+        List<Candidate> victims = new ArrayList<>();
+        double rowNanos = predictDrainNanos(1);
+        double totalNanos = rowNanos * countUnfinishedRows();
+        double queuedNanos = 0;
+        double usableShare = 1;
+        double shedShare = Math.min(1, recentShedCount / (recentQueryCount + 1));
+        for (Candidate query : queue) {
+            long marginNanos = config.getStepNanos(query.getTimeoutNanos());
+            // An estimate can be many times too high, so it takes a burst or an overload to refuse an unread query.
+            double unreadNanos = Math.min(
+                    query.estimateUnreadRowCount() * rowNanos, marginNanos + shedShare * query.getTimeoutNanos());
+            double ownNanos = query.getUnfinishedRowCount() * rowNanos + unreadNanos;
+            long slackNanos = query.getDeadlineNanos() - nowNanos;
+            // Refusing the newcomer also saves its reads and scores.
+            entries.add(new Entry(query, ownNanos, query.equals(newcomer) ? 2 * ownNanos : ownNanos));
+            // In lasting overload the queue need only keep the read, scoring and join busy.
+            usableShare = query.equals(newcomer) ? Math.max(3 * config.stepShare, 1 - shedShare) : usableShare;
+            totalNanos += unreadNanos;
+            queuedNanos += ownNanos;
+            // Nothing is shed for a query that is nearly done, or that is most of the queue and may be misjudged.
+            if (!query.isMostlyFinished()
+                    && 2 * ownNanos < totalNanos
+                    && queuedNanos > usableShare * computeCapacityNanos(slackNanos - marginNanos)) {
+                Entry victim = entries.remove();
+                victims.add(victim.query());
+                queuedNanos -= victim.drainNanos();
+            }
+            // A query's rows are dropped at its deadline.
+            queuedNanos = Math.min(queuedNanos, computeCapacityNanos(Math.max(0, slackNanos)));
+        }
+        return victims;
+    }
+
+    /** Returns the drain time of the rows that can finish within {@code horizonNanos}. A drop in throughput soon ends. */
+    private double computeCapacityNanos(long horizonNanos) {
+        long distantNanos = Math.max(0, horizonNanos - 2 * config.memoryNanos);
+        return horizonNanos + distantNanos * Math.max(0, model.getWorkerShare() / getShare() - 1);
+    }
+
+    /** Predicts the time in which this lane finishes {@code rowCount} rows. */
+    public double predictDrainNanos(double rowCount) {
+        return rowCount * predictRowNanos() / getShare();
+    }
+
+    private double getShare() {
+        return Math.max(config.minLaneShare, measuredShare);
+    }
+
+    /** Predicts the time that a row takes of all the join workers together. */
+    private double predictRowNanos() {
+        return model.getJoinPool()
+                .predictDrainNanos(new Work(0, model.getJoinCosts().getMeanCpuNanos()));
+    }
+
+    private long countUnfinishedRows() {
+        long rowCount = 0;
+        for (Candidate query : queries) {
+            rowCount += query.getUnfinishedRowCount();
+        }
+        return rowCount;
+    }
+
+    private String describeBacklog() {
+        return "cause=capacity: the workers need predicted_ms=%.0f for the queued rows"
+                .formatted(predictDrainNanos((double) countUnfinishedRows()) / 1e6);
     }
 }

@@ -1,6 +1,7 @@
 package io.shunt.query.admission;
 
 import io.shunt.protocol.ScanWriter;
+import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.SchedulerConfig;
 
 /**
@@ -9,22 +10,25 @@ import io.shunt.query.cost.SchedulerConfig;
  */
 public final class Batcher {
     private final SchedulerConfig config;
+    private final CostModel model;
     private final PinRounds pins;
     private final ScanWriter writer;
     private long lastFlushNanos;
     private long flushDueNanos = Long.MAX_VALUE;
 
-    public Batcher(SchedulerConfig config, PinRounds pins, ScanWriter writer) {
+    public Batcher(SchedulerConfig config, CostModel model, PinRounds pins, ScanWriter writer) {
         this.config = config;
+        this.model = model;
         this.pins = pins;
         this.writer = writer;
     }
 
-    /** Returns how long a query may wait for others while {@code otherQueryCount} are running. */
+    /** Returns how long a query may wait for others. A lone caller never waits, and busy workers are worth a longer wait. */
     public long computeDelayNanos(long timeoutNanos, int otherQueryCount) {
-        return Math.min(
-                Math.min(config.maxBatchDelayNanos, (long) (config.batchDelayShare * timeoutNanos)),
-                otherQueryCount * config.batchDelayPerQueryNanos);
+        double utilization = Math.max(
+                model.getIntakePool().getUtilization(), model.getJoinPool().getUtilization());
+        return Math.min(Math.min(config.maxBatchDelayNanos, 2 * config.tickNanos * otherQueryCount), (long)
+                (config.getMaxBatchNanos(timeoutNanos - config.maxBatchNanos) * (1 + utilization)));
     }
 
     /** Ensures a flush no later than {@code delayNanos} after the previous one, and returns its time. */

@@ -14,8 +14,19 @@ public final class CostModel {
     private final NodePool intakePool = new NodePool();
     private final NodePool joinPool = new NodePool();
 
+    private double workerShare = 1;
+
     public CostModel(SchedulerConfig config) {
         this.config = config;
+    }
+
+    /** Sets the share of its workers that this coordinator gets when all that use them are equally busy. */
+    public void setWorkerShare(double share) {
+        workerShare = share;
+    }
+
+    public double getWorkerShare() {
+        return workerShare;
     }
 
     public void refresh() {

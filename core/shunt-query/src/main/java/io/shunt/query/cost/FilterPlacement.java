@@ -13,9 +13,6 @@ public final class FilterPlacement {
     /** A byte of the delta costs more than a byte of a row, because every replica compiles it in a small heap. */
     private static final double DELTA_BYTE_COST = 4;
 
-    /** The weight of the earlier slices in the selectivity. */
-    private static final double RETAINED_SHARE = 0.75;
-
     private final int deltaBytes;
     private double rowCount;
     private double candidateCount;
@@ -26,13 +23,13 @@ public final class FilterPlacement {
 
     public void recordSlice(long sliceRowCount, int sliceCandidateCount) {
         if (sliceRowCount > 0) {
-            rowCount = RETAINED_SHARE * rowCount + (double) sliceRowCount;
-            candidateCount = RETAINED_SHARE * candidateCount + sliceCandidateCount;
+            rowCount = Estimates.updateFast(rowCount, (double) sliceRowCount);
+            candidateCount = Estimates.updateFast(candidateCount, sliceCandidateCount);
         }
     }
 
     public double getSelectivity() {
-        return candidateCount / Math.max(1, rowCount);
+        return rowCount == 0 ? 0 : candidateCount / rowCount;
     }
 
     public boolean prefersPushdown() {

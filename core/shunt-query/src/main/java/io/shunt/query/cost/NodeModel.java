@@ -16,10 +16,9 @@ public final class NodeModel {
             .setSpeed(0.5f)
             .setParallelism(1)
             .build();
-    private static final double ROUND_TRIP_GAIN = 0.5;
 
-    /** After this time, one failed exchange shows whether a node's scorers or replicas have recovered. */
-    private static final long FAULT_MEMORY_NANOS = SECONDS.toNanos(1);
+    /** After this time, one exchange shows whether a node, its scorers or its replicas have recovered. */
+    public static final long FAULT_MEMORY_NANOS = SECONDS.toNanos(1);
 
     private final String id;
     private final List<RunningTask> tasks = new ArrayList<>(2);
@@ -33,6 +32,7 @@ public final class NodeModel {
     private long scorerFaultEndNanos;
     private long readRefusalEndNanos;
     private boolean suspect;
+    private boolean late;
     /** Since when the node has been suspect or stalling, or -1. */
     private long failedSinceNanos = -1;
 
@@ -65,16 +65,26 @@ public final class NodeModel {
 
     /** Records a reply, which ends any suspicion. */
     public void recordLoad(WorkerLoad newLoad, long newestRuleVersion, long nowNanos) {
-        boolean isStalling = newLoad.getUtilization() > CoordinatorRouting.STALLING_LOAD;
-        failedSinceNanos = !isStalling ? -1 : failedSinceNanos < 0 ? nowNanos : failedSinceNanos;
         suspect = false;
         load = newLoad;
         knownRuleVersion = newestRuleVersion;
+        updateFailure(nowNanos);
+    }
+
+    /** Records whether the node's last answer to a probe was late. It then counts as stalling until one is prompt. */
+    public void recordLateness(boolean isLate, long nowNanos) {
+        late = isLate;
+        updateFailure(nowNanos);
+    }
+
+    private void updateFailure(long nowNanos) {
+        boolean isStalling = late || load.getUtilization() > CoordinatorRouting.STALLING_LOAD;
+        failedSinceNanos = !isStalling ? -1 : failedSinceNanos < 0 ? nowNanos : failedSinceNanos;
     }
 
     /** Records the part of a reply's latency that was spent outside the node's queue. */
     public void recordRoundTrip(long sampleNanos) {
-        roundTripNanos += (Math.max(1, sampleNanos) - roundTripNanos) * ROUND_TRIP_GAIN;
+        roundTripNanos = (roundTripNanos + Math.max(1, sampleNanos)) / 2;
     }
 
     public double getRoundTripNanos() {

@@ -7,10 +7,6 @@ public final class RowCostModel {
     /** Streams whose hashes collide share an estimate. */
     private static final int SLOT_COUNT = 1 << 16;
 
-    private static final float STREAM_GAIN = 0.25f;
-    /** One costly row, a collection or one throttled worker must not mark a stream as costly. */
-    private static final float MAX_SAMPLE_RATIO = 3;
-
     private static final double MIN_MEAN_GAIN = 1.0 / 2048;
 
     private final float[] cpuNanosBySlot = new float[SLOT_COUNT];
@@ -19,9 +15,10 @@ public final class RowCostModel {
 
     public void record(int streamHash, long cpuNanos) {
         float estimateNanos = estimateCpuNanos(streamHash);
-        float sampleNanos = Math.clamp((float) cpuNanos, 1, MAX_SAMPLE_RATIO * estimateNanos);
+        // One costly row, a collection or one throttled worker must not mark a stream as costly.
+        double sampleNanos = Math.clamp((double) cpuNanos, 1, Estimates.OUTLIER_RATIO * estimateNanos);
         meanCpuNanos += (sampleNanos - meanCpuNanos) * Math.max(MIN_MEAN_GAIN, 1.0 / ++sampleCount);
-        cpuNanosBySlot[streamHash & (SLOT_COUNT - 1)] = estimateNanos + (sampleNanos - estimateNanos) * STREAM_GAIN;
+        cpuNanosBySlot[streamHash & (SLOT_COUNT - 1)] = (float) Estimates.updateFast(estimateNanos, sampleNanos);
     }
 
     public float estimateCpuNanos(int streamHash) {

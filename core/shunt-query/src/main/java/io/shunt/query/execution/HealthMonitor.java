@@ -1,7 +1,6 @@
 package io.shunt.query.execution;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
@@ -34,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * connection until its next message, and is probed meanwhile.
  */
 public final class HealthMonitor {
-    private static final long MAX_RECOVERY_PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);
 
     private final NodeContext context;
     private final SchedulerConfig config;
@@ -54,6 +52,7 @@ public final class HealthMonitor {
         /** The time of the last probe or reply. */
         private long contactedAtNanos;
 
+        private long lateSinceNanos = Long.MAX_VALUE;
         private Cancellable recoveryProbe = () -> {};
 
         Link(NodeModel node, Peer peer) {
@@ -76,6 +75,7 @@ public final class HealthMonitor {
 
     public void setLayout(ShardLayout layout) {
         Topology topology = layout.getTopology();
+        model.setWorkerShare(layout.getWorkerShare());
         for (Link link : List.copyOf(linkById.values())) {
             if (topology.findMember(link.node.getId()) == null) {
                 linkById.remove(link.node.getId());
@@ -183,11 +183,35 @@ public final class HealthMonitor {
 
     /** Records the latency of a reply to a message of {@code sentNanos}, less the time that the node held it. */
     void recordRoundTrip(NodeModel node, long sentNanos, long heldNanos, long nowNanos, long delayNanos) {
-        // A coordinator is probed only when it is late, so its samples would all be outliers.
-        if (sentNanos >= stallEndNanos && node.getMember().getRole() != NodeRole.COORDINATOR) {
-            // A reply waits up to a tick here.
-            node.recordRoundTrip(nowNanos - sentNanos - heldNanos - Math.min(delayNanos, config.tickNanos));
+        if (sentNanos < stallEndNanos) {
+            return;
         }
+        // A reply waits up to a tick here.
+        long roundTripNanos = nowNanos - sentNanos - heldNanos - Math.min(delayNanos, config.tickNanos);
+        if (node.getMember().getRole() == NodeRole.COORDINATOR) {
+            recordLateness(node, sentNanos, roundTripNanos > getProbeTimeoutNanos(), nowNanos);
+        } else {
+            node.recordRoundTrip(roundTripNanos);
+        }
+    }
+
+    /**
+     * A coordinator is probed only when it is quiet or avoided, so its samples have no meaningful mean. A late answer may
+     * follow a pause that is over, and only a probe that is sent after it shows a lasting delay.
+     */
+    private void recordLateness(NodeModel node, long sentNanos, boolean isLate, long nowNanos) {
+        Link link = requireNonNull(linkById.get(node.getId()));
+        node.recordLateness(isLate && sentNanos >= link.lateSinceNanos, nowNanos);
+        if (!isLate) {
+            link.lateSinceNanos = Long.MAX_VALUE;
+        } else if (link.lateSinceNanos == Long.MAX_VALUE) {
+            link.lateSinceNanos = nowNanos;
+            probe(node, nowNanos);
+        }
+    }
+
+    private double getProbeTimeoutNanos() {
+        return config.silenceNanos + 2 * model.getJoinPool().getRoundTripNanos();
     }
 
     /** Asks a node for its load and its tasks, unless a probe is unanswered. */
@@ -201,7 +225,7 @@ public final class HealthMonitor {
     /** Probes a node that gets no work because of its last report, if that report is old. */
     void refresh(NodeModel node, long nowNanos) {
         Link link = linkById.get(node.getId());
-        if (link != null && nowNanos - link.contactedAtNanos > config.refreshNanos) {
+        if (link != null && nowNanos - link.contactedAtNanos > config.memoryNanos) {
             probe(node, nowNanos);
         }
     }
@@ -213,8 +237,7 @@ public final class HealthMonitor {
     public void checkProbes(long nowNanos) {
         for (Link link : List.copyOf(probedLinks)) {
 
-            if (nowNanos - link.contactedAtNanos
-                    > config.silenceNanos + 2 * model.getJoinPool().getRoundTripNanos()) {
+            if (nowNanos - link.contactedAtNanos > getProbeTimeoutNanos()) {
                 suspicionCount.increment();
                 markSuspect(link.node, link.contactedAtNanos);
             }
@@ -233,7 +256,7 @@ public final class HealthMonitor {
     private void scheduleRecoveryProbe(Link link) {
         EventLoop loop = context.loop();
         long intervalNanos = 2 * config.silenceNanos + config.tickNanos + link.node.getFailedNanos(loop.nanoTime()) / 4;
-        link.recoveryProbe = loop.schedule(Math.min(intervalNanos, MAX_RECOVERY_PROBE_INTERVAL_NANOS), () -> {
+        link.recoveryProbe = loop.schedule(Math.min(intervalNanos, NodeModel.FAULT_MEMORY_NANOS), () -> {
             sendProbe(link, loop.nanoTime());
             scheduleRecoveryProbe(link);
         });

@@ -1,6 +1,7 @@
 package io.shunt.query.execution;
 
 import io.shunt.query.cost.CostModel;
+import io.shunt.query.cost.Estimates;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.cost.NodePool;
 import io.shunt.query.cost.NodeRanking;
@@ -44,8 +45,8 @@ public final class NodeSelector {
         Attempt replacedAttempt = head.getRows().getFirst().attempt;
         NodeModel previousNode = replacedAttempt == null ? null : replacedAttempt.task.getNode();
         double maxResponseNanos =
-                config.maxSlowdown * (pool.getRoundTripNanos() + config.tickNanos + pool.predictRunNanos(work))
-                        + Math.min(backlogNanos, (pipeline.getDeadlineNanos() - nowNanos) / 4.0)
+                Estimates.OUTLIER_RATIO * (pool.getRoundTripNanos() + config.tickNanos + pool.predictRunNanos(work))
+                        + Math.min(backlogNanos, (pipeline.getDeadlineNanos() - nowNanos) / 2.0)
                         + head.getWaitNanos(nowNanos);
         // If every scorer is broken, rows must still be tried in order to fail with that cause.
         boolean needsScorer =
@@ -59,7 +60,9 @@ public final class NodeSelector {
             NodeModel node = nodes.get((firstIndex + offset) % nodes.size());
             int parallelism = node.getLoad().getParallelism();
             double queuedNanos = node.getQueuedNanos(pipeline.getLane(), pipeline.getDueNanos(), nowNanos);
-            if (queuedNanos >= (parallelism - 1 + config.windowBatchCount) * pipeline.getMaxBatchNanos()
+            if (queuedNanos
+                            >= (parallelism - 1 + config.windowBatchCount * model.getWorkerShare())
+                                    * pipeline.getMaxBatchNanos()
                     || node.isSuspect()) {
                 continue;
             }

@@ -71,7 +71,7 @@ final class PartExecution implements RowPipeline.Listener {
 
     void start(double expectedRowCount, long nowNanos) {
         pipeline.runStep(nowNanos, () -> {
-            pipeline.admitUnread(expectedRowCount, nowNanos);
+            pipeline.admit(expectedRowCount, nowNanos);
             scan.start(nowNanos);
         });
     }

@@ -261,7 +261,7 @@ final class RecallScan implements PartInput {
     }
 
     void postponeReplica(NodeModel node, long nowNanos) {
-        getReplica(node).retryAtNanos = nowNanos + config.refreshNanos;
+        getReplica(node).retryAtNanos = nowNanos + config.memoryNanos;
     }
 
     SliceTask sendTask(

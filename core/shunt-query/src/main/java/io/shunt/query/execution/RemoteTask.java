@@ -128,8 +128,8 @@ abstract sealed class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
     }
 
     @Override
-    public final boolean isOverdue(long nowNanos) {
-        return nowNanos - sentNanos > usualLatencyNanos;
+    public final long getUsualLatencyNanos() {
+        return usualLatencyNanos;
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RowKey;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.Failures;
 import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.ScoreFailure;
@@ -84,16 +85,10 @@ final class RowPipeline implements AdmissionController.Candidate {
         this.scoreFailures = new ScoreFailures(recovery, this, listsFailedRows);
     }
 
-    /** Throws {@code OVERLOADED} unless the lane has capacity for {@code rowCount} more rows. */
+    /** Throws {@code OVERLOADED} unless the lane has capacity for about {@code rowCount} more rows. */
     void admit(double rowCount, long nowNanos) {
         expectedRowCount = rowCount;
         scheduler.getAdmission().admit(this, nowNanos);
-    }
-
-    /** Like {@link #admit}, for rows that are yet to be read. The refusal may come from {@link #closeInput} instead. */
-    void admitUnread(double estimatedRowCount, long nowNanos) {
-        expectedRowCount = estimatedRowCount;
-        scheduler.getAdmission().admitUnread(this, nowNanos);
     }
 
     /** Lets the rows wait until {@code dueNanos} for those of later queries to fill their batch. */
@@ -119,7 +114,6 @@ final class RowPipeline implements AdmissionController.Candidate {
     /** Notes that every row has been added. */
     void closeInput(long nowNanos) {
         inputKnownNanos = nowNanos;
-        scheduler.getAdmission().confirmSize(this, nowNanos);
     }
 
     /** Notes that further rows may be added. */
@@ -387,11 +381,11 @@ final class RowPipeline implements AdmissionController.Candidate {
         return scheduler.getConfig().getMaxBatchNanos(timeoutNanos);
     }
 
-    /** Returns the time by which workers order this query's tasks. */
+    /** Returns the time by which workers order this query's tasks. Only a sweep that is about to miss overtakes screens. */
     long getDueNanos() {
         return getLane() == Lane.SWEEP
-                ? deadlineNanos - scheduler.getConfig().sweepLeadNanos
-                : deadlineNanos - (long) ((1 - scheduler.getConfig().screenDueShare) * timeoutNanos);
+                ? deadlineNanos
+                : deadlineNanos - timeoutNanos + scheduler.getConfig().getStepNanos(timeoutNanos);
     }
 
     @Override
@@ -405,10 +399,25 @@ final class RowPipeline implements AdmissionController.Candidate {
     }
 
     @Override
-    public double estimateUnfinishedRowCount() {
-        return ledger.getUnfinishedCount()
-                + (isInputKnown()
-                        ? 0
-                        : Math.max(0, expectedRowCount - ledger.getRows().size()));
+    public int getUnfinishedRowCount() {
+        return ledger.getUnfinishedCount();
+    }
+
+    @Override
+    public double estimateUnreadRowCount() {
+        return isInputKnown()
+                ? 0
+                : Math.max(0, expectedRowCount - ledger.getRows().size());
+    }
+
+    @Override
+    public boolean isMostlyFinished() {
+        return 2 * ledger.getUnfinishedCount() < ledger.getRows().size();
+    }
+
+    /** {@code OVERLOADED} promises that nothing was stored, but an admitted screen has started its write. */
+    @Override
+    public void shed(String reason) {
+        fail(Failures.create(getLane() == Lane.SWEEP ? ErrorCode.OVERLOADED : ErrorCode.DEADLINE_EXCEEDED, reason));
     }
 }

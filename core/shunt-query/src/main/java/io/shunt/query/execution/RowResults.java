@@ -6,6 +6,7 @@ import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.TaskOutput;
+import io.shunt.query.cost.Estimates;
 import io.shunt.query.plan.Snapshot;
 import io.shunt.rules.DeltaIndex;
 import java.util.HashMap;
@@ -15,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads a {@link TaskOutput} by the index of a row in its task. */
 final class RowResults {
     /** Noise explains a smaller excess over a row's estimate. */
-    private static final double MIN_COSTLY_RATIO = 3;
-
     private static final long MIN_COSTLY_NANOS = MILLISECONDS.toNanos(1);
 
     private static final DeltaIndex.CountedMatch NO_MATCH = new DeltaIndex.CountedMatch(RuleMatcher.Match.CLEAR, 0);
@@ -43,7 +42,7 @@ final class RowResults {
 
     /** Returns {@code cpuNanos} as a multiple of {@code estimatedNanos}, or 1 if noise could explain the difference. */
     static double computeCostRatio(double cpuNanos, double estimatedNanos) {
-        return cpuNanos < Math.max((double) MIN_COSTLY_NANOS, MIN_COSTLY_RATIO * estimatedNanos)
+        return cpuNanos < Math.max((double) MIN_COSTLY_NANOS, Estimates.OUTLIER_RATIO * estimatedNanos)
                 ? 1
                 : cpuNanos / estimatedNanos;
     }

@@ -28,7 +28,6 @@ public final class RowScheduler {
     private final RowQueue scoreQueue = new RowQueue();
     private final RowQueue joinQueue = new RowQueue();
     private long pipelineCount;
-    private boolean hasBacklog;
 
     public RowScheduler(Lane lane, SchedulerConfig config, CostModel model, NodeSelector selector, TaskTracker tasks) {
         this.lane = lane;
@@ -71,8 +70,6 @@ public final class RowScheduler {
 
     /** Sends every batch that a worker can take now. Joins go first, so a busy join tier is given no scoring. */
     public void dispatch(long nowNanos) {
-        admission.sampleThroughput(hasBacklog, nowNanos);
-        hasBacklog = false;
         dispatchQueue(joinQueue, nowNanos);
         dispatchQueue(scoreQueue, nowNanos);
     }
@@ -83,7 +80,7 @@ public final class RowScheduler {
         }
         StageExecution head = queue.getStages().first();
         // The rows of a sweep arrive group by group, and its batches are sized for all of them.
-        double expectedJoinNanos = head.pipeline.estimateUnfinishedRowCount()
+        double expectedJoinNanos = (head.pipeline.getUnfinishedRowCount() + head.pipeline.estimateUnreadRowCount())
                 * model.getJoinCosts().getMeanCpuNanos();
         Work work = queue.getWork()
                 .multiply(Math.max(1, expectedJoinNanos / queue.getWork().joinNanos()));
@@ -94,12 +91,10 @@ public final class RowScheduler {
             switch (dispatchBatch(queue, head, work, backlogNanos, nowNanos)) {
                 case SENT -> head = queue.getStages().ceiling(head);
                 case NO_SUITABLE_NODE -> {
-                    hasBacklog = true;
                     precedingRowCount += head.getRows().size();
                     head = queue.getStages().higher(head);
                 }
                 case NO_FREE_NODE -> {
-                    hasBacklog = true;
                     return;
                 }
                 case BATCH_NOT_FULL -> {

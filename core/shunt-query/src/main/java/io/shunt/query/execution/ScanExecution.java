@@ -9,6 +9,7 @@ import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.query.cost.CostModel;
+import io.shunt.query.cost.Estimates;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.cost.Work;
@@ -88,7 +89,7 @@ final class ScanExecution implements PartInput {
             return 3;
         }
         if (node.getRoundTripNanos()
-                > config.maxSlowdown * (model.getIntakePool().getRoundTripNanos() + config.tickNanos)) {
+                > Estimates.OUTLIER_RATIO * (model.getIntakePool().getRoundTripNanos() + config.tickNanos)) {
             return 2;
         }
         return scoresWell(node, nowNanos) ? 0 : 1;
@@ -98,7 +99,7 @@ final class ScanExecution implements PartInput {
         var work = new Work(1, 0);
         return node.canScore(pipeline.getPlan().getSnapshot().scorerDigest(), nowNanos)
                 && node.predictRunNanos(work)
-                        <= config.maxSlowdown * model.getIntakePool().predictRunNanos(work);
+                        <= Estimates.OUTLIER_RATIO * model.getIntakePool().predictRunNanos(work);
     }
 
     @Override
@@ -144,7 +145,8 @@ final class ScanExecution implements PartInput {
     /** Returns how long a replica that failed this query is left alone. */
     long getRetryDelayNanos(long nowNanos) {
         return Math.min(
-                config.refreshNanos, Math.max(config.silenceNanos, (pipeline.getDeadlineNanos() - nowNanos) / 8));
+                config.memoryNanos,
+                Math.max(config.silenceNanos, config.getStepNanos(pipeline.getDeadlineNanos() - nowNanos)));
     }
 
     ShuntException createRetentionError() {

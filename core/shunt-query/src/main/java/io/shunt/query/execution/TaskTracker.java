@@ -87,7 +87,7 @@ public final class TaskTracker {
                 task.getPredictedNanos()
                         + (task instanceof PartTask ? 0 : getExcess(task).getMeanNanos())
                         + config.silenceNanos,
-                config.overdueSlackShare * task.getSlackNanos(nowNanos));
+                (double) config.getStepNanos(task.getSlackNanos(nowNanos)));
         NodeRole role = task.getNode().getMember().getRole();
         double probeCost = role == NodeRole.COORDINATOR
                 ? 0

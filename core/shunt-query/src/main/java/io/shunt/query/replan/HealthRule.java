@@ -24,9 +24,7 @@ public final class HealthRule implements ReplanRule {
             return null;
         }
         NodeModel node = task.getNode();
-        if (!task.isReplaced()
-                && node.getFailedNanos(nowNanos)
-                        > config.silenceSlackShare * Math.max(0, task.getSlackNanos(nowNanos))) {
+        if (!task.isReplaced() && node.getFailedNanos(nowNanos) > computeToleranceNanos(task, nowNanos)) {
             return new Decision.Replace(
                     Trigger.HEALTH,
                     "%s was %s for %d ms"
@@ -36,5 +34,10 @@ public final class HealthRule implements ReplanRule {
                                     node.getFailedNanos(nowNanos) / 1_000_000));
         }
         return task.isQuiet(nowNanos) ? new Decision.Probe() : null;
+    }
+
+    /** A batch is cheap to repeat. A part is not, and a large one can stall any coordinator, so it spends its spare slack. */
+    private long computeToleranceNanos(TaskStatus task, long nowNanos) {
+        return task.isPart() ? config.getStepNanos(task.getSlackNanos(nowNanos) - 2 * config.memoryNanos) : 0;
     }
 }

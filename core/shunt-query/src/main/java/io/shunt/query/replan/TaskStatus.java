@@ -3,6 +3,7 @@ package io.shunt.query.replan;
 import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.plan.Fragment;
+import io.shunt.query.plan.PlanNode;
 
 /** What a {@link ReplanRule} sees of a read, a batch of rows or a part of a sweep on another node. */
 public interface TaskStatus {
@@ -20,6 +21,11 @@ public interface TaskStatus {
     State getState();
 
     Fragment getFragment();
+
+    /** Returns whether the task is a part of a sweep, on a coordinator. */
+    default boolean isPart() {
+        return getFragment().operators().getFirst() instanceof PlanNode.Exchange;
+    }
 
     Lane getLane();
 
@@ -41,7 +47,12 @@ public interface TaskStatus {
     double getWorkNanos();
 
     /** Returns whether the task has taken longer than such tasks do on healthy nodes. */
-    boolean isOverdue(long nowNanos);
+    default boolean isOverdue(long nowNanos) {
+        return getElapsedNanos(nowNanos) > getUsualLatencyNanos();
+    }
+
+    /** Returns the latency that such a task seldom exceeds on a healthy node. */
+    long getUsualLatencyNanos();
 
     /** Returns whether the node has not mentioned the task for longer than such tasks take on healthy nodes. */
     boolean isQuiet(long nowNanos);

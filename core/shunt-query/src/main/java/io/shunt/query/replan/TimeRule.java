@@ -2,7 +2,6 @@ package io.shunt.query.replan;
 
 import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.SchedulerConfig;
-import io.shunt.query.plan.PlanNode;
 import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +11,6 @@ import org.jspecify.annotations.Nullable;
  * answers. The last kind is a duplicate, and a backlog makes every task late, so it needs budget.
  */
 public final class TimeRule implements ReplanRule {
-    /** The unused budget covers this many of the longest batches. */
-    private static final int MAX_BURST_BATCH_COUNT = 8;
 
     private final SchedulerConfig config;
     private final Map<Lane, Double> spentNanosByLane = new EnumMap<>(Lane.class);
@@ -28,7 +25,7 @@ public final class TimeRule implements ReplanRule {
             case LOST -> "no longer has the task";
             case RETURNED -> "was too slow to finish the task in the planned time";
             case RUNNING ->
-                isAtRisk(task, nowNanos) && trySpendBudget(task)
+                isAtRisk(task, nowNanos) && trySpendBudget(task, nowNanos)
                         ? "has taken %d ms, and %d ms remain"
                                 .formatted(
                                         task.getElapsedNanos(nowNanos) / 1_000_000,
@@ -50,17 +47,18 @@ public final class TimeRule implements ReplanRule {
         long elapsedNanos = task.getElapsedNanos(nowNanos);
         // The coordinator of a part replans its tasks itself, and a copy of the part would only join the same queue.
         return task.isOverdue(nowNanos)
-                && elapsedNanos > config.duplicateTimeShare * (elapsedNanos + task.getSlackNanos(nowNanos))
-                && !(task.getFragment().operators().getFirst() instanceof PlanNode.Exchange);
+                && elapsedNanos > 2 * config.getStepNanos(elapsedNanos + task.getSlackNanos(nowNanos))
+                && !task.isPart();
     }
 
     private double getCostNanos(TaskStatus task) {
         return task.getWorkNanos() + config.exchangeCpuNanos;
     }
 
-    private boolean trySpendBudget(TaskStatus task) {
-        if (spentNanosByLane.getOrDefault(task.getLane(), 0.0)
-                > MAX_BURST_BATCH_COUNT * (double) config.maxBatchNanos) {
+    /** The limit rises with a task's lateness, so that many slightly late tasks cannot use up the budget of a straggler. */
+    private boolean trySpendBudget(TaskStatus task, long nowNanos) {
+        double lateness = (double) task.getElapsedNanos(nowNanos) / task.getUsualLatencyNanos();
+        if (spentNanosByLane.getOrDefault(task.getLane(), 0.0) > lateness * config.memoryNanos / 2) {
             return false;
         }
         spentNanosByLane.merge(task.getLane(), getCostNanos(task), Double::sum);

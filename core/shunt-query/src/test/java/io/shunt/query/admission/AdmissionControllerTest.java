@@ -4,7 +4,6 @@ import static io.shunt.query.Fixtures.CONFIG;
 import static io.shunt.query.Fixtures.MILLISECOND;
 import static io.shunt.query.Fixtures.createCostModel;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
@@ -17,12 +16,15 @@ import org.junit.jupiter.api.Test;
 class AdmissionControllerTest {
     private final AdmissionController admission = new AdmissionController(CONFIG, createCostModel());
     private final List<Query> admittedQueries = new ArrayList<>();
+    private final List<Query> shedQueries = new ArrayList<>();
     private long nowNanos;
 
     private final class Query implements AdmissionController.Candidate {
         private final long arrivalNanos = nowNanos;
         private final long timeoutNanos;
         private int rowCount;
+        private boolean isRead;
+        private boolean isMostlyFinished;
 
         Query(int rowCount, long timeoutMillis) {
             this.rowCount = rowCount;
@@ -40,8 +42,25 @@ class AdmissionControllerTest {
         }
 
         @Override
-        public double estimateUnfinishedRowCount() {
-            return rowCount;
+        public int getUnfinishedRowCount() {
+            return isRead ? rowCount : 0;
+        }
+
+        @Override
+        public double estimateUnreadRowCount() {
+            return isRead ? 0 : rowCount;
+        }
+
+        @Override
+        public boolean isMostlyFinished() {
+            return isMostlyFinished;
+        }
+
+        @Override
+        public void shed(String reason) {
+            assertThat(reason).startsWith("cause=capacity");
+            admission.remove(this);
+            shedQueries.add(this);
         }
     }
 
@@ -52,7 +71,7 @@ class AdmissionControllerTest {
 
     @Test
     void admitsAgainAsRowsFinishOrQueriesEnd() {
-        admitQueries(45, 100, 400);
+        admitQueries(35, 100, 400);
         admittedQueries.subList(0, 10).forEach(query -> query.rowCount = 0);
         admittedQueries.subList(10, 20).forEach(admission::remove);
 
@@ -80,34 +99,33 @@ class AdmissionControllerTest {
 
     @Test
     void followsTheMeasuredThroughputOfABacklogAndRecoversWithoutOne() {
-        sampleThroughput(5, true);
+        sampleThroughput(5, true, 10 * CONFIG.memoryNanos);
         assertThat(admitQueries(21, 100, 400)).isBetween(14, 20);
 
         admittedQueries.forEach(admission::remove);
-        sampleThroughput(0, false);
+        sampleThroughput(0, false, 10 * CONFIG.memoryNanos);
         assertThat(admitQueries(100, 100, 400)).isBetween(28, 40);
     }
 
     @Test
     void keepsAShareForALaneThatGetsNoThroughput() {
-        sampleThroughput(0, true);
+        sampleThroughput(0, true, 10 * CONFIG.memoryNanos);
 
         assertThat((double) admitQueries(400, 10, 400)).isBetween(280 * CONFIG.minLaneShare, 400 * CONFIG.minLaneShare);
     }
 
     @Test
     void doesNotCountAnIdlePeriodAsABacklogWithoutThroughput() {
-        nowNanos += 10 * CONFIG.throughputMemoryNanos;
+        nowNanos += 10 * CONFIG.memoryNanos;
         admitQueries(1, 1_000, 400);
-        admission.sampleThroughput(false, nowNanos);
+        admission.review(nowNanos);
 
         assertThat(admitQueries(10, 100, 400)).isEqualTo(10);
     }
 
     @Test
     void doesNotExtrapolateABriefDropToADistantDeadline() {
-        nowNanos += 2 * CONFIG.throughputMemoryNanos;
-        admission.sampleThroughput(true, nowNanos);
+        sampleThroughput(0, true, CONFIG.memoryNanos);
 
         assertThat(admitQueries(12, 1_000, 2_000)).isEqualTo(12);
     }
@@ -120,36 +138,66 @@ class AdmissionControllerTest {
     }
 
     @Test
-    void checksAFewUnreadQueriesOnTheirActualSize() {
-        admitQueries(30, 100, 400);
-        var smallQuery = new Query(1_000, 400);
-        var largeQuery = new Query(1_000, 400);
-        admission.admitUnread(smallQuery, nowNanos);
-        admission.admitUnread(largeQuery, nowNanos);
-        assertRefused(() -> admission.admitUnread(new Query(1_000, 400), nowNanos));
+    void admitsAnUnreadQueryOnADoubtfulEstimateAndShedsItOnItsActualSize() {
+        admitQueries(25, 100, 400);
 
-        smallQuery.rowCount = 100;
-        assertRefused(() -> admission.confirmSize(largeQuery, nowNanos));
-        admission.confirmSize(smallQuery, nowNanos);
+        assertThat(admitQueries(1, 1_500, 400)).isOne();
+        admission.review(nowNanos);
+
+        assertThat(shedQueries).containsExactly(admittedQueries.getLast());
     }
 
     @Test
-    void refusesAnUnreadQueryAtOnceInOverload() {
-        admitQueries(50, 100, 400);
+    void keepsAQueryWhoseEstimateWasTooHigh() {
+        admitQueries(25, 100, 400);
+        admitQueries(1, 1_500, 400);
+        admittedQueries.getLast().rowCount = 100;
 
-        assertRefused(() -> admission.admitUnread(new Query(100, 400), nowNanos));
+        admission.review(nowNanos);
+
+        assertThat(shedQueries).isEmpty();
     }
 
-    private static void assertRefused(Runnable admit) {
-        assertThatThrownBy(admit::run).isInstanceOf(ShuntException.class).hasMessageContaining("cause=capacity");
+    @Test
+    void shedsOnlyAsManyQueriesAsADelayRequires() {
+        admitQueries(30, 100, 400);
+        nowNanos += 100 * MILLISECOND;
+
+        admission.review(nowNanos);
+
+        assertThat(shedQueries).hasSizeBetween(5, 6);
     }
 
-    private void sampleThroughput(int rowsPerMillisecond, boolean hasWaitingRows) {
-        for (long endNanos = nowNanos + 10 * CONFIG.throughputMemoryNanos; nowNanos < endNanos; ) {
+    @Test
+    void shedsNothingForQueriesThatAreNearlyDone() {
+        admitQueries(5, 100, 400);
+        admittedQueries.forEach(query -> query.isMostlyFinished = true);
+        nowNanos += 390 * MILLISECOND;
+
+        admission.review(nowNanos);
+
+        assertThat(shedQueries).isEmpty();
+    }
+
+    @Test
+    void keepsAShorterQueueInLastingOverload() {
+        admitQueries(100, 100, 400);
+        admittedQueries.subList(0, 10).forEach(admission::remove);
+
+        assertThat(admitQueries(1, 100, 400)).isZero();
+    }
+
+    /** Runs a backlog, if {@code hasBacklog}, that finishes {@code rowsPerMillisecond}. */
+    private void sampleThroughput(int rowsPerMillisecond, boolean hasBacklog, long durationNanos) {
+        var backlog = new Query(hasBacklog ? 1_000 : 0, 1_000_000);
+        backlog.isRead = true;
+        admission.add(backlog);
+        for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; ) {
             nowNanos += MILLISECOND;
             IntStream.range(0, rowsPerMillisecond).forEach(_ -> admission.recordFinishedRow());
-            admission.sampleThroughput(hasWaitingRows, nowNanos);
+            admission.review(nowNanos);
         }
+        admission.remove(backlog);
     }
 
     /** Returns how many of the queries are admitted. */
@@ -159,6 +207,7 @@ class AdmissionControllerTest {
             var query = new Query(rowCount, timeoutMillis);
             try {
                 admission.admit(query, nowNanos);
+                query.isRead = true;
                 admittedQueries.add(query);
             } catch (ShuntException e) {
                 assertThat(e.getCode()).isEqualTo(ErrorCode.OVERLOADED);

@@ -20,7 +20,7 @@ final class FakeTask implements Reoptimizer.Target {
     Fragment fragment = Planner.planScreen(SNAPSHOT).createFragment(0, 3);
     Lane lane = Lane.SCREEN;
     long deadlineNanos = 1_000 * MILLISECOND;
-    boolean overdue;
+    long usualLatencyNanos = Long.MAX_VALUE;
     boolean quiet;
     boolean costly;
     int probeCount;
@@ -91,8 +91,8 @@ final class FakeTask implements Reoptimizer.Target {
     }
 
     @Override
-    public boolean isOverdue(long nowNanos) {
-        return overdue;
+    public long getUsualLatencyNanos() {
+        return usualLatencyNanos;
     }
 
     @Override

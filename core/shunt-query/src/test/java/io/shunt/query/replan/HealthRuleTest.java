@@ -5,7 +5,10 @@ import static io.shunt.query.Fixtures.createLoad;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.protocol.CoordinatorRouting;
+import io.shunt.query.plan.Fragment;
+import io.shunt.query.plan.PlanNode;
 import io.shunt.query.replan.TaskStatus.State;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,13 +28,16 @@ class HealthRuleTest {
     }
 
     @Test
-    void toleratesSilenceInProportionToTheSlack() {
+    void toleratesSilenceOnlyForAPartWithSpareSlack() {
+        var part = new FakeTask(State.RUNNING);
+        part.fragment = new Fragment(List.of(new PlanNode.Exchange(List.of())));
+        part.node.markSuspect(0);
         task.node.markSuspect(0);
-        long briefNanos = (long) (CONFIG.silenceSlackShare * task.deadlineNanos / 2);
-        assertThat(task.applyRule(rule, briefNanos)).isEmpty();
 
-        task.deadlineNanos /= 4;
-        assertThat(task.applyRule(rule, briefNanos)).containsExactly(Trigger.HEALTH);
+        assertThat(task.applyRule(rule, CONFIG.silenceNanos)).containsExactly(Trigger.HEALTH);
+        assertThat(part.applyRule(rule, CONFIG.silenceNanos)).isEmpty();
+        part.deadlineNanos /= 4;
+        assertThat(part.applyRule(rule, CONFIG.silenceNanos)).containsExactly(Trigger.HEALTH);
     }
 
     @Test

@@ -35,7 +35,8 @@ class TimeRuleTest {
         FakeTask task = createOverdueTask(Lane.SCREEN);
 
         assertThat(new FakeTask(State.RUNNING).applyRule(rule, LATE_NANOS)).isEmpty();
-        assertThat(task.applyRule(rule, MILLISECOND)).isEmpty();
+        task.usualLatencyNanos = MILLISECOND;
+        assertThat(task.applyRule(rule, 2 * MILLISECOND)).isEmpty();
         assertThat(task.applyRule(rule, LATE_NANOS)).containsExactly(Trigger.TIME);
     }
 
@@ -51,6 +52,15 @@ class TimeRuleTest {
     void boundsTheDuplicatesOfABacklogForEachLane() {
         assertThat(countDuplicates(Lane.SWEEP, TASK_COUNT)).isBetween(1, TASK_COUNT / 100);
         assertThat(countDuplicates(Lane.SCREEN, TASK_COUNT)).isBetween(1, TASK_COUNT / 100);
+    }
+
+    @Test
+    void duplicatesAStragglerAfterSlightlyLateTasksHaveSpentTheBudget() {
+        countDuplicates(Lane.SWEEP, TASK_COUNT);
+        FakeTask straggler = createOverdueTask(Lane.SWEEP);
+        straggler.usualLatencyNanos = LATE_NANOS / 2;
+
+        assertThat(straggler.applyRule(rule, LATE_NANOS)).containsExactly(Trigger.TIME);
     }
 
     @Test
@@ -75,7 +85,7 @@ class TimeRuleTest {
     private static FakeTask createOverdueTask(Lane lane) {
         var task = new FakeTask(State.RUNNING);
         task.lane = lane;
-        task.overdue = true;
+        task.usualLatencyNanos = LATE_NANOS - 1;
         return task;
     }
 }
