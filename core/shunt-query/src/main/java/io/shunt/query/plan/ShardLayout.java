@@ -27,9 +27,8 @@ public final class ShardLayout {
     public ShardLayout(Topology topology, int groupsPerShard, int joinWorkersPerShard, int shardsPerWorker) {
         this.topology = topology;
         int groupCount = topology.getState().getGroupsCount();
-        // Screens prefer the leading coordinators, one for each group, so the shards start with the next ones.
-        coordinators = new ArrayList<>(CoordinatorRouting.listCoordinators(topology.getState()));
-        Collections.rotate(coordinators, -groupCount);
+        // The leading coordinators get the most screens and relay the pins, so the shards start from the other end.
+        coordinators = CoordinatorRouting.listCoordinators(topology.getState()).reversed();
         int joinWorkerCount = topology.getMembers(NodeRole.RULE).size()
                 + topology.getMembers(NodeRole.MIXED).size();
         shardCount = Math.clamp(
