@@ -72,7 +72,7 @@ public final class QueryEngine implements Component {
     private final PinRounds pins;
     private final Batcher batcher;
     private final LoadMeter loadMeter;
-    private final InputShedder shedder = new InputShedder();
+    private final InputShedder shedder;
     private final MemoryBudget memory;
     private CoordinatorStatus status = CoordinatorStatus.getDefaultInstance();
     private long statusNanos = Long.MIN_VALUE;
@@ -100,8 +100,8 @@ public final class QueryEngine implements Component {
         health = new HealthMonitor(context, config, model, LocalPeer.createLoopback(context.nodeId(), loop, this));
         var metrics = new SchedulerMetrics(context.metrics());
         tasks = new TaskTracker(config, model, health, new Reoptimizer(policy.rules()), metrics, loop.random());
-        queries = new QueryTracker(context, observers, metrics);
-        scoreRecovery = new ScoreRecovery(context, model);
+        queries = new QueryTracker(context, config, observers, metrics);
+        scoreRecovery = new ScoreRecovery(context, config, model);
         memory = new MemoryBudget(heap, queries::sumObserverBacklogBytes);
         var selector = new NodeSelector(config, model, policy.ranking(), health, loop.random());
         screens = new PipelineFactory(
@@ -112,7 +112,8 @@ public final class QueryEngine implements Component {
         parts = new PartRegistry(sweeps, router, loop);
         pins = new PinRounds(pinner, loop, pin -> onTopology(pin.topology()));
         batcher = new Batcher(config, model, pins, writer);
-        loadMeter = new LoadMeter(loop);
+        loadMeter = new LoadMeter(loop, config);
+        shedder = new InputShedder(config);
         context.metrics().registerGauge("buffered_row_bytes", memory::getUsedBytes);
     }
 

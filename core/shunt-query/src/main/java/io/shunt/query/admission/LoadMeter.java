@@ -4,24 +4,23 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.EventLoop;
+import io.shunt.query.cost.SchedulerConfig;
 
 /**
  * Measures how well this coordinator can take more queries, as one number that it reports to clients and to other
  * coordinators. See {@link CoordinatorRouting} for the scale.
  */
 public final class LoadMeter {
-    private static final double MEMORY_NANOS = MILLISECONDS.toNanos(150);
     /** A slowed coordinator looks healthy as soon as its queries have left, so a high load fades slowly. */
     private static final double PEAK_MEMORY_NANOS = SECONDS.toNanos(2);
     /** Stalls for this share of the time count as a full load, because a slowed loop stalls long before it is full. */
     private static final double FULL_LOAD_STALL_SHARE = 0.3;
 
-    /** One pause, however long, says little about the time after it. */
-    private static final long MAX_LONE_STALL_NANOS = MILLISECONDS.toNanos(20);
-
     private static final double MAX_LOAD = 2;
 
     private final EventLoop loop;
+    private final SchedulerConfig config;
+    private final double memoryNanos;
     private long stallEndNanos;
     private long sampledAtNanos;
     private long sampledBusyNanos;
@@ -30,14 +29,17 @@ public final class LoadMeter {
     private double peakLoad;
     private double externalLoad;
 
-    public LoadMeter(EventLoop loop) {
+    public LoadMeter(EventLoop loop, SchedulerConfig config) {
+        this.config = config;
+        memoryNanos = config.memoryNanos / 2.0;
         this.loop = loop;
     }
 
     public void recordStall(long stallNanos) {
         long nowNanos = loop.nanoTime();
-        boolean followsStall = nowNanos - stallNanos - stallEndNanos < MAX_LONE_STALL_NANOS;
-        stallShare += (followsStall ? stallNanos : Math.min(stallNanos, MAX_LONE_STALL_NANOS)) / MEMORY_NANOS;
+        // One pause, however long, says little about the time after it.
+        boolean followsStall = nowNanos - stallNanos - stallEndNanos < config.maxBatchNanos;
+        stallShare += (followsStall ? stallNanos : Math.min(stallNanos, config.maxBatchNanos)) / memoryNanos;
         stallEndNanos = nowNanos;
     }
 
@@ -49,8 +51,8 @@ public final class LoadMeter {
     public double getLoad(long nowNanos) {
         double elapsedNanos = (double) (nowNanos - sampledAtNanos);
         if (elapsedNanos >= MILLISECONDS.toNanos(1)) {
-            double retainedShare = MEMORY_NANOS / (MEMORY_NANOS + elapsedNanos);
-            busyShare = retainedShare * (busyShare + (loop.getBusyNanos() - sampledBusyNanos) / MEMORY_NANOS);
+            double retainedShare = memoryNanos / (memoryNanos + elapsedNanos);
+            busyShare = retainedShare * (busyShare + (loop.getBusyNanos() - sampledBusyNanos) / memoryNanos);
             stallShare *= retainedShare;
             peakLoad = Math.clamp(
                     Math.max(busyShare, stallShare / FULL_LOAD_STALL_SHARE),

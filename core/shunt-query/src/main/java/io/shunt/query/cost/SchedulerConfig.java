@@ -75,6 +75,11 @@ public final class SchedulerConfig {
         return (long) (stepShare * Math.max(0, remainingNanos));
     }
 
+    /** Returns whether a query that has waited since {@code startNanos} must fail now, for the cause to reach its caller in time. */
+    public boolean isFailureDue(long startNanos, long deadlineNanos, long nowNanos) {
+        return deadlineNanos - nowNanos < Math.min(memoryNanos, getStepNanos(nowNanos - startNanos));
+    }
+
     /** Returns the longest running time of a batch for a query with this timeout. */
     public long getMaxBatchNanos(long timeoutNanos) {
         return Math.min(maxBatchNanos, getStepNanos(timeoutNanos));

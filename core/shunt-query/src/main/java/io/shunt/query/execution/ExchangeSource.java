@@ -145,7 +145,7 @@ final class ExchangeSource {
     void release(long nowNanos) {
         released = true;
         tasks.forEach(task -> task.tracker.cancelTask(task, nowNanos));
-        if (winner != null && getDeadlineNanos() - nowNanos > SweepExecution.PART_RETENTION_NANOS) {
+        if (winner != null && getDeadlineNanos() - nowNanos > SweepExecution.SHORT_SWEEP_NANOS) {
             winner.sendCancellation();
         }
     }

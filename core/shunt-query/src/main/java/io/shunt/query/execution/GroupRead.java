@@ -1,7 +1,6 @@
 package io.shunt.query.execution;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
@@ -27,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * they are stored scans, and the row key makes each count once.
  */
 final class GroupRead {
-    private static final long MAX_FAILURE_MARGIN_NANOS = MILLISECONDS.toNanos(200);
 
     private final ScanExecution scan;
     private final RowPipeline pipeline;
@@ -81,17 +79,13 @@ final class GroupRead {
      * before the deadline, or the caller's own timer would hide the cause.
      */
     void continueReads(long nowNanos) {
-        if (isFailureDue(startNanos, pipeline.getDeadlineNanos(), nowNanos) && hasTooManyFailures()) {
+        if (scan.getConfig().isFailureDue(startNanos, pipeline.getDeadlineNanos(), nowNanos) && hasTooManyFailures()) {
             throw Failures.toException(describeFailure());
         }
         for (Replica replica : replicas) {
             replica.continueRead(nowNanos);
         }
         startReads(0, nowNanos);
-    }
-
-    static boolean isFailureDue(long startNanos, long deadlineNanos, long nowNanos) {
-        return deadlineNanos - nowNanos < Math.min(MAX_FAILURE_MARGIN_NANOS, (nowNanos - startNanos) / 8);
     }
 
     private void startReads(int spareCount, long nowNanos) {

@@ -5,6 +5,7 @@ import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.SweepQuery;
+import io.shunt.query.cost.Estimates;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +13,6 @@ import java.util.Map;
 
 /** The parts of sweeps that this coordinator computes. A part lasts until every root has released it, or its deadline. */
 public final class PartRegistry {
-    private static final double DENSITY_GAIN = 0.25;
 
     private final PipelineFactory pipelines;
     private final PartRouter router;
@@ -82,10 +82,7 @@ public final class PartRegistry {
     void recordRowCount(SweepQuery query, int rowCount) {
         double extent = computeExtent(query);
         if (extent > 0) {
-            lastRowDensity = rowDensityByShape.merge(
-                    getShape(query),
-                    rowCount / extent,
-                    (density, sample) -> density + (sample - density) * DENSITY_GAIN);
+            lastRowDensity = rowDensityByShape.merge(getShape(query), rowCount / extent, Estimates::updateFast);
         }
     }
 
@@ -124,7 +121,7 @@ public final class PartRegistry {
                 .filter(key -> key.client().equals(root))
                 .toList();
         if (!keys.isEmpty()) {
-            loop.schedule(SweepExecution.PART_RETENTION_NANOS, () -> keys.forEach(this::releasePart));
+            loop.schedule(SweepExecution.SHORT_SWEEP_NANOS, () -> keys.forEach(this::releasePart));
         }
     }
 

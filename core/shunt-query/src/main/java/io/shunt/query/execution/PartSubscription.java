@@ -57,8 +57,7 @@ public final class PartSubscription extends QueryExecution {
     void onTick(long nowNanos) {
         if (part != null) {
             part.tick(nowNanos);
-            if (part.getQuery().hasRecall()
-                    && nowNanos - versionCheckedNanos > SweepExecution.VERSION_CHECK_INTERVAL_NANOS) {
+            if (part.getQuery().hasRecall() && nowNanos - versionCheckedNanos > SweepExecution.SHORT_SWEEP_NANOS) {
                 versionCheckedNanos = nowNanos;
                 pins.add(pin -> runStep(() -> requireNonNull(part).advanceJoinVersion(Snapshot.of(pin), nanoTime())));
             }

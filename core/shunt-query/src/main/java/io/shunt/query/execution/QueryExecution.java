@@ -2,7 +2,6 @@ package io.shunt.query.execution;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
@@ -34,9 +33,6 @@ public abstract sealed class QueryExecution implements EndedQuery
             Failures.create(ErrorCode.DEADLINE_EXCEEDED, "the client cancelled the request");
     /** A query with a distant deadline is still refused promptly when the catalog has no majority. */
     private static final long MAX_PIN_WAIT_NANOS = SECONDS.toNanos(2);
-
-    private static final long PIN_FAILURE_MARGIN_NANOS = MILLISECONDS.toNanos(15);
-    private static final long MIN_REPORTED_STALL_NANOS = MILLISECONDS.toNanos(50);
 
     final ClientRequest request;
     final QueryTracker tracker;
@@ -154,7 +150,7 @@ public abstract sealed class QueryExecution implements EndedQuery
         long waitNanos = nowNanos - request.arrivalNanos();
         return !isPinned()
                 && (waitNanos > MAX_PIN_WAIT_NANOS
-                        || request.deadlineNanos() - nowNanos < Math.min(PIN_FAILURE_MARGIN_NANOS, waitNanos / 4));
+                        || tracker.getConfig().isFailureDue(request.arrivalNanos(), request.deadlineNanos(), nowNanos));
     }
 
     final void sendProgress(long nowNanos) {
@@ -215,7 +211,8 @@ public abstract sealed class QueryExecution implements EndedQuery
     /** Ends the query without a response, because its client cancelled it {@code delayNanos} ago. */
     final void cancel(long delayNanos) {
         // A client that cancels near the deadline has timed out; one that cancels earlier has failed over.
-        boolean hasTimedOut = request.deadlineNanos() - (nanoTime() - delayNanos) <= request.getTimeoutNanos() / 10;
+        boolean hasTimedOut = request.deadlineNanos() - (nanoTime() - delayNanos)
+                <= tracker.getConfig().getStepNanos(request.getTimeoutNanos());
         end(hasTimedOut ? describeTimeout(nanoTime()) : CANCELLED);
     }
 
@@ -231,7 +228,7 @@ public abstract sealed class QueryExecution implements EndedQuery
 
     private Failure describeTimeout(long nowNanos) {
         long lateNanos = nowNanos - request.deadlineNanos();
-        if (lateNanos > MIN_REPORTED_STALL_NANOS) {
+        if (lateNanos > tracker.getConfig().getStepNanos(request.getTimeoutNanos())) {
             return Failures.create(
                     ErrorCode.DEADLINE_EXCEEDED,
                     "cause=coordinator: it stalled until late_ms=" + lateNanos / 1_000_000);

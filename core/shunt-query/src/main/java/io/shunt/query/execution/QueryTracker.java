@@ -10,6 +10,7 @@ import io.shunt.protocol.wire.CoordinatorStatus;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.ProbeReply;
+import io.shunt.query.cost.SchedulerConfig;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,14 +20,17 @@ public final class QueryTracker {
     private static final int MAX_RUNNING_QUERY_COUNT = 100_000;
 
     private final NodeContext context;
+    private final SchedulerConfig config;
     private final List<QueryObserver> observers;
     private final SchedulerMetrics metrics;
     private final Map<ClientRequest.Key, QueryExecution> queryByKey = new LinkedHashMap<>();
 
     private final RowVerdictCodec rowCodec = new RowVerdictCodec();
 
-    public QueryTracker(NodeContext context, List<QueryObserver> observers, SchedulerMetrics metrics) {
+    public QueryTracker(
+            NodeContext context, SchedulerConfig config, List<QueryObserver> observers, SchedulerMetrics metrics) {
         this.context = context;
+        this.config = config;
         this.observers = observers;
         this.metrics = metrics;
         context.metrics().registerGauge("running_queries", queryByKey::size);
@@ -34,6 +38,10 @@ public final class QueryTracker {
 
     EventLoop getLoop() {
         return context.loop();
+    }
+
+    SchedulerConfig getConfig() {
+        return config;
     }
 
     String getNodeId() {

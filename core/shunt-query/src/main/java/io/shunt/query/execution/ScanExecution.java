@@ -109,6 +109,10 @@ final class ScanExecution implements PartInput {
         }
     }
 
+    SchedulerConfig getConfig() {
+        return config;
+    }
+
     boolean mayReadPage() {
         pageReads.removeIf(task -> !task.isResponsible());
         return pageReads.size() < config.maxPageReadCount

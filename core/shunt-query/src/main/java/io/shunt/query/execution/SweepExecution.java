@@ -34,16 +34,14 @@ import org.jspecify.annotations.Nullable;
  * have the same snapshot.
  */
 public final class SweepExecution extends QueryExecution {
-    /** Finished parts are kept this long for a client that finds the result too old, and repeats its call. */
-    static final long PART_RETENTION_NANOS = MILLISECONDS.toNanos(500);
-
-    /** A sweep that ends sooner is far below the row limit. */
-    private static final long COUNT_DELAY_NANOS = MILLISECONDS.toNanos(500);
+    /**
+     * Most sweeps end within this time. One that runs longer counts its rows and checks for newer versions, and a repeat of
+     * its call finds its finished parts for as long.
+     */
+    static final long SHORT_SWEEP_NANOS = MILLISECONDS.toNanos(500);
 
     /** Workers hold the newest 64 versions, so a long sweep is rebased before it falls that far behind. */
     static final int MAX_VERSION_LAG = 16;
-
-    static final long VERSION_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
     private final SweepQuery query;
     private final PinRounds pins;
@@ -179,7 +177,7 @@ public final class SweepExecution extends QueryExecution {
     @Override
     void onTick(long nowNanos) {
         reserveResultBytes();
-        if (plan != null && !query.hasRecall() && nowNanos - versionCheckedNanos > VERSION_CHECK_INTERVAL_NANOS) {
+        if (plan != null && !query.hasRecall() && nowNanos - versionCheckedNanos > SHORT_SWEEP_NANOS) {
             versionCheckedNanos = nowNanos;
             pins.add(pin -> runStep(() -> {
                 if (!isResponding() && pin.ruleVersion() > getRuleVersion() + MAX_VERSION_LAG) {
@@ -191,7 +189,7 @@ public final class SweepExecution extends QueryExecution {
         if (plan != null
                 && !hasStartedCounting
                 && !query.hasRecall()
-                && nowNanos - request.arrivalNanos() > COUNT_DELAY_NANOS) {
+                && nowNanos - request.arrivalNanos() > SHORT_SWEEP_NANOS) {
             hasStartedCounting = true;
             RowCounter.startCounting(
                     this,
@@ -207,9 +205,8 @@ public final class SweepExecution extends QueryExecution {
         memory.release();
         if (getFailure() != null || request.message().getProgressIntervalMicros() == 0) {
             sources.forEach(source -> source.release(nowNanos));
-        } else if (request.deadlineNanos() - nowNanos > PART_RETENTION_NANOS) {
-            tracker.getLoop()
-                    .schedule(PART_RETENTION_NANOS, () -> sources.forEach(source -> source.release(nanoTime())));
+        } else if (request.deadlineNanos() - nowNanos > SHORT_SWEEP_NANOS) {
+            tracker.getLoop().schedule(SHORT_SWEEP_NANOS, () -> sources.forEach(source -> source.release(nanoTime())));
         }
     }
 

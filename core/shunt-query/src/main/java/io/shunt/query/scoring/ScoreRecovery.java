@@ -15,6 +15,7 @@ import io.shunt.protocol.wire.ScoreReply;
 import io.shunt.protocol.wire.ScoreRequest;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.NodeModel;
+import io.shunt.query.cost.SchedulerConfig;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -46,9 +47,6 @@ public final class ScoreRecovery implements Component {
     /** Longer than a worker takes to report an overdue row. It doubles with each silent worker. */
     private static final long INITIAL_REPLY_TIMEOUT_NANOS = MILLISECONDS.toNanos(40);
 
-    /** The response needs this long, or a tenth of the time. */
-    private static final long MIN_RESPONSE_NANOS = MILLISECONDS.toNanos(20);
-
     /** Receives at most one call, and never within {@link #recoverRow}. Without one, the query runs into its deadline. */
     public interface Listener {
         void onScores(int[] scores, long nowNanos);
@@ -59,15 +57,17 @@ public final class ScoreRecovery implements Component {
 
     private final NodeContext context;
     private final EventLoop loop;
+    private final SchedulerConfig config;
     private final CostModel model;
     private final Quarantine quarantine;
     private final Map<Long, Recovery> recoveryById = new HashMap<>();
     private final LongAdder retryCounter;
     private final LongAdder failedRowCounter;
 
-    public ScoreRecovery(NodeContext context, CostModel model) {
+    public ScoreRecovery(NodeContext context, SchedulerConfig config, CostModel model) {
         this.context = context;
         loop = context.loop();
+        this.config = config;
         this.model = model;
         quarantine = new Quarantine(loop);
         retryCounter = context.metrics().getCounter("score_retries_total");
@@ -117,7 +117,8 @@ public final class ScoreRecovery implements Component {
 
         void start() {
             expiryTimer = loop.schedule(
-                    deadlineNanos - Math.max(MIN_RESPONSE_NANOS, timeoutNanos / 10) - loop.nanoTime(), () -> {
+                    deadlineNanos - Math.max(config.maxBatchNanos, config.getStepNanos(timeoutNanos)) - loop.nanoTime(),
+                    () -> {
                         isOutOfTime = true;
                         expiryTimer = loop.schedule(deadlineNanos - loop.nanoTime(), this::cancel);
                         if (countRowFailures() >= MIN_FAILURE_COUNT) {

@@ -1,5 +1,6 @@
 package io.shunt.query.admission;
 
+import static io.shunt.query.Fixtures.CONFIG;
 import static io.shunt.query.Fixtures.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,14 +13,14 @@ import org.junit.jupiter.api.Test;
 class InputShedderTest {
     private static final long TIMEOUT_NANOS = 150 * MILLISECOND;
 
-    private final InputShedder shedder = new InputShedder();
+    private final InputShedder shedder = new InputShedder(CONFIG);
     private boolean partitionedFromCatalog;
     private long nowNanos;
 
     @Test
     void shedsOnlyWhileEveryRequestHasWaitedForLong() {
         sendRequests(10, 0);
-        assertThat(sendRequests(190, 50)).isEmpty();
+        assertThat(sendRequests(240, 50)).isEmpty();
         assertThat(sendRequests(20, 50)).containsOnly(ErrorCode.OVERLOADED);
 
         assertThat(sendRequests(1, 0)).isEmpty();

@@ -1,5 +1,6 @@
 package io.shunt.query.admission;
 
+import static io.shunt.query.Fixtures.CONFIG;
 import static io.shunt.query.Fixtures.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -15,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LoadMeterTest {
     private final VirtualScheduler scheduler = new VirtualScheduler(1);
     private final SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
-    private final LoadMeter meter = new LoadMeter(loop);
+    private final LoadMeter meter = new LoadMeter(loop, CONFIG);
 
     @ParameterizedTest
     @ValueSource(doubles = {0, 0.3, 0.9})
