@@ -11,6 +11,9 @@ import java.util.Deque;
 final class CacheMemory {
     static final int CHUNK_BYTES = 64 << 10;
 
+    /** Covers the variation between seconds. */
+    private static final int SPARE_CHUNK_COUNT = 8;
+
     private final Deque<RowBuffer> freeChunks = new ArrayDeque<>();
     private long[] freeSlots = {};
 
@@ -42,6 +45,8 @@ final class CacheMemory {
 
     /** Drops a free chunk, so that the memory of a burst is released over some minutes. */
     void shrink() {
-        freeChunks.pollFirst();
+        if (freeChunks.size() > SPARE_CHUNK_COUNT) {
+            freeChunks.removeFirst();
+        }
     }
 }

@@ -16,8 +16,8 @@ final class RowSet {
 
     private final CacheMemory memory;
 
-    /** The first chunk grows from nothing. A row that is larger than a chunk extends the one that it starts. */
-    private final List<RowBuffer> chunks = new ArrayList<>(List.of(new RowBuffer()));
+    /** A row that is larger than a chunk extends the one that it starts. */
+    private final List<RowBuffer> chunks = new ArrayList<>();
 
     /**
      * An open-addressing table. A slot has 32 bits of the key, so that a probe rarely reads a row, and then the row's
@@ -34,6 +34,9 @@ final class RowSet {
     RowSet(CacheMemory memory, int expectedRowCount) {
         this.memory = memory;
         this.slots = memory.takeSlots(Math.max(MIN_SLOT_COUNT, 4 * Integer.highestOneBit(expectedRowCount)));
+        // A second of steady traffic reuses a chunk. Any other grows from nothing, because a backfill has many small ones.
+        chunks.add(expectedRowCount > 0 ? memory.takeChunk() : new RowBuffer());
+        chunkBytes = chunks.getFirst().getArray().length;
     }
 
     int getRowCount() {

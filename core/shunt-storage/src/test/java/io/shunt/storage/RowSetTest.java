@@ -43,6 +43,21 @@ class RowSetTest {
         }
     }
 
+    /** A buffer that each second allocated anew would fill the old generation, and cause full collections. */
+    @Test
+    void steadySecondReusesTheChunkOfAnEvictedOne() {
+        var memory = new CacheMemory();
+        RowBuffer chunk = memory.takeChunk();
+        memory.returnChunk(chunk);
+        memory.shrink();
+        var row = new RowBuffer();
+        Rows.encode(createScan(0, 100, new SplittableRandom(1)), 0, 0, row);
+
+        new RowSet(memory, /* expectedRowCount= */ 1).add(row.getArray(), 0);
+
+        assertThat(chunk.asByteString()).isEqualTo(row.asByteString());
+    }
+
     private static EncodedScan createScan(long epochNanos, int payloadBytes, SplittableRandom random) {
         return new EncodedScan(
                 "intake-0",
