@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.client.ShuntClient;
 import io.shunt.launcher.ClusterDirectory;
+import io.shunt.node.server.WarmUpCluster;
 import io.shunt.protocol.Metrics;
 import io.shunt.transport.NettyEventLoop;
 import io.shunt.workload.history.Event;
@@ -64,6 +65,12 @@ final class ClientThread implements AutoCloseable {
         var metrics = new Metrics();
         registries.add(metrics);
         connections.add(stack.connect(loop, metrics, directory));
+        return new ShuntClient(connections.getLast().engine());
+    }
+
+    ShuntClient connectClient(WarmUpCluster.Endpoint endpoint) {
+        connections.add(Stack.connectShunt(
+                loop, new Metrics(), endpoint.seedAddresses(), endpoint.token(), endpoint.caCertificate()));
         return new ShuntClient(connections.getLast().engine());
     }
 

@@ -31,6 +31,9 @@ final class HostRun implements AutoCloseable {
     /** Time to build the generators between choosing a start time and the first query. */
     private static final Duration START_DELAY = Duration.ofMillis(1_500);
 
+    /** A load host skips its warm-up unless it starts three times this long ahead. */
+    private static final Duration LOAD_WARM_UP = Duration.ofSeconds(15);
+
     private static final List<Long> LEADER_LOOKUP_LEAD_MILLIS = List.of(1_000L, 100L);
 
     private final Stack stack;
@@ -92,6 +95,10 @@ final class HostRun implements AutoCloseable {
             return;
         }
         startNodes();
+        if (plan.hosts().get(hostIndex).sendsLoad() && getTimeout.get().compareTo(LOAD_WARM_UP.multipliedBy(3)) > 0) {
+            progress.accept("warmed up the load generator with %d queries"
+                    .formatted(LoadWarmUp.run(directory.getConfig(), LOAD_WARM_UP)));
+        }
         startClients(getTimeout.get());
         try {
             nodes.awaitReady(getTimeout.get());

@@ -7,6 +7,9 @@ import io.shunt.protocol.Metrics;
 import io.shunt.transport.NettyEventLoop;
 import io.shunt.transport.NettyNetwork;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The system that a benchmark measures. The default methods are Shunt's, and a system for comparison overrides them. */
 public interface Stack {
@@ -25,8 +28,18 @@ public interface Stack {
     }
 
     default Connection connect(NettyEventLoop loop, Metrics metrics, ClusterDirectory directory) throws IOException {
-        var network = NettyNetwork.createForClient(loop, metrics, directory.readToken(), directory.getCaCertificate());
-        ClientEngine engine = ClientEngine.createForCluster(loop, network, metrics, directory.getSeedAddresses());
+        return connectShunt(
+                loop, metrics, directory.getSeedAddresses(), directory.readToken(), directory.getCaCertificate());
+    }
+
+    static Connection connectShunt(
+            NettyEventLoop loop,
+            Metrics metrics,
+            List<String> seedAddresses,
+            String token,
+            @Nullable Path caCertificate) {
+        var network = NettyNetwork.createForClient(loop, metrics, token, caCertificate);
+        ClientEngine engine = ClientEngine.createForCluster(loop, network, metrics, seedAddresses);
         loop.execute(() -> {
             network.addComponent(engine);
             engine.start();

@@ -34,7 +34,8 @@ final class RowSet {
     RowSet(CacheMemory memory, int expectedRowCount) {
         this.memory = memory;
         this.slots = memory.takeSlots(Math.max(MIN_SLOT_COUNT, 4 * Integer.highestOneBit(expectedRowCount)));
-        // A second of steady traffic reuses a chunk. Any other grows from nothing, because a backfill has many small ones.
+        // A second of steady traffic reuses a chunk. Any other grows from nothing, because a backfill has many small
+        // ones.
         chunks.add(expectedRowCount > 0 ? memory.takeChunk() : new RowBuffer());
         chunkBytes = chunks.getFirst().getArray().length;
     }

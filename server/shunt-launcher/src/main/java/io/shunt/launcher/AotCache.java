@@ -69,7 +69,6 @@ final class AotCache {
             Files.deleteIfExists(partialCache);
             return false;
         }
-        CompilerDirectives.writeFile(cache);
         Files.setLastModifiedTime(partialCache, jarTime);
         DurableFiles.sync(partialCache);
         Files.move(partialCache, cache, StandardCopyOption.ATOMIC_MOVE);

@@ -6,7 +6,6 @@ import io.shunt.node.server.NodeMain;
 import io.shunt.node.server.NodeOptions;
 import io.shunt.protocol.wire.NodeRole;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,8 +39,8 @@ public final class NodeCommandLine {
 
     private static final int MAX_SHARED_CORES = 2;
 
-    /** C2 adds seconds of CPU time to each start, which is too slow with over ten nodes for each processor. */
-    private static final double MIN_SHARED_CORES_FOR_C2 = 0.1;
+    /** C2 adds seconds of CPU time to each start, which is too slow with over four nodes for each processor. */
+    private static final double MIN_SHARED_CORES_FOR_C2 = 0.25;
 
     private final String classPath = System.getProperty("shunt.classpath", System.getProperty("java.class.path"));
     private final Class<?> mainClass;
@@ -56,7 +55,7 @@ public final class NodeCommandLine {
     /** Replaces this process with the node's JVM, so that a service manager supervises the node itself. */
     public static void exec(NodeOptions options, ClusterConfig config) throws IOException {
         Posix.exec(new NodeCommandLine(NodeMain.class)
-                .create(options, config, Runtime.getRuntime().availableProcessors(), true, List.of()));
+                .create(options, config, Runtime.getRuntime().availableProcessors(), List.of()));
     }
 
     /** Returns the command of a node that divides this machine's processors with the other members on its host. */
@@ -67,21 +66,11 @@ public final class NodeCommandLine {
                 .count();
         double share =
                 Math.min(MAX_SHARED_CORES, (double) Runtime.getRuntime().availableProcessors() / (double) nodeCount);
-        long coordinatorCount = config.getMembers(NodeRole.COORDINATOR).stream()
-                .filter(other -> other.address().host().equals(host))
-                .count();
-        // The C2 compiler of each coordinator takes about a third of a core.
-        boolean hasCpuForCompilers =
-                coordinatorCount <= Math.max(1, Runtime.getRuntime().availableProcessors() / 8);
-        return create(options, config, share, hasCpuForCompilers, SHARED_MACHINE_FLAGS);
+        return create(options, config, share, SHARED_MACHINE_FLAGS);
     }
 
     private List<String> create(
-            NodeOptions options,
-            ClusterConfig config,
-            double defaultCores,
-            boolean hasCpuForCompilers,
-            List<String> machineFlags) {
+            NodeOptions options, ClusterConfig config, double defaultCores, List<String> machineFlags) {
         MemberConfig member = config.getMember(options.nodeId());
         double cores = member.cores() == null ? defaultCores : member.cores();
         List<String> command = new ArrayList<>(List.of(JAVA));
@@ -98,11 +87,8 @@ public final class NodeCommandLine {
                         ? getParallelHeapFlags(member.countLoops())
                         : getHeapFlags(member.role(), cores, config.retentionS()));
         // A crowded machine whose members have no cores is for development, where a quick start matters most.
-        Optional<Path> directivesFile = aotCache.filter(
-                        _ -> defaultCores >= (member.cores() == null ? 1 : MIN_SHARED_CORES_FOR_C2))
-                .map(CompilerDirectives::locateFile)
-                .filter(Files::isReadable);
-        command.addAll(getCompilerFlags(member.role(), cores, hasCpuForCompilers, directivesFile));
+        boolean affordsC2 = defaultCores >= (member.cores() == null ? 1 : MIN_SHARED_CORES_FOR_C2);
+        command.addAll(getCompilerFlags(member.role(), cores, affordsC2));
         aotCache.ifPresent(cache -> command.add("-XX:AOTCache=" + cache));
         String extraFlags = System.getenv().getOrDefault("SHUNT_NODE_JAVA_OPTS", "");
         Pattern.compile("\\s+")
@@ -140,32 +126,38 @@ public final class NodeCommandLine {
         };
     }
 
-    /**
-     * Within one core, C2 on all code takes more CPU from the queries for minutes than its code returns. A coordinator
-     * with a whole core needs it anyway, because a wide sweep otherwise stalls its screens; see journal/real-machines.md.
-     */
-    private static List<String> getCompilerFlags(
-            NodeRole role, double cores, boolean hasCpuForCompilers, Optional<Path> directivesFile) {
+    /** Within one core, C2 would take the queries' CPU time, so it runs only before the node is ready. */
+    private static List<String> getCompilerFlags(NodeRole role, double cores, boolean affordsC2) {
         if (role == NodeRole.CATALOG) {
             // A short warm-up: queries may be waiting for this replica, and a slow pin goes to another one.
             return List.of("-XX:TieredStopAtLevel=1", "-Dshunt.warmUpRounds=1");
         }
-        boolean restrictsC2 = cores < 1 || (cores == 1 && !(role == NodeRole.COORDINATOR && hasCpuForCompilers));
-        if (restrictsC2 && directivesFile.isEmpty()) {
-            return List.of("-XX:TieredStopAtLevel=1", "-Dshunt.warmUpRounds=100");
+        if (cores <= 1 && !affordsC2) {
+            return List.of("-XX:TieredStopAtLevel=1", "-Dshunt.warmUpRounds=40");
         }
         // C2 otherwise omits the branches that have not run yet. The first rule change or failover then discards the
         // code of the busiest methods, and the node stalls in the interpreter just when it has extra work.
-        List<String> flags = new ArrayList<>(List.of(
-                "-XX:PerMethodTrapLimit=0",
-                "-XX:PerBytecodeTrapLimit=0",
-                "-Dshunt.warmUpRounds=" + (restrictsC2 ? 100 : 300)));
-        if (restrictsC2) {
-            flags.addAll(CompilerDirectives.listFlags(directivesFile.orElseThrow()));
-        }
+        List<String> flags = new ArrayList<>(
+                List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-Dshunt.warmUpRounds=120"));
         if (cores <= 1) {
-            // The compiler shares this core with the queries, and less inlining halves its work.
-            flags.addAll(List.of("-XX:FreqInlineSize=80", "-XX:MaxInlineLevel=6", "-XX:InlineSmallCode=800"));
+            flags.addAll(List.of(
+                    "-Dshunt.confinesC2=true",
+                    "-XX:+UnlockDiagnosticVMOptions",
+                    // Recorded profiles would keep the other roles' methods in code that counts its calls.
+                    "-XX:-AOTReplayTraining",
+                    // A method that runs once for each query reaches these thresholds in the warm-up.
+                    "-XX:Tier0InvokeNotifyFreqLog=5",
+                    "-XX:Tier3InvocationThreshold=60",
+                    "-XX:Tier3MinInvocationThreshold=30",
+                    "-XX:Tier3InvokeNotifyFreqLog=6",
+                    "-XX:Tier4InvocationThreshold=180",
+                    "-XX:Tier4MinInvocationThreshold=60",
+                    "-XX:Tier4CompileThreshold=2000",
+                    "-XX:Tier4LoadFeedback=100",
+                    // Less inlining halves the compiler's work.
+                    "-XX:FreqInlineSize=80",
+                    "-XX:MaxInlineLevel=6",
+                    "-XX:InlineSmallCode=800"));
         }
         return flags;
     }

@@ -18,6 +18,7 @@ import ch.qos.logback.core.spi.ContextAware;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.spi.LifeCycle;
 import ch.qos.logback.core.util.FileSize;
+import java.io.Closeable;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -65,9 +66,12 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         install(context, start(context, queue), Level.INFO);
     }
 
-    /** While a node's log is muted, it takes errors only. */
-    static void setMuted(boolean isMuted) {
-        ((Logger) LoggerFactory.getLogger(BASE_PACKAGE)).setLevel(isMuted ? Level.ERROR : getLevel(Level.INFO));
+    /** Logs only errors until the returned object is closed. */
+    public static Closeable muteLog() {
+        var logger = (Logger) LoggerFactory.getLogger(BASE_PACKAGE);
+        Level level = logger.getLevel();
+        logger.setLevel(Level.ERROR);
+        return () -> logger.setLevel(level);
     }
 
     private static Level getLevel(Level defaultLevel) {

@@ -43,7 +43,7 @@ public final class NodeMain {
         }
         var stopRequested = new CountDownLatch(1);
         try (var _ = new DataDirectory(options.dataDirectory(), options.nodeId())) {
-            warmUp(clusterFile, options);
+            warmUp(clusterFile, member, options);
             try (var server = new NodeServer(clusterFile, member, options)) {
                 delayShutdownForDrain(stopRequested);
                 reportReadiness(server, options, stopRequested);
@@ -61,20 +61,30 @@ public final class NodeMain {
         halt(0);
     }
 
-    private static void warmUp(ClusterFile clusterFile, NodeOptions options) throws IOException, InterruptedException {
+    private static void warmUp(ClusterFile clusterFile, MemberConfig member, NodeOptions options)
+            throws IOException, InterruptedException {
         int roundCount = Integer.getInteger("shunt.warmUpRounds", 0);
-        if (roundCount > 0) {
-            reportStatus(options, "warming up");
-            // The log would show the synthetic cluster's events as if they were this node's.
-            LogConfigurator.setMuted(true);
-            int answeredCount = WarmUp.run(clusterFile.config(), roundCount);
-            if (clusterFile.config().getMember(options.nodeId()).httpAddress() != null) {
+        if (roundCount == 0) {
+            return;
+        }
+        reportStatus(options, "warming up");
+        boolean confinesC2 = Boolean.getBoolean("shunt.confinesC2");
+        if (confinesC2) {
+            CompilerDirectives.beginWarmUp(member.role());
+        }
+        int answeredCount;
+        // The log would show the synthetic cluster's events as if they were this node's.
+        try (var _ = LogConfigurator.muteLog()) {
+            answeredCount = WarmUp.run(clusterFile.config(), member.role(), options.faultFile() != null, roundCount);
+            if (member.httpAddress() != null) {
                 HttpWarmUp.run();
             }
-            System.gc();
-            LogConfigurator.setMuted(false);
-            LOG.info("Warmed up with {} queries", answeredCount);
         }
+        if (confinesC2) {
+            CompilerDirectives.endWarmUp();
+        }
+        System.gc();
+        LOG.info("Warmed up with {} queries", answeredCount);
     }
 
     /** The JVM ends when its shutdown hooks return, so this hook waits for the main thread, which halts the JVM. */

@@ -7,6 +7,7 @@ import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.fault.FaultSettings;
+import io.shunt.protocol.wire.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /** The run from which the JVM records an AOT cache: what a node does before it listens, with a longer warm-up. */
 public final class TrainingMain {
-    private static final int WARM_UP_ROUND_COUNT = 200;
+    private static final int WARM_UP_ROUND_COUNT = 100;
 
     private TrainingMain() {}
 
@@ -33,7 +34,12 @@ public final class TrainingMain {
             faultChannel.sendSettings(FaultSettings.NONE);
             faultChannel.serve(_ -> {}, () -> Map.of("ready", 1.0));
             faultChannel.readMetrics();
-            int answeredCount = WarmUp.run(ClusterFile.read(clusterFile).config(), WARM_UP_ROUND_COUNT);
+            int answeredCount = WarmUp.run(
+                    ClusterFile.read(clusterFile).config(),
+                    NodeRole.COORDINATOR,
+                    /* enablesFaults= */ true,
+                    WARM_UP_ROUND_COUNT);
+            CompilerDirectives.endWarmUp();
             HttpWarmUp.run();
             LoggerFactory.getLogger(TrainingMain.class).info("Warmed up with {} queries", answeredCount);
             LogConfigurator.flush();

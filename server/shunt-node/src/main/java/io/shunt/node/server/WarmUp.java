@@ -10,6 +10,7 @@ import io.shunt.api.SweepRequest;
 import io.shunt.client.ShuntClient;
 import io.shunt.node.config.ClusterConfig;
 import io.shunt.protocol.wire.AdminRequest;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.StatusRequest;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,28 +33,33 @@ import org.slf4j.LoggerFactory;
 final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
-    private static final Duration REPLAN_DEADLINE = Duration.ofMillis(100);
+    private static final Duration REPLAN_DEADLINE = Duration.ofMillis(60);
     private static final int RULE_COUNT = 1_000;
     private static final int RULES_PER_CHANGE = 20;
-    private static final int SCREENS_PER_ROUND = 8;
+    private static final int SCREENS_PER_ROUND = 6;
+    private static final int SWEEPS_PER_ROUND = 3;
     private static final int ROUNDS_PER_RULE_CHANGE = 50;
-    private static final List<String> STATIONS = List.of("intake-0", "intake-1", "intake-2");
     private static final List<String> COUNTRIES = List.of("GB", "DE", "NA", "US", "CN", "BR", "FR");
 
     private final RandomGenerator random = new SplittableRandom(1);
     private final WarmUpCluster cluster;
     private final ShuntClient client;
+    private final List<String> stations;
+    private Instant now = Instant.now();
     private int answeredCount;
 
     private WarmUp(WarmUpCluster cluster, ShuntClient client) {
         this.cluster = cluster;
         this.client = client;
+        stations = cluster.getStations();
     }
 
-    /** Returns the number of queries that were answered. A failure only shortens the warm-up. */
-    static int run(ClusterConfig config, int roundCount) throws IOException, InterruptedException {
-        try (var cluster = new WarmUpCluster()) {
-            var warmUp = new WarmUp(cluster, cluster.start(config));
+    /** Returns the number of regular queries that were answered. A failure only shortens the warm-up. */
+    static int run(ClusterConfig config, NodeRole role, boolean enablesFaults, int roundCount)
+            throws IOException, InterruptedException {
+        try (var cluster = new WarmUpCluster(role, enablesFaults);
+                ShuntClient client = connectClient(cluster.start(config))) {
+            var warmUp = new WarmUp(cluster, client);
             try {
                 warmUp.runRounds(roundCount);
             } catch (CompletionException e) {
@@ -61,6 +67,10 @@ final class WarmUp {
             }
             return warmUp.answeredCount;
         }
+    }
+
+    private static ShuntClient connectClient(WarmUpCluster.Endpoint endpoint) {
+        return ShuntClient.connect(endpoint.seedAddresses(), endpoint.token(), endpoint.caCertificate());
     }
 
     private void runRounds(int roundCount) throws IOException, InterruptedException {
@@ -75,12 +85,10 @@ final class WarmUp {
                                 .build(),
                         TIMEOUT)
                 .join();
-        for (int round = 1; round <= roundCount; round++) {
-            runRound(TIMEOUT);
+        for (int round = 0; round < roundCount; round++) {
+            answeredCount += runRound(TIMEOUT);
             if (round % ROUNDS_PER_RULE_CHANGE == 0) {
                 changeRules(RULES_PER_CHANGE);
-            }
-            if (round == roundCount / 2) {
                 forceReplans();
             }
         }
@@ -94,24 +102,36 @@ final class WarmUp {
         }
     }
 
-    private void runRound(Duration deadline) {
-        Instant now = Instant.now();
+    /** Returns the number of queries that were answered. */
+    private int runRound(Duration deadline) {
+        now = now.plusMillis(1);
         List<CompletableFuture<?>> queries = new ArrayList<>();
         for (int index = 0; index < SCREENS_PER_ROUND; index++) {
-            String station = pick(STATIONS);
+            String station = pick(stations);
             List<Scan> scans = Stream.generate(() -> createScan(station, now))
                     .limit(random.nextInt(1, 4))
                     .toList();
             queries.add(client.screen(new ScreenRequest(scans, deadline)));
         }
-        Conditions where = random.nextBoolean()
-                ? null
-                : Conditions.builder().maxWeightG(5_000L).build();
-        queries.add(client.sweep(
-                new SweepRequest(now.minusMillis(20), now, STATIONS, where, random.nextBoolean(), deadline, false)));
+        for (int index = 0; index < SWEEPS_PER_ROUND; index++) {
+            queries.add(client.sweep(createSweep(deadline)));
+        }
         // Refusals and timeouts run code that needs warming too.
-        queries.forEach(query -> answeredCount +=
-                query.handle((_, failure) -> failure == null ? 1 : 0).join());
+        return queries.stream()
+                .mapToInt(query ->
+                        query.handle((_, failure) -> failure == null ? 1 : 0).join())
+                .sum();
+    }
+
+    /** Selects the scans of the last two rounds, however long a round takes. */
+    private SweepRequest createSweep(Duration deadline) {
+        Conditions where =
+                random.nextInt(4) == 0 ? Conditions.builder().maxWeightG(5_000L).build() : null;
+        List<String> selectedStations = stations.stream()
+                .filter(station -> station.equals(stations.getFirst()) || random.nextBoolean())
+                .toList();
+        return new SweepRequest(
+                now.minusMillis(2), now, selectedStations, where, random.nextBoolean(), deadline, false);
     }
 
     private void changeRules(int count) {

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.ReplicatedLog;
-import io.shunt.client.ShuntClient;
+import io.shunt.decisionlog.DecisionLog;
 import io.shunt.node.NodeAssembly;
 import io.shunt.node.config.Address;
 import io.shunt.node.config.ClusterConfig;
@@ -13,13 +13,15 @@ import io.shunt.node.config.ClusterSpec;
 import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.config.MemberConfig;
 import io.shunt.node.fault.FaultDecorators;
-import io.shunt.protocol.EventLoop;
+import io.shunt.node.fault.FaultSettings;
 import io.shunt.protocol.Metrics;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Processor;
 import io.shunt.protocol.Tokens;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.query.execution.QueryObserver;
 import io.shunt.storage.Disk;
+import io.shunt.storage.FileDisk;
 import io.shunt.storage.MemoryDisk;
 import io.shunt.transport.CertificateAuthority;
 import io.shunt.transport.NettyEventLoop;
@@ -44,27 +46,50 @@ import org.jspecify.annotations.Nullable;
  * A small cluster inside this process, made of the production components on loopback sockets. It shares no state,
  * secret or file with the real node.
  */
-final class WarmUpCluster implements AutoCloseable {
+public final class WarmUpCluster implements AutoCloseable {
     private static final String ANY_PORT = "127.0.0.1:0";
     private static final double STAND_IN_COST_US = 1;
 
     private final Path directory = Files.createTempDirectory("shunt-warm-up-");
     private final String secret = Tokens.generateToken();
     private final NettyEventLoop loop = new NettyEventLoop("warm-up", new Metrics());
-    private final Resources resources = new Resources(loop);
+    private final Resources resources = new Resources();
     private final TransportFaults faults = new TransportFaults();
     private final Map<String, NettyNetwork> networkByNodeId = new HashMap<>();
     private final List<NodeAssembly> nodes = new ArrayList<>();
+    private final NodeRole role;
+    private final boolean enablesFaults;
 
-    WarmUpCluster() throws IOException {}
+    /** What a client needs to connect. {@code caCertificate} is null without TLS. */
+    public record Endpoint(
+            List<String> seedAddresses,
+            String token,
+            @Nullable Path caCertificate) {}
 
-    /** Starts a cluster with the policy and the TLS setting of {@code realConfig}, and returns its client. */
-    ShuntClient start(ClusterConfig realConfig) throws IOException {
+    /** The cluster has what the code of {@code role} needs, and with {@code enablesFaults} the hooks of a benchmark. */
+    public WarmUpCluster(NodeRole role, boolean enablesFaults) throws IOException {
+        this.role = role;
+        this.enablesFaults = enablesFaults;
+    }
+
+    List<String> getStations() {
+        return networkByNodeId.keySet().stream()
+                .filter(id -> id.startsWith("intake-"))
+                .sorted()
+                .toList();
+    }
+
+    /** Starts a cluster with the policy and the TLS setting of {@code realConfig}. */
+    public Endpoint start(ClusterConfig realConfig) throws IOException {
         var placeholderPort = new AtomicInteger();
+        Map<String, String> tuning = new HashMap<>(realConfig.tuning());
+        // Two shards make coordinators exchange parts, and short batches keep the rounds short.
+        tuning.putAll(Map.of("groups_per_shard", "1", "batch_ms", "2"));
+        int groupCount = role == NodeRole.COORDINATOR ? 2 : 1;
         ClusterConfig layout = new ClusterSpec()
-                .setNodeCounts(3, 1, 1, 1, 1)
+                .setNodeCounts(4 * groupCount, 1, 1, groupCount, 1)
                 .setStandInCosts(STAND_IN_COST_US, STAND_IN_COST_US)
-                .setPolicy(realConfig.policy(), realConfig.tuning())
+                .setPolicy(realConfig.policy(), tuning)
                 .createConfig(secret, _ -> new Address("localhost", placeholderPort.incrementAndGet()));
         CertificateAuthority authority = realConfig.tls() ? CertificateAuthority.openOrCreate(directory) : null;
         List<MemberConfig> members = new ArrayList<>();
@@ -79,7 +104,7 @@ final class WarmUpCluster implements AutoCloseable {
                         file,
                         new NodeContext(member.id(), loop, network, new Metrics()),
                         resources,
-                        FaultDecorators.NONE);
+                        enablesFaults ? FaultDecorators.create(() -> FaultSettings.NONE) : FaultDecorators.NONE);
                 network.addComponent(node);
                 nodes.add(node);
             }
@@ -88,18 +113,18 @@ final class WarmUpCluster implements AutoCloseable {
         });
         String seedAddress = String.valueOf(
                 file.config().getMembers(NodeRole.COORDINATOR).getFirst().clientAddress());
-        return resources.register(ShuntClient.connect(
+        return new Endpoint(
                 List.of(seedAddress),
                 secret,
-                authority == null ? null : directory.resolve(TlsFiles.CA_CERTIFICATE_NAME)));
+                authority == null ? null : directory.resolve(TlsFiles.CA_CERTIFICATE_NAME));
     }
 
     /** Opens the member's listeners, and returns it with their addresses. */
     private MemberConfig listen(MemberConfig member, @Nullable TlsFiles tls) {
         boolean isCoordinator = member.role() == NodeRole.COORDINATOR;
         var credentials = new NodeCredentials(member.id(), secret, tls);
-        NettyNetwork network = resources.register(
-                NettyNetwork.createForNode(loop, new Metrics(), credentials, isCoordinator ? faults : null));
+        NettyNetwork network = resources.register(NettyNetwork.createForNode(
+                loop, new Metrics(), credentials, isCoordinator || enablesFaults ? faults : null));
         networkByNodeId.put(member.id(), network);
         ByteString tokenHash = Tokens.hashToken(secret);
         return new MemberConfig(
@@ -129,9 +154,23 @@ final class WarmUpCluster implements AutoCloseable {
         DirectoryTrees.delete(directory);
     }
 
-    private static final class Resources extends ThreadResources {
-        Resources(EventLoop loop) {
-            super(loop);
+    private final class Resources extends ThreadResources {
+        private int diskCount;
+
+        Resources() {
+            super(WarmUpCluster.this.loop);
+        }
+
+        @Override
+        public List<QueryObserver> createQueryObservers(NodeContext context) {
+            return role == NodeRole.COORDINATOR
+                    ? List.of(new DecisionLog(
+                            context,
+                            createExecutor("decision-log"),
+                            directory.resolve(context.nodeId()),
+                            16 << 20,
+                            1 << 20))
+                    : List.of();
         }
 
         @Override
@@ -139,9 +178,12 @@ final class WarmUpCluster implements AutoCloseable {
             return new ThreadProcessor(loop, 0);
         }
 
+        /** A write quorum does not need the one replica with files, so a slow disk does not lengthen the warm-up. */
         @Override
-        public Disk openDisk() {
-            return new MemoryDisk();
+        public Disk openDisk() throws IOException {
+            return role == NodeRole.INTAKE && diskCount++ == 0
+                    ? new FileDisk(directory.resolve("scans"))
+                    : new MemoryDisk();
         }
 
         @Override

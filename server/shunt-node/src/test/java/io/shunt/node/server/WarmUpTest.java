@@ -5,20 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shunt.node.config.Address;
 import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.ClusterSpec;
+import io.shunt.protocol.wire.NodeRole;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class WarmUpTest {
     /** A node ignores a failed warm-up, so only this test notices one. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void answersEveryQueryOfARound(boolean usesTls) throws Exception {
+    @CsvSource({"COORDINATOR, true", "INTAKE, false"})
+    void answersEveryQueryOfARound(NodeRole role, boolean usesTls) throws Exception {
         var nextPort = new AtomicInteger();
         ClusterConfig config = new ClusterSpec()
                 .setTls(usesTls)
                 .createConfig("", _ -> new Address("localhost", nextPort.incrementAndGet()));
 
-        assertThat(WarmUp.run(config, 1)).isEqualTo(9);
+        assertThat(WarmUp.run(config, role, /* enablesFaults= */ !usesTls, 1)).isEqualTo(9);
     }
 }

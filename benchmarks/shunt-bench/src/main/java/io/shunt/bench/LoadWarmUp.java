@@ -1,0 +1,59 @@
+package io.shunt.bench;
+
+import io.shunt.client.ShuntClient;
+import io.shunt.node.config.ClusterConfig;
+import io.shunt.node.server.LogConfigurator;
+import io.shunt.node.server.WarmUpCluster;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.workload.Workload;
+import io.shunt.workload.WorkloadParser;
+import io.shunt.workload.generator.ScanGenerator;
+import io.shunt.workload.history.RowPredictor;
+import io.shunt.workload.load.Caller;
+import io.shunt.workload.load.ControlDriver;
+import io.shunt.workload.load.LoadDriver;
+import io.shunt.workload.load.Session;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+
+/**
+ * Runs the load generator against a private cluster in this process, so that the first seconds of a run measure the
+ * nodes. One of its threads does the work of a hundred callers, which its cold code could not.
+ */
+final class LoadWarmUp {
+    private static final Duration PUBLISH_TIMEOUT = Duration.ofSeconds(60);
+    private static final String WORKLOAD_JSON = """
+            {"name": "warm-up", "seed": 1, "warmup_s": 0, "duration_s": 1, "clients": {"count": 1},
+             "cluster": {"intake": 8, "rule": 1, "mixed": 1, "coordinators": 2, "catalog": 1, "racks": 4},
+             "scans": {"rate_per_s": 4000, "streams": 160, "stream_zipf": 0.7, "key_zipf": 1.1},
+             "rules": {"count": 1000, "hit_rate": 0.01},
+             "cost": {"score_us": 0, "join_us": 0, "heavy_row_share": 0.003, "heavy_row_factor": 15},
+             "queries": [
+               {"class": "belt", "type": "screen", "scans_per_query": [1, 3], "deadline_ms": [150, 300]},
+               {"class": "sweep", "type": "sweep", "rate_per_s": 50, "intake_nodes": 4, "window_ms": 50,
+                "lag_ms": 0, "deadline_ms": [300, 500]}]}""";
+
+    private LoadWarmUp() {}
+
+    /** Sends load for {@code duration}, and returns the number of queries. */
+    static long run(ClusterConfig config, Duration duration) throws IOException {
+        Workload workload =
+                WorkloadParser.parse(WORKLOAD_JSON, Map.of("duration_s", Double.toString(duration.toMillis() / 1e3)));
+        var thread = new ClientThread("load-warm-up");
+        try (var _ = LogConfigurator.muteLog();
+                var cluster = new WarmUpCluster(NodeRole.COORDINATOR, /* enablesFaults= */ false);
+                thread) {
+            ShuntClient client = thread.connectClient(cluster.start(config));
+            thread.callOnLoop(() -> ControlDriver.publishCatalog(workload, thread.getLoop(), client, PUBLISH_TIMEOUT))
+                    .join();
+            var generator = new ScanGenerator(workload, Instant.now());
+            Session session = thread.openSession(Path.of("/dev/null"), new RowPredictor(generator), System.nanoTime());
+            thread.callOnLoop(new LoadDriver(generator, 0, session, Caller.of(client))::start)
+                    .join();
+        }
+        return thread.getSentCount();
+    }
+}

@@ -1,0 +1,127 @@
+package io.shunt.node.server;
+
+import static java.util.stream.Collectors.joining;
+
+import io.shunt.protocol.wire.NodeRole;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import javax.management.JMException;
+import javax.management.ObjectName;
+
+/**
+ * Confines the C2 compiler to the warm-up, on a node where it would otherwise take the CPU time of queries. A method
+ * that becomes hot later stays with C1. See journal/jvm-warm-up.md.
+ */
+final class CompilerDirectives {
+    /** The warm-up runs every role, so C2 gets only this code and the role's own. It still inlines the rest. */
+    private static final List<String> COMMON_PATTERNS = List.of(
+            "java/util/concurrent/*.*",
+            "io/netty/*.*",
+            "com/google/protobuf/Coded*.*",
+            "io/shunt/transport/*.*",
+            "io/shunt/node/NodeAssembly.*",
+            "io/shunt/protocol/Scan*.*",
+            "io/shunt/protocol/wire/Envelope*.*",
+            "io/shunt/protocol/wire/Execution*.*",
+            "io/shunt/protocol/wire/Task*.*");
+
+    private static final List<String> COORDINATOR_PATTERNS = List.of(
+            "java/lang/*.*",
+            "java/util/*.*",
+            "com/google/protobuf/*.*",
+            "io/shunt/api/*.*",
+            "io/shunt/catalog/*.*",
+            "io/shunt/coordinator/*.*",
+            "io/shunt/decisionlog/*.*",
+            "io/shunt/http/*.*",
+            "io/shunt/json/*.*",
+            "io/shunt/protocol/*.*",
+            "io/shunt/query/*.*",
+            "io/shunt/storage/*.*");
+
+    private static final List<String> INTAKE_PATTERNS = List.of(
+            "io/shunt/worker/*.*",
+            "io/shunt/storage/*.*",
+            "io/shunt/protocol/wire/Storage*.*",
+            "io/shunt/protocol/wire/Write*.*",
+            "io/shunt/protocol/wire/Scan*.*");
+
+    /** A recall runs these for each stored row, so they repay their compilation within a second, and are never excluded. */
+    private static final List<String> ROW_PATTERNS = List.of(
+            "io/shunt/storage/PageReader.*",
+            "io/shunt/storage/Rows.*",
+            "io/shunt/storage/RowFilter.*",
+            "io/shunt/worker/Slice*.*",
+            "io/shunt/query/execution/Recall*.*",
+            "io/shunt/protocol/RowKeySet.*",
+            "io/shunt/protocol/ScanParser.*",
+            "io/shunt/rules/DeltaIndex.isCandidate",
+            "io/shunt/rules/RuleIndex.*atch*",
+            "io/shunt/rules/RuleIndex.loadFeatures",
+            "io/shunt/rules/Segment.findCandidates",
+            "io/shunt/rules/Scan*.*",
+            "io/shunt/rules/PhraseSearch.*",
+            "io/shunt/rules/KeyFilter.has*",
+            "io/shunt/rules/CandidateTree.*",
+            "io/shunt/rules/Bounds.computePoint");
+
+    /** A line of {@code Compiler.codelist} with a method of a named class that C2 has compiled. */
+    private static final Pattern OPTIMIZED_METHOD = Pattern.compile("(?m)^\\d+ 4 \\d+ ([\\w.$]+)\\.([\\w$]+)\\(");
+
+    private CompilerDirectives() {}
+
+    /** Lets C2 compile the code of {@code role}. That code waits for it, so a busy machine gets the same result. */
+    static void beginWarmUp(NodeRole role) throws IOException {
+        List<String> rolePatterns = switch (role) {
+            case COORDINATOR -> COORDINATOR_PATTERNS;
+            case INTAKE -> INTAKE_PATTERNS;
+            default -> List.of("io/shunt/worker/*.*");
+        };
+        restrictC2(
+                Stream.of(COMMON_PATTERNS, ROW_PATTERNS, rolePatterns).flatMap(List::stream), /* isBlocking= */ true);
+    }
+
+    /** C2 may still replace its own code, which the JVM discards when a path such as an error's first runs. */
+    static void endWarmUp() throws IOException {
+        Stream<String> optimizedMethods = OPTIMIZED_METHOD
+                .matcher(runDiagnosticCommand("compilerCodelist"))
+                .results()
+                .map(method -> method.group(1).replace('.', '/') + "." + method.group(2));
+        restrictC2(Stream.concat(ROW_PATTERNS.stream(), optimizedMethods.distinct()), /* isBlocking= */ false);
+    }
+
+    /** The JVM reads directives only from a file. The newest ones take precedence. */
+    private static void restrictC2(Stream<String> methodPatterns, boolean isBlocking) throws IOException {
+        Path file = Files.createTempFile("shunt-directives-", ".json");
+        try {
+            Files.writeString(file, """
+                    [{"match": [%s], "c2": {"Exclude": false, "BackgroundCompilation": %b}},
+                     {"match": "*.*", "c2": {"Exclude": true}}]
+                    """.formatted(methodPatterns.collect(joining("\", \"", "\"", "\"")), !isBlocking));
+            String output = runDiagnosticCommand("compilerDirectivesAdd", '"' + file.toString() + '"');
+            if (!output.contains("directives added")) {
+                throw new IOException("the JVM refused the compiler directives: " + output);
+            }
+        } finally {
+            Files.delete(file);
+        }
+    }
+
+    private static String runDiagnosticCommand(String operation, String... arguments) throws IOException {
+        try {
+            return (String) ManagementFactory.getPlatformMBeanServer()
+                    .invoke(
+                            new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                            operation,
+                            new Object[] {arguments},
+                            new String[] {String[].class.getName()});
+        } catch (JMException e) {
+            throw new IOException("the JVM's diagnostic command " + operation + " failed", e);
+        }
+    }
+}
