@@ -14,6 +14,7 @@ import io.shunt.protocol.ResultPages;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -24,6 +25,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deterministic state machine behind a {@link ShuntClient}. Applications use {@link ShuntClient#connect} instead;
@@ -60,7 +62,7 @@ public final class ClientEngine implements Component {
         coordinators = context.getCoordinators();
     }
 
-    /** Creates an engine that discovers coordinators from {@code seedAddresses}, or is given them by {@link #onTopology}. */
+    /** Creates an engine that discovers coordinators from {@code seedAddresses}. */
     public static ClientEngine createForCluster(
             EventLoop loop, Network network, Metrics metrics, List<String> seedAddresses) {
 
@@ -81,6 +83,14 @@ public final class ClientEngine implements Component {
     public static ClientEngine createForLocalCoordinator(EventLoop loop, Metrics metrics, Peer coordinator) {
         return new ClientEngine(
                 new CallContext(loop, metrics, null, _ -> new LocalCoordinator(coordinator)), metrics, 0);
+    }
+
+    /** Creates the engine of a {@link ScreenForwarder}. Each of its calls has another caller, so results are not ordered. */
+    static ClientEngine createForForwarding(EventLoop loop, Network network, Metrics metrics) {
+        return new ClientEngine(
+                new CallContext(loop, metrics, null, context -> new CoordinatorPool(context, network, List.of())),
+                metrics,
+                0);
     }
 
     @Override
@@ -119,6 +129,10 @@ public final class ClientEngine implements Component {
 
     Metrics getMetrics() {
         return metrics;
+    }
+
+    CompletableFuture<ScreenResult> submitScreen(Request request, Deadline deadline, @Nullable String station) {
+        return submit(_ -> new ScreenCall(context, request, deadline, station));
     }
 
     /** Creates a call on the caller's thread, and starts it on the event loop. */

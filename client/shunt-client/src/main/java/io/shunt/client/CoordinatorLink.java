@@ -52,6 +52,10 @@ final class CoordinatorLink {
         this.peer = peer;
     }
 
+    Peer getPeer() {
+        return peer;
+    }
+
     String getId() {
         return member == null ? peer.getId() : member.getId();
     }

@@ -41,6 +41,7 @@ final class CoordinatorPool implements Coordinators {
     private boolean discovering;
     private int refreshCount;
 
+    /** Without {@code seedAddresses}, the pool discovers nothing, and relies on {@link #onTopology}. */
     CoordinatorPool(CallContext context, Network network, List<String> seedAddresses) {
         this.context = context;
         this.network = network;
@@ -72,7 +73,7 @@ final class CoordinatorPool implements Coordinators {
 
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
-        CoordinatorLink link = linkByPeerId.get(sender.getId());
+        CoordinatorLink link = findLink(sender);
         ClientMessage message = envelope.getClient();
         if (link == null) {
             return;
@@ -80,7 +81,7 @@ final class CoordinatorPool implements Coordinators {
         if (message.hasStatus()) {
             link.recordStatus(message.getStatus(), delayNanos, loop.nanoTime());
             context.resumeWaitingCalls();
-            if (message.getStatus().getTopologyEpoch() > topologyEpoch && !discovering) {
+            if (message.getStatus().getTopologyEpoch() > topologyEpoch && !discovering && !seedAddresses.isEmpty()) {
                 discover();
             }
         } else if (message.getResponse().hasFailure() && message.getResponse().getRequestId() == 0) {
@@ -90,7 +91,7 @@ final class CoordinatorPool implements Coordinators {
 
     @Override
     public void onDisconnect(Peer peer) {
-        CoordinatorLink link = linkByPeerId.get(peer.getId());
+        CoordinatorLink link = findLink(peer);
         if (link != null) {
             link.recordDisconnect();
             loop.schedule(CoordinatorLink.PING_INTERVAL_NANOS, () -> {
@@ -126,6 +127,12 @@ final class CoordinatorPool implements Coordinators {
                         ErrorCode.CATALOG_UNAVAILABLE,
                         "cannot connect to any of coordinators=" + linkByPeerId.keySet()
                                 + "; check the addresses, and whether the cluster uses TLS");
+    }
+
+    /** On a node, a connection that another coordinator has opened has that coordinator's id too. */
+    private @Nullable CoordinatorLink findLink(Peer peer) {
+        CoordinatorLink link = linkByPeerId.get(peer.getId());
+        return link != null && link.getPeer().equals(peer) ? link : null;
     }
 
     private void refresh() {

@@ -89,11 +89,14 @@ final class Requests {
     }
 
     static Request encodeStore(List<Scan> scans) {
-        return encodeStorePayloads(encodeScans(scans));
+        return build(Request.newBuilder().setStore(StoreRequest.newBuilder().addAllScans(encodeScans(scans))));
     }
 
-    static Request encodeStorePayloads(List<ByteString> payloads) {
-        return build(Request.newBuilder().setStore(StoreRequest.newBuilder().addAllScans(payloads)));
+    /** Returns a request that stores the scans of {@code screen}. */
+    static Request encodeStoreOf(Request screen) {
+        return screen.toBuilder()
+                .setStore(StoreRequest.newBuilder().addAllScans(screen.getScreen().getScansList()))
+                .build();
     }
 
     /** Returns the station by which a request with these scans is routed. */

@@ -78,7 +78,11 @@ final class ScreenCall extends QueryCall<ScreenResult> {
     /** A small screen is cheap to repeat, and its lateness alone points at its coordinator. */
     @Override
     boolean needsProgress() {
-        return getRequest().getScreen().getScansCount() > MAX_SMALL_SCREEN_SCAN_COUNT;
+        return !isSmall(getRequest());
+    }
+
+    static boolean isSmall(Request request) {
+        return request.getScreen().getScansCount() <= MAX_SMALL_SCREEN_SCAN_COUNT;
     }
 
     @Override

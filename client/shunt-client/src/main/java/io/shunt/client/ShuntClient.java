@@ -22,6 +22,7 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.DecisionsRequest;
 import io.shunt.protocol.wire.GetHistory;
 import io.shunt.protocol.wire.GetRules;
+import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.transport.NettyEventLoop;
 import io.shunt.transport.NettyNetwork;
@@ -49,16 +50,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShuntClient implements AutoCloseable {
     private final ClientEngine engine;
+    private final ScreenSubmitter screens;
     private final LongUnaryOperator toLoopTime;
     private final Runnable closeTransport;
 
-    /** Creates a client on an event loop that the caller owns. Start times are then on that loop's clock. */
-    public ShuntClient(ClientEngine engine) {
-        this(engine, LongUnaryOperator.identity(), () -> {});
+    interface ScreenSubmitter {
+        CompletableFuture<ScreenResult> submitScreen(Request request, Deadline deadline, @Nullable String station);
     }
 
-    private ShuntClient(ClientEngine engine, LongUnaryOperator toLoopTime, Runnable closeTransport) {
+    /** Creates a client on an event loop that the caller owns. Start times are then on that loop's clock. */
+    public ShuntClient(ClientEngine engine) {
+        this(engine, engine::submitScreen);
+    }
+
+    ShuntClient(ClientEngine engine, ScreenSubmitter screens) {
+        this(engine, screens, LongUnaryOperator.identity(), () -> {});
+    }
+
+    private ShuntClient(
+            ClientEngine engine, ScreenSubmitter screens, LongUnaryOperator toLoopTime, Runnable closeTransport) {
         this.engine = engine;
+        this.screens = screens;
         this.toLoopTime = toLoopTime;
         this.closeTransport = closeTransport;
     }
@@ -90,7 +102,7 @@ public final class ShuntClient implements AutoCloseable {
                 network.addComponent(engine);
                 engine.start();
             });
-            return new ShuntClient(engine, NettyEventLoop::convertSystemTime, () -> {
+            return new ShuntClient(engine, engine::submitScreen, NettyEventLoop::convertSystemTime, () -> {
                 network.close();
                 loop.close();
             });
@@ -270,11 +282,14 @@ public final class ShuntClient implements AutoCloseable {
     }
 
     private CompletableFuture<ScreenResult> submitScreen(ScreenRequest request, long startNanos, long queryId) {
-        return engine.submit(context -> new ScreenCall(
-                context,
-                Requests.encodeScreen(request, queryId),
-                Deadline.after(startNanos, request.deadline()),
-                Requests.findStation(request.scans())));
+        try {
+            return screens.submitScreen(
+                    Requests.encodeScreen(request, queryId),
+                    Deadline.after(startNanos, request.deadline()),
+                    Requests.findStation(request.scans()));
+        } catch (ShuntException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     private CompletableFuture<QueryResult> submitSweep(SweepRequest request, long startNanos, long queryId) {

@@ -38,10 +38,12 @@ final class StoreCall extends RoutedCall<Void> {
      */
     static StoreCall createForScreen(ScreenCall screen) {
         CallContext context = screen.context;
-        Request request =
-                Requests.encodeStorePayloads(screen.getRequest().getScreen().getScansList());
-        StoreCall call = new StoreCall(
-                context, request, Deadline.after(context.getLoop().nanoTime(), RESEND_TIMEOUT), screen.getStation());
+        Request request = Requests.encodeStoreOf(screen.getRequest());
+        // An HTTP caller resends by itself.
+        Deadline deadline = request.getForwardedTokenHash().isEmpty()
+                ? Deadline.after(screen.nanoTime(), RESEND_TIMEOUT)
+                : screen.deadline;
+        StoreCall call = new StoreCall(context, request, deadline, screen.getStation());
         call.screen = screen;
 
         return call;
@@ -135,7 +137,7 @@ final class StoreCall extends RoutedCall<Void> {
 
     private void scheduleResend() {
         long nowNanos = nanoTime();
-        long delayNanos = Math.min(backoffNanos, Math.max(deadline.getTimeoutNanos() / 4, MIN_RETRY_TIME_NANOS));
+        long delayNanos = screen != null ? backoffNanos : Math.min(backoffNanos, Math.max(deadline.getTimeoutNanos() / 4, MIN_RETRY_TIME_NANOS));
         long jitteredNanos = context.getLoop().random().nextLong(delayNanos / 2, delayNanos);
         setTimer(canAttempt() ? nowNanos + jitteredNanos : deadline.endNanos(), this::resend);
     }

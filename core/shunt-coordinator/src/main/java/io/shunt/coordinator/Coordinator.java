@@ -15,6 +15,7 @@ import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.RequestRates;
 import io.shunt.protocol.ScanWriter;
+import io.shunt.protocol.TokenLease;
 import io.shunt.protocol.Tokens;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.VersionPinner;
@@ -45,6 +46,8 @@ public final class Coordinator implements Component {
 
     private final EventLoop loop;
     private final QueryEngine engine;
+    private final ForwardedRequests forwardedRequests;
+    private final VersionPinner pinner;
     private final CatalogGateway catalog;
     private final AdminHandler admin;
 
@@ -65,6 +68,8 @@ public final class Coordinator implements Component {
             List<QueryObserver> observers) {
         this.loop = context.loop();
         this.engine = new QueryEngine(context, policy, heap, pinner, deltas, scanWriter, observers);
+        this.forwardedRequests = new ForwardedRequests(loop, this, engine::requestPin);
+        this.pinner = pinner;
         this.catalog = catalog;
         this.admin = admin;
     }
@@ -118,7 +123,7 @@ public final class Coordinator implements Component {
             sender.send(Envelope.newBuilder()
                     .setClient(ClientMessage.newBuilder().setStatus(engine.getStatus()))
                     .build());
-        } else {
+        } else if (tokenHash != null || !forwardedRequests.tryHandle(sender, message, delayNanos)) {
             engine.onMessage(sender, envelope, delayNanos);
         }
     }
@@ -132,7 +137,7 @@ public final class Coordinator implements Component {
         Request message = request.message();
         long timeoutNanos = request.getTimeoutNanos();
         try {
-            TokenGrant grant = Tokens.requireGrant(engine.getTopology(), tokenHash);
+            TokenGrant grant = requireGrant(tokenHash);
             requestRates.admitRequest(tokenHash, request.arrivalNanos());
             if (timeoutNanos < 0 || timeoutNanos > Limits.MAX_DEADLINE.toNanos()) {
                 throw ShuntException.invalidArgument("deadline_ms=%d, expected at most %d"
@@ -142,6 +147,14 @@ public final class Coordinator implements Component {
         } catch (ShuntException e) {
             request.fail(Failures.fromException(e));
         }
+    }
+
+    /** Without a token lease, the token of a forwarded request may be newer than this coordinator's topology. */
+    private TokenGrant requireGrant(ByteString tokenHash) {
+        if (!pinner.hasTokenLease() && engine.getTopology().findGrant(tokenHash) == null) {
+            throw TokenLease.createUnverifiableTokenError();
+        }
+        return Tokens.requireGrant(engine.getTopology(), tokenHash);
     }
 
     private void routeRequest(ClientRequest request, Request message, TokenGrant grant, long remainingNanos) {

@@ -50,10 +50,13 @@ public final class TokenLease {
         Term latest = term;
         boolean isKnown = latest != null && latest.topology().findGrant(tokenHash) != null;
         if (!isKnown && !isValid(latest)) {
-            throw new ShuntException(
-                    ErrorCode.CATALOG_UNAVAILABLE,
-                    "cannot verify the token, because no majority of the catalog replicas answers");
+            throw createUnverifiableTokenError();
         }
         return isKnown;
+    }
+
+    public static ShuntException createUnverifiableTokenError() {
+        return new ShuntException(
+                ErrorCode.CATALOG_UNAVAILABLE, "cannot verify the token, because no majority of the catalog replicas answers");
     }
 }

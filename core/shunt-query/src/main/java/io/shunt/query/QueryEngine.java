@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Component;
+import io.shunt.protocol.Pin;
 import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Failures;
@@ -48,6 +50,7 @@ import io.shunt.query.plan.ShardLayout;
 import io.shunt.query.replan.Reoptimizer;
 import io.shunt.query.scoring.ScoreRecovery;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Runs the screens, sweeps and stores of one coordinator. While it has work it ticks: it reviews the running tasks,
@@ -164,6 +167,12 @@ public final class QueryEngine implements Component {
             batcher.requestFlush(delayNanos);
             new StoreExecution(request, loop, screens, pins, batcher).start();
         }
+    }
+
+    /** Passes the pin of the next shared round to {@code onPinned}. */
+    public Cancellable requestPin(Consumer<Pin> onPinned) {
+        scheduleDispatch();
+        return pins.add(onPinned);
     }
 
     private void checkWait(ClientRequest request) {

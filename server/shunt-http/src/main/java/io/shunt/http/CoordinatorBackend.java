@@ -2,6 +2,7 @@ package io.shunt.http;
 
 import com.google.protobuf.ByteString;
 import io.shunt.client.ClientEngine;
+import io.shunt.client.ScreenForwarder;
 import io.shunt.client.ShuntClient;
 import io.shunt.protocol.Component;
 import io.shunt.protocol.EventLoop;
@@ -33,6 +34,7 @@ public final class CoordinatorBackend implements Backend, Component {
     private final Component coordinator;
     private final Supplier<@Nullable String> unreadyReason;
     private final Predicate<ByteString> isTokenKnown;
+    private @Nullable ScreenForwarder forwarder;
     private OutcomeRecorder outcomeRecorder = OutcomeRecorder.NONE;
     private volatile Map<ByteString, Caller> callerByTokenHash = Map.of();
 
@@ -55,6 +57,11 @@ public final class CoordinatorBackend implements Backend, Component {
     /** Must precede the start of the server. */
     public void setOutcomeRecorder(OutcomeRecorder outcomeRecorder) {
         this.outcomeRecorder = outcomeRecorder;
+    }
+
+    /** Must precede the first topology. Without a forwarder, every screen runs on this coordinator. */
+    public void setForwarder(ScreenForwarder forwarder) {
+        this.forwarder = forwarder;
     }
 
     @Override
@@ -101,10 +108,11 @@ public final class CoordinatorBackend implements Backend, Component {
         private final Peer coordinatorPeer =
                 new LocalPeer("local", null, loop, (_, envelope) -> deliverRequest(envelope));
         private final ClientEngine engine = ClientEngine.createForLocalCoordinator(loop, metrics, coordinatorPeer);
-        private final ShuntClient client = new ShuntClient(engine);
+        private final ShuntClient client;
         private final Peer clientPeer;
 
         Link(TokenGrant grant) {
+            client = forwarder == null ? new ShuntClient(engine) : forwarder.createClient(engine, grant.getTokenHash());
             clientPeer = new LocalPeer(
                     "http@" + grant.getName(),
                     grant.getTokenHash(),

@@ -21,13 +21,13 @@ record HttpQuery(long id, boolean isSweep, long arrivalNanos, OutcomeRecorder re
         boolean isSweep =
                 head.uri().contains(QueryRoutes.SWEEP_PATH) || head.uri().contains(QueryRoutes.RECALL_PATH);
         return head.method().equals(HttpMethod.POST) && (isSweep || head.uri().contains(QueryRoutes.SCREEN_PATH))
-                ? new HttpQuery(recorder.createQueryId(createIdBits(head, isSweep)), isSweep, arrivalNanos, recorder)
+                ? new HttpQuery(recorder.createQueryId(createIdBits(head)), isSweep, arrivalNanos, recorder)
                 : null;
     }
 
-    /** The repetitions of one sweep have one id, so they share the parts that are running. */
-    private static long createIdBits(HttpRequest head, boolean isSweep) {
-        String key = isSweep ? head.headers().get("Idempotency-Key") : null;
+    /** The repetitions of one query have one id, so they share the work that is running. */
+    private static long createIdBits(HttpRequest head) {
+        String key = head.headers().get("Idempotency-Key");
         return key == null
                 ? ThreadLocalRandom.current().nextLong()
                 : Sha256.hash(ByteString.copyFromUtf8(key))

@@ -3,6 +3,7 @@ package io.shunt.node.server;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.catalog.CatalogClient;
+import io.shunt.client.ScreenForwarder;
 import io.shunt.coordinator.Coordinator;
 import io.shunt.coordinator.admin.CoordinatorAdmin;
 import io.shunt.http.Backend;
@@ -79,6 +80,7 @@ final class ServerLoop implements AutoCloseable {
     private CoordinatorBackend addHttpBackend(Coordinator coordinator) {
         var backend = new CoordinatorBackend(
                 loop, metrics, coordinator, getTokenLease()::isTokenKnown, assembly::getUnreadyReason);
+        backend.setForwarder(assembly.add(new ScreenForwarder(context, coordinator)));
         backend.setOutcomeRecorder(
                 assembly.findComponent(CoordinatorAdmin.class).orElseThrow().getHttpOutcomes());
         return assembly.add(backend);
