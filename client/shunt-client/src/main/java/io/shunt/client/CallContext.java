@@ -25,7 +25,6 @@ final class CallContext {
     static final Failure CLOSED = Failures.create(ErrorCode.DEADLINE_EXCEEDED, "the client was closed");
 
     private static final double LATENCY_GAIN = 1.0 / 16;
-    private static final int MAX_RESEND_CALL_COUNT = 50_000;
     private static final long MAX_RESEND_BYTES = 128 << 20;
 
     private final EventLoop loop;
@@ -38,13 +37,12 @@ final class CallContext {
     private final LongAdder deniedRetryCount;
 
     private final RetryBudget retryBudget = new RetryBudget();
-    /** Resends continue when no new calls come, so time refills their budget. */
-    private final RateLimiter resendLimiter = new RateLimiter(MICROSECONDS.toNanos(500), 500);
+    /** Resends continue when no new calls come, so time refills their budget: one for each batch of calls. */
+    private final RateLimiter resendLimiter = new RateLimiter(ClientEngine.BATCH_INTERVAL_NANOS, ClientEngine.MAX_BATCH_SIZE);
 
     private volatile int activeCallCount;
     private long lastRequestId;
     private double screenLatencyNanos;
-    private int resendCallCount;
     private long resendBytes;
     private boolean closed;
 
@@ -135,7 +133,7 @@ final class CallContext {
     }
 
     void recordScreenLatency(long latencyNanos) {
-        screenLatencyNanos += (Math.min((double) latencyNanos, 2 * screenLatencyNanos + RoutedCall.MIN_RETRY_TIME_NANOS)
+        screenLatencyNanos += (Math.min((double) latencyNanos, screenLatencyNanos + Timing.MIN_SILENCE_NANOS)
                         - screenLatencyNanos)
                 * LATENCY_GAIN;
     }
@@ -144,8 +142,8 @@ final class CallContext {
         return retryBudget;
     }
 
-    boolean tryAcquireRetry() {
-        return countIfDenied(retryBudget.tryWithdraw(activeCallCount));
+    boolean tryAcquireRetry(boolean isSilent) {
+        return countIfDenied(retryBudget.tryWithdraw(activeCallCount, isSilent));
     }
 
     boolean tryAcquireResend() {
@@ -159,18 +157,16 @@ final class CallContext {
         return acquired;
     }
 
-    /** Reserves memory to keep a screen's scans after its deadline. */
+    /** Reserves memory to keep a screen's scans after its deadline. Half of the pending calls are left to new queries. */
     boolean tryReserveResend(int byteCount) {
-        if (resendCallCount >= MAX_RESEND_CALL_COUNT || resendBytes + byteCount > MAX_RESEND_BYTES) {
+        if (activeCallCount >= ClientEngine.MAX_PENDING_CALL_COUNT / 2 || resendBytes + byteCount > MAX_RESEND_BYTES) {
             return false;
         }
-        resendCallCount++;
         resendBytes += byteCount;
         return true;
     }
 
     void releaseResend(int byteCount) {
-        resendCallCount--;
         resendBytes -= byteCount;
     }
 

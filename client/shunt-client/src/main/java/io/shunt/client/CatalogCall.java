@@ -1,5 +1,8 @@
 package io.shunt.client;
 
+import static io.shunt.client.Timing.MAX_JITTER_NANOS;
+import static io.shunt.client.Timing.MAX_SILENCE_NANOS;
+import static io.shunt.client.Timing.MIN_SILENCE_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -16,12 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A request for the catalog. A rule change gets an idempotency key, which makes it safe to send more than once. */
 final class CatalogCall extends RoutedCall<CatalogResponse> {
-    /** A rule change up to this size is cheap to repeat, and delays no ping behind it. */
-    private static final int MAX_SMALL_CHANGE_BYTES = 16 << 10;
-
-    private static final long SMALL_CHANGE_HEDGE_DELAY_NANOS = SECONDS.toNanos(1);
-    private static final long SMALL_CHANGE_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
-
     private final CatalogRequest catalogRequest;
     private final long deliveredVersion;
     private @Nullable Request keyedRequest;
@@ -54,17 +51,16 @@ final class CatalogCall extends RoutedCall<CatalogResponse> {
 
     @Override
     long getPingIntervalNanos() {
-        return isSmallChange() ? SMALL_CHANGE_PING_INTERVAL_NANOS : super.getPingIntervalNanos();
+        return isSmallChange() ? MIN_SILENCE_NANOS : super.getPingIntervalNanos();
     }
 
-    /** The delay triples with each attempt, because an activation can wait for seconds. */
+    /** The delay grows with the time that has passed, because an activation can wait for seconds. */
     @Override
     long getHedgeDelayNanos() {
         return isSmallChange()
                 ? Math.min(
                         super.getHedgeDelayNanos(),
-                        SMALL_CHANGE_HEDGE_DELAY_NANOS
-                                * (long) Math.pow(3, getAttempts().size() - 1))
+                        nanoTime() - deadline.startNanos() + MAX_SILENCE_NANOS)
                 : super.getHedgeDelayNanos();
     }
 
@@ -101,7 +97,8 @@ final class CatalogCall extends RoutedCall<CatalogResponse> {
         }
     }
 
+    /** Such a change is cheap to repeat, and delays no ping behind it. */
     private boolean isSmallChange() {
-        return catalogRequest.hasChangeRules() && catalogRequest.getPayload().size() <= MAX_SMALL_CHANGE_BYTES;
+        return catalogRequest.hasChangeRules() && estimateTransferNanos() <= MAX_JITTER_NANOS;
     }
 }

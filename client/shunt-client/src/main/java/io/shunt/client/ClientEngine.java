@@ -33,13 +33,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientEngine implements Component {
 
-    private static final int MAX_PENDING_CALL_COUNT = 100_000;
+    static final int MAX_PENDING_CALL_COUNT = 100_000;
 
     /** Calls start in batches at least this far apart, so that they share wake-ups and packets under load. */
-    private static final long BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+    static final long BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
     /** A backlog starts in parts, with a flush and a poll for replies between them. */
-    private static final int MAX_BATCH_SIZE = 256;
+    static final int MAX_BATCH_SIZE = 256;
 
     private final CallContext context;
     private final Coordinators coordinators;

@@ -1,9 +1,12 @@
 package io.shunt.client;
 
+import static io.shunt.client.Timing.MAX_JITTER_NANOS;
+import static io.shunt.client.Timing.MAX_SILENCE_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.CoordinatorRouting;
+import io.shunt.protocol.CoordinatorRouting.Penalty;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.CoordinatorStatus;
@@ -17,15 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The client's view of one coordinator: its running attempts, its own last report, and whether it has fallen silent. */
 final class CoordinatorLink {
-    /** A message that took this much longer than usual does not show that the coordinator answers now. */
-    static final long MAX_PROMPT_DELAY_NANOS = MILLISECONDS.toNanos(15);
-
-    static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
     /** A slow worker makes a few screens of any coordinator lose to their hedges. */
     private static final int MAX_LOST_RACE_COUNT = 4;
-
-    private static final long MAX_AVOIDANCE_NANOS = SECONDS.toNanos(4);
-    private static final long STATUS_LIFETIME_NANOS = SECONDS.toNanos(1);
 
     enum Connection {
         /** It has not answered yet. */
@@ -46,7 +42,7 @@ final class CoordinatorLink {
     private long avoidedUntilNanos;
     private long statusNanos;
     private long heardAtNanos;
-    private long nextPingNanos;
+    private long pingedAtNanos;
 
     CoordinatorLink(Peer peer) {
         this.peer = peer;
@@ -93,7 +89,7 @@ final class CoordinatorLink {
         status = newStatus;
         statusNanos = nowNanos;
         refusal = null;
-        if (delayNanos <= MAX_PROMPT_DELAY_NANOS) {
+        if (delayNanos <= MAX_JITTER_NANOS) {
             silent &= nowNanos < avoidedUntilNanos;
             heardAtNanos = nowNanos;
         }
@@ -121,7 +117,7 @@ final class CoordinatorLink {
     void recordLostRace(long nowNanos) {
         if (++lostRaceCount >= MAX_LOST_RACE_COUNT && nowNanos >= avoidedUntilNanos) {
             silent = true;
-            avoidanceNanos = Math.clamp(2 * avoidanceNanos, PING_INTERVAL_NANOS, MAX_AVOIDANCE_NANOS);
+            avoidanceNanos = Timing.increaseBackoff(avoidanceNanos);
             avoidedUntilNanos = nowNanos + avoidanceNanos;
         }
     }
@@ -138,24 +134,35 @@ final class CoordinatorLink {
         }
         boolean isDraining = status.getDraining() || (member != null && member.getDraining());
         return (peer.isWritable() ? status.getLoad() : CoordinatorRouting.STALLING_LOAD)
-                + (isDraining ? CoordinatorRouting.DRAINING_LOAD : 0)
-                + (silent ? CoordinatorRouting.SILENT_LOAD : 0);
+                + (isDraining ? Penalty.DRAINING.getLoad() : 0)
+                + (silent ? Penalty.SILENT.getLoad() : 0);
     }
 
-    /** Returns whether the coordinator has lately reported that it has no spare capacity. */
-    boolean isFull(long nowNanos) {
-        return status.getLoad() >= CoordinatorRouting.FULL_LOAD && nowNanos - statusNanos < STATUS_LIFETIME_NANOS;
+    boolean isSilent() {
+        return silent;
     }
 
-    /** Asks for the coordinator's status, unless it was asked lately. */
-    void refreshStatus(long nowNanos) {
-        if (nowNanos >= Math.max(nextPingNanos, heardAtNanos + PING_INTERVAL_NANOS)) {
+    /** Without a recent report, a coordinator is assumed to have some. */
+    boolean hasSpareCapacity(long nowNanos) {
+        return CoordinatorRouting.hasSpareCapacity(status.getLoad()) || nowNanos - statusNanos >= MAX_SILENCE_NANOS;
+    }
+
+    /** A coordinator that has lost all its requests sends no reports, so only a ping reveals its recovery. */
+    void onSkipped(long nowNanos) {
+        if (!CoordinatorRouting.hasSpareCapacity(getLoad())) {
+            refreshStatus(Timing.MIN_BACKOFF_NANOS, nowNanos);
+        }
+    }
+
+    /** Asks for the coordinator's status, unless it was heard or asked within {@code maxAgeNanos}. */
+    void refreshStatus(long maxAgeNanos, long nowNanos) {
+        if (nowNanos - Math.max(pingedAtNanos, heardAtNanos) >= maxAgeNanos) {
             sendPing(nowNanos);
         }
     }
 
     void sendPing(long nowNanos) {
-        nextPingNanos = nowNanos + PING_INTERVAL_NANOS;
+        pingedAtNanos = nowNanos;
         send(ClientMessage.newBuilder().setPing(nowNanos));
     }
 

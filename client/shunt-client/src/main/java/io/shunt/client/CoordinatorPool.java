@@ -1,5 +1,8 @@
 package io.shunt.client;
 
+import static io.shunt.client.Timing.MAX_BACKOFF_NANOS;
+import static io.shunt.client.Timing.MAX_SILENCE_NANOS;
+import static io.shunt.client.Timing.MIN_BACKOFF_NANOS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
@@ -25,11 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The coordinators of a cluster: it discovers them, keeps a connection to each, and routes to them. */
 final class CoordinatorPool implements Coordinators {
-    /** One coordinator is pinged this often, so that an idle client learns of a new topology. */
-    private static final long REFRESH_INTERVAL_NANOS = SECONDS.toNanos(1);
-
-    private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(2);
-
     private final CallContext context;
     private final EventLoop loop;
     private final Network network;
@@ -57,7 +55,7 @@ final class CoordinatorPool implements Coordinators {
         }
         // Clients that start together must not all ping the same coordinator at once.
         refreshCount = loop.random().nextInt();
-        refreshTimer = loop.schedule(loop.random().nextLong(REFRESH_INTERVAL_NANOS), this::refresh);
+        refreshTimer = loop.schedule(loop.random().nextLong(MAX_SILENCE_NANOS), this::refresh);
     }
 
     @Override
@@ -94,9 +92,9 @@ final class CoordinatorPool implements Coordinators {
         CoordinatorLink link = findLink(peer);
         if (link != null) {
             link.recordDisconnect();
-            loop.schedule(CoordinatorLink.PING_INTERVAL_NANOS, () -> {
+            loop.schedule(MIN_BACKOFF_NANOS, () -> {
                 if (linkByPeerId.containsValue(link)) {
-                    link.refreshStatus(loop.nanoTime());
+                    link.refreshStatus(MIN_BACKOFF_NANOS, loop.nanoTime());
                 }
             });
         }
@@ -135,8 +133,9 @@ final class CoordinatorPool implements Coordinators {
         return link != null && link.getPeer().equals(peer) ? link : null;
     }
 
+    /** Reconnects, and pings the coordinators in turn, so that an idle client learns of a new topology. */
     private void refresh() {
-        refreshTimer = loop.schedule(REFRESH_INTERVAL_NANOS, this::refresh);
+        refreshTimer = loop.schedule(MAX_SILENCE_NANOS, this::refresh);
         int index = ++refreshCount;
         for (CoordinatorLink link : linkByPeerId.values()) {
             if (index++ % linkByPeerId.size() == 0 || link.getConnection() != CoordinatorLink.Connection.CONNECTED) {
@@ -149,11 +148,11 @@ final class CoordinatorPool implements Coordinators {
     private void discover() {
         discovering = true;
         Call<ClusterState> call =
-                ReadCall.createForDiscovery(context, Deadline.after(loop.nanoTime(), DISCOVERY_TIMEOUT));
+                ReadCall.createForDiscovery(context, Deadline.after(loop.nanoTime(), Duration.ofNanos(MAX_BACKOFF_NANOS)));
         var _ = call.getFuture()
                 .whenComplete((state, error) -> loop.execute(() -> {
                     boolean isNew = error == null && state.getEpoch() > topologyEpoch;
-                    loop.schedule(isNew ? 0 : CoordinatorLink.PING_INTERVAL_NANOS, () -> discovering = false);
+                    loop.schedule(isNew ? 0 : MIN_BACKOFF_NANOS, () -> discovering = false);
                     if (error == null) {
                         applyTopology(state);
                     }

@@ -1,5 +1,7 @@
 package io.shunt.client;
 
+import static io.shunt.client.Timing.MAX_SILENCE_NANOS;
+import static io.shunt.client.Timing.MIN_SILENCE_NANOS;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -15,16 +17,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A screen or sweep. Its first complete result passes through the {@link VersionSequencer} to the application. */
 abstract class QueryCall<T> extends RoutedCall<T> {
-    static final long MAX_QUERY_HEDGE_DELAY_NANOS = SECONDS.toNanos(1);
-    /** A result waits at most this long for queries that may return an older version. */
+    /** A query may wait in a queue for most of its time, so only its progress reports tell that its coordinator lives. */
+    private static final int HEDGE_DELAYS_PER_TIMEOUT = 8;
+
+    /** A result waits at most this long for queries that may return an older version. A rebase takes less. */
     private static final long MAX_HOLD_NANOS = MILLISECONDS.toNanos(100);
-    /** The wait ends this long before the result's deadline, which leaves room for a pause of the client. */
-    private static final long HOLD_MARGIN_NANOS = MILLISECONDS.toNanos(50);
 
     private final @Nullable VersionSequencer sequencer;
     private @Nullable QueryResult result;
     /** The lowest version that the newest attempt can return. */
     private long newestAttemptVersion;
+
+    /** Whether some attempt has begun to send its result. */
+    private boolean isFinishing;
 
     QueryCall(CallContext context, Request request, Deadline deadline, @Nullable String station, boolean isOrdered) {
         super(context, request, deadline, station);
@@ -47,6 +52,12 @@ abstract class QueryCall<T> extends RoutedCall<T> {
         }
     }
 
+    @Override
+    long getHedgeDelayNanos() {
+        return Math.clamp(deadline.getTimeoutNanos() / HEDGE_DELAYS_PER_TIMEOUT, MIN_SILENCE_NANOS, MAX_SILENCE_NANOS)
+                + estimateTransferNanos();
+    }
+
     /** An attempt that reports progress has taken over, so the earlier ones are no longer needed. */
     @Override
     void onProgress(Attempt attempt, Progress progress) {
@@ -62,6 +73,7 @@ abstract class QueryCall<T> extends RoutedCall<T> {
 
     @Override
     final void onReply(Attempt attempt, ClientMessage message) {
+        isFinishing = true;
         ResultAssembler assembler = attempt.getAssembler();
         assembler.add(message);
         ResultSummary summary = assembler.findCompleteSummary();
@@ -96,22 +108,32 @@ abstract class QueryCall<T> extends RoutedCall<T> {
         }
         sequencer.offer(this, version);
         if (!getFuture().isDone()) {
-            long holdEndNanos = Math.min(nanoTime() + MAX_HOLD_NANOS, deadline.endNanos() - HOLD_MARGIN_NANOS);
+            long holdEndNanos = Math.min(nanoTime() + MAX_HOLD_NANOS, getReleaseLimitNanos());
             setTimer(holdEndNanos, () -> sequencer.advanceTo(version));
         }
+    }
+
+    /** Returns when a complete result stops waiting for anything, which leaves room for a pause of the client. */
+    final long getReleaseLimitNanos() {
+        return deadline.endNanos() - MIN_SILENCE_NANOS;
     }
 
     final void deliver() {
         succeed(createAnswer(requireNonNull(result)));
     }
 
-    /** Called while a result of {@code version} waits for this call. A long call is rebased while there is time for it. */
+    /**
+     * Called when a result of {@code version} starts to wait for this call. A long call is rebased at once, unless it is
+     * finishing: then it needs the wait in order to end between two versions. So is one that could not be after the wait.
+     */
     final void onNewerResultWaiting(long version) {
-        long remainingNanos = deadline.endNanos() - nanoTime();
-        if (result == null
-                && needsProgress()
-                && remainingNanos > MAX_HOLD_NANOS
-                && remainingNanos < deadline.getTimeoutNanos() / 2) {
+        long slackNanos = deadline.endNanos() - nanoTime() - MAX_HOLD_NANOS;
+        if (isFinishing || isSmallScreen()) {
+            return;
+        }
+        if (slackNanos > MAX_SILENCE_NANOS && getRequest().hasSweep()) {
+            onSuperseded(version);
+        } else if (slackNanos > 0 && slackNanos < MAX_HOLD_NANOS) {
             rerunIfOlderThan(version);
         }
     }
@@ -134,7 +156,11 @@ abstract class QueryCall<T> extends RoutedCall<T> {
     }
 
     private void onStaleResult(Attempt attempt, long version, long deliveredVersion) {
-        context.removeAttempt(attempt);
+        if (newestAttemptVersion < deliveredVersion || countRunningAttempts() > 1) {
+            context.removeAttempt(attempt);
+        } else {
+            removeFailedAttempt(attempt);
+        }
         if (hasRunningAttempt()) {
             return;
         }

@@ -6,20 +6,20 @@ package io.shunt.client;
  */
 final class RetryBudget {
     private static final double WASTED_RETRIES_PER_SUCCESS = 0.05;
-    /** Lets a lone call fail over several times in turn. */
-    private static final int MIN_RESERVE = 3;
 
     private double debt;
 
-    /** {@code usefulRetryCount} retries led to the answer. */
+    /** {@code usefulRetryCount} retries led to the answer, or left a coordinator that turned out to be overloaded. */
     void recordSuccess(int usefulRetryCount) {
         debt = Math.max(0, debt - usefulRetryCount - WASTED_RETRIES_PER_SUCCESS);
     }
 
-    boolean tryWithdraw(int activeCallCount) {
-        int reserve = MIN_RESERVE + activeCallCount;
-        boolean isAllowed = debt + 1 <= reserve;
-        debt = Math.min(reserve, isAllowed ? debt + 1 : debt);
+    /** A lone call can make all its retries. As many again are kept for leaving a coordinator that {@code isSilent}. */
+    boolean tryWithdraw(int activeCallCount, boolean isSilent) {
+        int reserve = RoutedCall.MAX_RETRY_COUNT + activeCallCount;
+        int maxReserve = reserve + RoutedCall.MAX_RETRY_COUNT;
+        boolean isAllowed = debt + 1 <= (isSilent ? maxReserve : reserve);
+        debt = Math.min(maxReserve, isAllowed ? debt + 1 : debt);
         return isAllowed;
     }
 }

@@ -1,6 +1,10 @@
 package io.shunt.client;
 
+import static io.shunt.client.Timing.MAX_JITTER_NANOS;
+import static io.shunt.client.Timing.MAX_SILENCE_NANOS;
+import static io.shunt.client.Timing.MIN_BACKOFF_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -17,27 +21,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A call that sends one attempt, and further ones to other coordinators when an attempt fails or is late. */
 abstract class RoutedCall<T> extends Call<T> {
-    private static final int MAX_ATTEMPT_COUNT = 8;
-    private static final int MAX_REFUSAL_RETRY_COUNT = 2;
-    /** Further copies of a request would only add to the load that makes it late. */
-    private static final int MAX_RUNNING_ATTEMPT_COUNT = 4;
+    /** Bounds the failed attempts of a call, and its running copies, which add to the load that makes it late. */
+    static final int MAX_RETRY_COUNT = 3;
 
-    /** A retry with less time left than this would only add load. */
-    static final long MIN_RETRY_TIME_NANOS = MILLISECONDS.toNanos(10);
-
-    private static final long CONNECTION_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
-
-    /** A call fails before its deadline if every coordinator has refused connections for this long. */
-    private static final long UNREACHABLE_TIMEOUT_NANOS = SECONDS.toNanos(2);
+    /** A hedge is due after this share of the remaining time at the latest, which leaves time for further ones. */
+    private static final double MAX_HEDGE_DELAY_SHARE = 1.0 / 3;
 
     private final Request request;
     private final @Nullable String station;
     private final List<Attempt> attempts = new ArrayList<>(2);
     private int attemptCount;
-    /** Unlike {@link #attemptCount}, it includes the repeats for a newer version. */
-    private int sentAttemptCount;
-
-    private int refusalCount;
+    private int failureCount;
     private @Nullable Failure lastRefusal;
     private long quietSinceNanos;
     private long hedgeDelayNanos;
@@ -67,22 +61,26 @@ abstract class RoutedCall<T> extends Call<T> {
 
     /** Returns how long the call waits for a response or a progress report before it sends a further attempt. */
     long getHedgeDelayNanos() {
-        return (deadline.endNanos() - nanoTime()) / 3;
+        return getMaxHedgeDelayNanos();
+    }
+
+    final long getMaxHedgeDelayNanos() {
+        return (long) (MAX_HEDGE_DELAY_SHARE * (deadline.endNanos() - nanoTime()));
     }
 
     /** Returns how often a call with a longer hedge delay pings its coordinator. It hedges early if that stays silent. */
     long getPingIntervalNanos() {
-        return SECONDS.toNanos(1);
+        return MAX_SILENCE_NANOS;
     }
 
-    /** Returns whether a further attempt repeats all the work, so that an overload could multiply it. */
-    boolean needsRetryBudget() {
+    /** Returns whether this is a small screen: cheap to repeat, and about as long as any other. */
+    boolean isSmallScreen() {
         return false;
     }
 
-    /** Returns whether the request is costly to repeat, so that its coordinator has to report progress with a wide margin. */
-    boolean needsProgress() {
-        return false;
+    /** Returns how long the request may take to reach its coordinator, and how long a ping may wait behind it. */
+    final long estimateTransferNanos() {
+        return Timing.TRANSFER_NANOS_PER_BYTE * request.getSerializedSize();
     }
 
     /** Returns the request for the next attempt, without its id and timeout. */
@@ -126,7 +124,7 @@ abstract class RoutedCall<T> extends Call<T> {
     }
 
     final void onDisconnect(Attempt attempt) {
-        context.removeAttempt(attempt);
+        removeFailedAttempt(attempt);
         if (hasRunningAttempt()) {
             return;
         }
@@ -141,7 +139,7 @@ abstract class RoutedCall<T> extends Call<T> {
 
     void onFailure(Attempt attempt, Failure failure) {
         boolean wasRunning = attempt.isRunning();
-        context.removeAttempt(attempt);
+        removeFailedAttempt(attempt);
         if (!wasRunning) {
             return;
         }
@@ -160,7 +158,7 @@ abstract class RoutedCall<T> extends Call<T> {
         if (hasRunningAttempt()) {
             return;
         }
-        if (allowed && isIdempotent() && ++refusalCount <= MAX_REFUSAL_RETRY_COUNT && retry(reason)) {
+        if (allowed && isIdempotent() && retry(reason)) {
             return;
         }
         if (attemptCount > 1) {
@@ -170,9 +168,14 @@ abstract class RoutedCall<T> extends Call<T> {
         }
     }
 
+    final void removeFailedAttempt(Attempt attempt) {
+        failureCount += attempt.isRunning() ? 1 : 0;
+        context.removeAttempt(attempt);
+    }
+
     /** Fails with the refusal of one attempt, unless another may have taken effect in spite of it. */
     final void failWithRefusal(Failure failure) {
-        if (sentAttemptCount > 1 && !isRefusalFinal(ErrorCode.valueOf(failure.getCode()))) {
+        if (attemptCount > 1 && !isRefusalFinal(ErrorCode.valueOf(failure.getCode()))) {
             failWithUnknownOutcome(failure);
         } else {
             fail(failure);
@@ -185,8 +188,8 @@ abstract class RoutedCall<T> extends Call<T> {
         return code != ErrorCode.UNAUTHENTICATED && code != ErrorCode.OUTSIDE_RETENTION;
     }
 
-    final int getSentAttemptCount() {
-        return sentAttemptCount;
+    final int getAttemptCount() {
+        return attemptCount;
     }
 
     /** Returns null if another coordinator would give the same answer. */
@@ -200,7 +203,7 @@ abstract class RoutedCall<T> extends Call<T> {
 
     /** Sets the timer that follows the start of an attempt. */
     void onAttemptStarted() {
-        hedgeDelayNanos = Math.max(MIN_RETRY_TIME_NANOS, getHedgeDelayNanos());
+        hedgeDelayNanos = Math.max(MAX_JITTER_NANOS, getHedgeDelayNanos());
         scheduleHedge();
     }
 
@@ -244,7 +247,7 @@ abstract class RoutedCall<T> extends Call<T> {
     }
 
     boolean canAttempt() {
-        return attemptCount < MAX_ATTEMPT_COUNT && context.getCoordinators().allowsResends();
+        return failureCount < MAX_RETRY_COUNT && context.getCoordinators().allowsResends();
     }
 
     final boolean hasRunningAttempt() {
@@ -277,25 +280,26 @@ abstract class RoutedCall<T> extends Call<T> {
     /** Sends to another coordinator, if there is one and the deadline allows it. */
     private boolean retry(AttemptReason reason) {
         boolean isAllowed = canAttempt()
-                && countRunningAttempts() < MAX_RUNNING_ATTEMPT_COUNT
-                && deadline.endNanos() - nanoTime() >= MIN_RETRY_TIME_NANOS;
+                && countRunningAttempts() <= MAX_RETRY_COUNT
+                && deadline.endNanos() - nanoTime() >= MAX_JITTER_NANOS;
         CoordinatorLink link = isAllowed ? context.getCoordinators().select(this) : null;
         if (link == null
-                || (reason != AttemptReason.UNAVAILABLE && link.isFull(nanoTime()))
-                || (needsRetryBudget() && !context.tryAcquireRetry())) {
+                || (reason != AttemptReason.UNAVAILABLE && !link.hasSpareCapacity(nanoTime()))
+                || (request.hasScreen() && !context.tryAcquireRetry(attempts.getLast().getLink().isSilent()))) {
             return false;
         }
         send(link, reason);
         return true;
     }
 
-    /** Sends the request to the coordinator of its last attempt again. That is no failure, so it has no limit. */
+    /** Sends the request to the coordinator of its last attempt again, unless that has fallen silent. */
     final void repeatAttempt(AttemptReason reason) {
         CoordinatorLink link = attempts.isEmpty() ? null : attempts.getLast().getLink();
-        if (link != null && link.getConnection() == CoordinatorLink.Connection.CONNECTED) {
-            attemptCount--;
+        if (link != null && link.getConnection() == CoordinatorLink.Connection.CONNECTED && !link.isSilent()) {
             send(link, reason);
-        } else if (!hasRunningAttempt()) {
+        } else if (hasRunningAttempt()) {
+            retry(reason);
+        } else {
             dispatch(reason);
         }
     }
@@ -306,13 +310,13 @@ abstract class RoutedCall<T> extends Call<T> {
         attempt.setCall(this);
         attempts.add(attempt);
         attemptCount++;
-        sentAttemptCount += previousCall.sentAttemptCount;
+        attemptCount += previousCall.attemptCount;
     }
 
     final void cancelAttempts() {
         for (Attempt attempt : attempts) {
             // A cancellation costs the coordinator more than the rest of an expired small request does.
-            if (needsProgress() || nanoTime() < deadline.endNanos()) {
+            if (!isSmallScreen() || nanoTime() < deadline.endNanos()) {
                 attempt.cancel();
             }
             context.removeAttempt(attempt);
@@ -321,15 +325,14 @@ abstract class RoutedCall<T> extends Call<T> {
     }
 
     private void send(CoordinatorLink link, AttemptReason reason) {
-        if (attempts.size() == MAX_ATTEMPT_COUNT) {
-            context.removeAttempt(attempts.removeFirst());
+        if (attempts.size() > MAX_RETRY_COUNT) {
+            forgetOldestAttempt();
         }
         Attempt attempt = context.addAttempt(this, link, reason);
         attempts.add(attempt);
         attemptCount++;
-        sentAttemptCount++;
         onAttemptStarted();
-        long timeoutNanos = Math.clamp(deadline.endNanos() - nanoTime(), 1_000, Limits.MAX_DEADLINE.toNanos());
+        long timeoutNanos = Math.clamp(deadline.endNanos() - nanoTime(), MICROSECONDS.toNanos(1), Limits.MAX_DEADLINE.toNanos());
         link.send(ClientMessage.newBuilder()
                 .setRequest(getRequest().toBuilder()
                         .setId(attempt.getId())
@@ -337,11 +340,18 @@ abstract class RoutedCall<T> extends Call<T> {
                         .setProgressIntervalMicros(NANOSECONDS.toMicros(getProgressIntervalNanos()))));
     }
 
-    /** A healthy coordinator replans late work itself, so its report arrives just in time to prevent a hedge. */
+    private void forgetOldestAttempt() {
+        Attempt oldest = attempts.stream()
+                .filter(attempt -> !attempt.isRunning())
+                .findFirst()
+                .orElse(attempts.getFirst());
+        attempts.remove(oldest);
+        context.removeAttempt(oldest);
+    }
+
+    /** A healthy coordinator replans late work itself, and reports that. Most small screens end before their report is due. */
     private long getProgressIntervalNanos() {
-        return needsProgress()
-                ? hedgeDelayNanos / 2
-                : Math.max(hedgeDelayNanos / 2, hedgeDelayNanos - CoordinatorLink.MAX_PROMPT_DELAY_NANOS);
+        return Math.max(hedgeDelayNanos / 2, isSmallScreen() ? hedgeDelayNanos - MAX_JITTER_NANOS : 0);
     }
 
     final void scheduleHedge() {
@@ -353,29 +363,39 @@ abstract class RoutedCall<T> extends Call<T> {
         long checkNanos = nanoTime() + getPingIntervalNanos();
         setTimer(Math.min(hedgeNanos, checkNanos), () -> {
             CoordinatorLink link = attempts.getLast().getLink();
-            long silentNanos = nanoTime() - Math.max(quietSinceNanos, link.getHeardAtNanos());
-            if (hedgeNanos > checkNanos && silentNanos < 2 * getPingIntervalNanos()) {
-                link.sendPing(nanoTime());
+            long heardAtNanos = Math.max(quietSinceNanos, link.getHeardAtNanos());
+            if (hedgeNanos > checkNanos && !isPastTwoIntervals(heardAtNanos, getPingIntervalNanos())) {
+                link.refreshStatus(getPingIntervalNanos() / 2, nanoTime());
                 awaitHedge(hedgeNanos);
                 return;
             }
-            if (nanoTime() > hedgeNanos + MIN_RETRY_TIME_NANOS) {
+            if (nanoTime() > hedgeNanos + MAX_JITTER_NANOS) {
                 // This client has paused, perhaps before it sent the request.
-                awaitHedge(nanoTime() + MIN_RETRY_TIME_NANOS);
+                awaitHedge(nanoTime() + MAX_JITTER_NANOS);
                 return;
             }
             markSilentLinks();
-            if (!isIdempotent() || !retry(AttemptReason.HEDGE)) {
+            if (!tryHedge()) {
                 scheduleHedge();
             }
         });
     }
 
+    /** A coordinator is asked after one interval, and has a second one to answer. */
+    private boolean isPastTwoIntervals(long sinceNanos, long intervalNanos) {
+        return nanoTime() - sinceNanos >= 2 * intervalNanos;
+    }
+
+    /** Sends a further attempt because the last one is late or its coordinator is silent. */
+    boolean tryHedge() {
+        return isIdempotent() && retry(AttemptReason.HEDGE);
+    }
+
     private void scheduleConnectionCheck(long waitStartNanos) {
-        setTimer(nanoTime() + CONNECTION_CHECK_INTERVAL_NANOS, () -> {
+        setTimer(nanoTime() + MIN_BACKOFF_NANOS, () -> {
             Failure failure = context.getCoordinators().findConnectionFailure();
             boolean waitedLongEnough =
-                    failsWhenUnreachable() && nanoTime() - waitStartNanos >= UNREACHABLE_TIMEOUT_NANOS;
+                    failsWhenUnreachable() && isPastTwoIntervals(waitStartNanos, MAX_SILENCE_NANOS);
             if (failure != null && (findRetryReason(failure) == null || waitedLongEnough)) {
                 failWithUnknownOutcome(failure);
             } else {

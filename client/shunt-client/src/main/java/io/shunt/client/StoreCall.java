@@ -15,11 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** A write of scans, which is resent with exponential backoff until it is confirmed. A resend counts once. */
 final class StoreCall extends RoutedCall<Void> {
     private static final Duration RESEND_TIMEOUT = Duration.ofMinutes(10);
-    private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
-    private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(8);
-
-    /** A large write gets more time before its first resend, as if the cluster wrote 2 MB/s. */
-    private static final long WRITE_NANOS_PER_BYTE = 500;
 
     /** The screen whose write this call continues. */
     private @Nullable ScreenCall screen;
@@ -29,7 +24,7 @@ final class StoreCall extends RoutedCall<Void> {
 
     StoreCall(CallContext context, Request request, Deadline deadline, @Nullable String station) {
         super(context, request, deadline, station);
-        backoffNanos = MIN_BACKOFF_NANOS + WRITE_NANOS_PER_BYTE * request.getSerializedSize();
+        backoffNanos = Timing.MIN_BACKOFF_NANOS + estimateTransferNanos();
     }
 
     /**
@@ -58,10 +53,10 @@ final class StoreCall extends RoutedCall<Void> {
             attempt.stop();
             fail(Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the client's buffer of unconfirmed scans is full"));
         } else if (failure != null) {
-            scheduleResend();
+            onAttemptStarted();
             onFailure(attempt, failure);
         } else if (attempt.isRunning()) {
-            awaitOutcome(attempt.getLink());
+            onAttemptStarted();
         } else {
             dispatch(AttemptReason.RESEND);
         }
@@ -108,11 +103,6 @@ final class StoreCall extends RoutedCall<Void> {
     }
 
     @Override
-    void onAttemptStarted() {
-        scheduleResend();
-    }
-
-    @Override
     void onFinished() {
         super.onFinished();
         if (holdsReservation) {
@@ -120,36 +110,28 @@ final class StoreCall extends RoutedCall<Void> {
         }
     }
 
-    /** The screen's caller still waits, so a coordinator that has paused since its verdicts is left at once. */
-    private void awaitOutcome(CoordinatorLink link) {
-        long startNanos = nanoTime();
-        setTimer(canAttempt() ? startNanos + MIN_RETRY_TIME_NANOS : deadline.endNanos(), () -> {
-            link.sendPing(nanoTime());
-            setTimer(nanoTime() + 2 * MIN_RETRY_TIME_NANOS, () -> {
-                if (link.getHeardAtNanos() > startNanos) {
-                    scheduleResend();
-                } else {
-                    resend();
-                }
-            });
-        });
+    /** While a screen's caller waits for the write, a coordinator that has paused since its verdicts is left at once. */
+    @Override
+    long getPingIntervalNanos() {
+        return screen != null && !screen.isFinished()
+                ? Timing.MAX_JITTER_NANOS + estimateTransferNanos()
+                : super.getPingIntervalNanos() + estimateTransferNanos();
     }
 
-    private void scheduleResend() {
-        long nowNanos = nanoTime();
-        long delayNanos = screen != null ? backoffNanos : Math.min(backoffNanos, Math.max(deadline.getTimeoutNanos() / 4, MIN_RETRY_TIME_NANOS));
-        long jitteredNanos = context.getLoop().random().nextLong(delayNanos / 2, delayNanos);
-        setTimer(canAttempt() ? nowNanos + jitteredNanos : deadline.endNanos(), this::resend);
+    @Override
+    long getHedgeDelayNanos() {
+        long delayNanos = backoffNanos + context.getLoop().random().nextLong(backoffNanos);
+        return screen != null ? delayNanos : Math.min(delayNanos, getMaxHedgeDelayNanos());
     }
 
-    private void resend() {
-        backoffNanos = Math.max(backoffNanos, Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos));
-        if (context.tryAcquireResend()) {
-            markSilentLinks();
-            getAttempts().forEach(Attempt::stop);
-            dispatch(AttemptReason.RESEND);
-        } else {
-            scheduleResend();
+    @Override
+    boolean tryHedge() {
+        if (!canAttempt() || !context.tryAcquireResend()) {
+            return false;
         }
+        backoffNanos = Math.max(backoffNanos, Timing.increaseBackoff(backoffNanos));
+        getAttempts().forEach(Attempt::stop);
+        dispatch(AttemptReason.RESEND);
+        return true;
     }
 }

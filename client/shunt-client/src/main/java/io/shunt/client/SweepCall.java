@@ -12,9 +12,6 @@ import java.util.function.LongConsumer;
  * repeating them, and rebases them if it has a newer rule version.
  */
 final class SweepCall extends QueryCall<QueryResult> {
-    /** A sweep may wait in a queue for most of its time, so only its progress reports tell that its coordinator lives. */
-    private static final int HEDGE_DELAYS_PER_TIMEOUT = 8;
-
     private final LongConsumer progressListener;
     private long queryId;
     private long callId;
@@ -47,16 +44,6 @@ final class SweepCall extends QueryCall<QueryResult> {
         if (progress.getReadRowCount() > 0) {
             context.getLoop().execute(() -> progressListener.accept(progress.getReadRowCount()));
         }
-    }
-
-    @Override
-    boolean needsProgress() {
-        return true;
-    }
-
-    @Override
-    long getHedgeDelayNanos() {
-        return Math.min(deadline.getTimeoutNanos() / HEDGE_DELAYS_PER_TIMEOUT, MAX_QUERY_HEDGE_DELAY_NANOS);
     }
 
     /** The cluster sheds sweeps first. */

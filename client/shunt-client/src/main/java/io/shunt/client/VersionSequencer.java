@@ -20,8 +20,6 @@ import java.util.TreeMap;
  * wait any longer, those queries are rerun.
  */
 final class VersionSequencer {
-    private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
-
     private final EventLoop loop;
 
     /** The queries that are not ready for delivery, by the lowest version that they may deliver. */
@@ -29,11 +27,12 @@ final class VersionSequencer {
 
     private final VersionIndex readyCalls = new VersionIndex();
     private long newestVersion;
+    /** The highest version that has been ready for delivery. */
+    private long awaitedVersion;
     /** Any thread may read it. */
     private volatile long deliveredVersion;
 
     private boolean delivering;
-    private boolean checkScheduled;
 
     VersionSequencer(EventLoop loop) {
         this.loop = loop;
@@ -62,6 +61,11 @@ final class VersionSequencer {
             call.deliver();
         } else {
             readyCalls.put(call, version);
+            if (version > awaitedVersion) {
+                awaitedVersion = version;
+                long nextVersion = readyCalls.getLowestVersion();
+                unreadyCalls.listBelow(nextVersion).forEach(olderCall -> olderCall.onNewerResultWaiting(nextVersion));
+            }
             deliverReadyCalls();
         }
     }
@@ -93,19 +97,6 @@ final class VersionSequencer {
             readyCalls.removeFirst().deliver();
         }
         delivering = false;
-        if (!readyCalls.isEmpty() && !checkScheduled) {
-            checkScheduled = true;
-            loop.schedule(CHECK_INTERVAL_NANOS, this::checkUnreadyCalls);
-        }
-    }
-
-    private void checkUnreadyCalls() {
-        checkScheduled = false;
-        if (!readyCalls.isEmpty()) {
-            long version = readyCalls.getLowestVersion();
-            unreadyCalls.listBelow(version).forEach(call -> call.onNewerResultWaiting(version));
-            deliverReadyCalls();
-        }
     }
 
     /** Calls in order of version, and within a version in order of insertion. */

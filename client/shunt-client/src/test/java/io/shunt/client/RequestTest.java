@@ -248,7 +248,7 @@ class RequestTest {
         });
         var future = cluster.client.changeRules(CHANGE, Duration.ofSeconds(30));
 
-        assertThat(cluster.waitFor(future)).isBetween(4_000L, 4_020L);
+        assertThat(cluster.waitFor(future)).isBetween(3_000L, 3_020L);
         assertThat(future).isCompletedWithValue(1L);
     }
 
@@ -303,7 +303,7 @@ class RequestTest {
         cluster.setHandler(Exchange::answerUnstored);
         var future = new ShuntClient(engine).screen(new ScreenRequest(List.of(createScan(0)), Duration.ofMillis(150)));
 
-        assertThat(cluster.waitFor(future)).isEqualTo(125);
+        assertThat(cluster.waitFor(future)).isEqualTo(120);
         assertThat(future.resultNow().stored()).isFalse();
         cluster.runFor(30_000);
         assertThat(cluster.exchanges).hasSize(1);

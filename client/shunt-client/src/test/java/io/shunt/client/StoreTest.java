@@ -75,7 +75,7 @@ class StoreTest {
         });
         var future = cluster.screen(0);
 
-        assertThat(cluster.waitFor(future)).isEqualTo(125);
+        assertThat(cluster.waitFor(future)).isEqualTo(120);
         assertThat(future.resultNow().stored()).isFalse();
         cluster.waitFor(future.resultNow().storeOutcome());
         assertThat(future.resultNow().storeOutcome()).isCompleted();

@@ -48,7 +48,7 @@ class VersionOrderTest {
         cluster.runFor(2);
         cluster.ruleVersion = 2;
 
-        assertThat(cluster.waitFor(recordDelivery(screen()))).isEqualTo(100);
+        assertThat(cluster.waitFor(recordDelivery(screen()))).isEqualTo(8 + 100);
         cluster.waitFor(sweep);
         assertThat(deliveredVersions).containsExactly(2L, 2L);
         assertThat(cluster.countAttempts("version")).isEqualTo(1);

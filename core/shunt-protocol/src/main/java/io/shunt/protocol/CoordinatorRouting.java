@@ -12,23 +12,33 @@ import java.util.function.ToDoubleFunction;
  * full, and up to 2 when it stalls or cannot reach the catalog or its workers. A caller adds what it knows itself.
  */
 public final class CoordinatorRouting {
-    /** Work is repeated only on a coordinator below this load, or an overload would multiply itself. */
-    public static final double FULL_LOAD = 1;
-
     /** Above this load, a coordinator's running work is better off elsewhere too. */
     public static final double STALLING_LOAD = 1.5;
-    /** Added for the rack of a coordinator that has failed the same call, since racks fail together. */
-    public static final double FAILED_RACK_LOAD = 1;
 
-    public static final double DRAINING_LOAD = 4;
-    public static final double SILENT_LOAD = 8;
+    /** From this load up to a full one, a coordinator loses from none to all of its new work. */
+    private static final double BUSY_LOAD = 0.65;
 
-    /** Up to this load a coordinator keeps all its work. */
-    public static final double BUSY_LOAD = 0.65;
-    /** Over this range of excess load, a coordinator loses from none to all of its new work. */
-    private static final double DIVERSION_RANGE = 0.1;
+    /** What a caller knows against a coordinator, mildest first. Each outweighs the previous one as much as a stall does. */
+    public enum Penalty {
+        /** Another coordinator of its rack has failed the same call, and racks fail together. */
+        FAILED_RACK,
+        /** It has failed the same call. */
+        FAILED,
+        DRAINING,
+        SILENT;
+
+        @SuppressWarnings("EnumOrdinal") // The order of the constants is their meaning.
+        public double getLoad() {
+            return (ordinal() + 1) * STALLING_LOAD;
+        }
+    }
 
     private CoordinatorRouting() {}
+
+    /** Work is repeated only on a coordinator with spare capacity, or an overload would multiply itself. */
+    public static boolean hasSpareCapacity(double load) {
+        return load < 1;
+    }
 
     /** Returns the {@linkplain LoopIds event loops} of all coordinators, in the order that every caller derives alike. */
     public static List<Member> listCoordinators(ClusterState state) {
@@ -49,7 +59,7 @@ public final class CoordinatorRouting {
         for (int index = 0; index < candidates.size() && minLoad > BUSY_LOAD; index++) {
             minLoad = Math.min(minLoad, getLoad.applyAsDouble(candidates.get(index)));
         }
-        double maxLoad = Math.max(BUSY_LOAD, minLoad) + tolerance * DIVERSION_RANGE;
+        double maxLoad = Math.max(BUSY_LOAD, minLoad) + tolerance * (1 - BUSY_LOAD);
         int index = 0;
         while (getLoad.applyAsDouble(candidates.get(index)) > maxLoad) {
             index++;

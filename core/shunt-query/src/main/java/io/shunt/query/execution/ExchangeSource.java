@@ -113,7 +113,7 @@ final class ExchangeSource {
     }
 
     private static boolean hasSpareCapacity(NodeModel node) {
-        return node.isUsable() && node.getLoad().getUtilization() < CoordinatorRouting.FULL_LOAD;
+        return node.isUsable() && CoordinatorRouting.hasSpareCapacity(node.getLoad().getUtilization());
     }
 
     private long countRunningTasks() {

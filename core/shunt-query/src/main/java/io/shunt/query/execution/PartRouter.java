@@ -3,6 +3,7 @@ package io.shunt.query.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.protocol.CoordinatorRouting;
+import io.shunt.protocol.CoordinatorRouting.Penalty;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.plan.ShardLayout;
@@ -60,11 +61,11 @@ public final class PartRouter {
     private static double estimateLoad(NodeModel node, List<PartTask> earlierTasks) {
         double load = LOAD_WEIGHT * node.getLoad().getUtilization();
         if (!node.isUsable()) {
-            load += node.isSuspect() ? CoordinatorRouting.SILENT_LOAD : CoordinatorRouting.DRAINING_LOAD;
+            load += (node.isSuspect() ? Penalty.SILENT : Penalty.DRAINING).getLoad();
         }
         for (PartTask task : earlierTasks) {
             load += task.getNode().getMember().getRack() == node.getMember().getRack()
-                    ? CoordinatorRouting.FAILED_RACK_LOAD / earlierTasks.size()
+                    ? Penalty.FAILED_RACK.getLoad() / earlierTasks.size()
                     : 0;
         }
         return load;
