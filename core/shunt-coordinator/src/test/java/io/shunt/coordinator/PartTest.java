@@ -154,13 +154,14 @@ class PartTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void finishedPartServesOnlyTheCallThatStartedIt(boolean isSameCall) {
+    void finishedPartReadsAgainForAnotherCallAndJoinsOnlyNewRows(boolean isSameCall) {
         firstRoot.awaitResponse();
         Request.Builder request = createRequest();
         request.getPartBuilder().setCallId(isSameCall ? 0 : 1);
         secondRoot.requestPart(request);
 
         assertExactResult(secondRoot.awaitResponse(), isSameCall ? scans : laterScans, 1);
+        assertThat(countJoinedRows()).isEqualTo((isSameCall ? scans : laterScans).size());
     }
 
     @Test

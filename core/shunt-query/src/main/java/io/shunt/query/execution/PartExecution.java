@@ -83,7 +83,7 @@ final class PartExecution implements RowPipeline.Listener {
     boolean canServe(ClientRequest request) {
         PartQuery first = firstRequest.message().getPart();
         PartQuery part = request.message().getPart();
-        return (coveredCallIds.contains(part.getCallId()) || (!pipeline.isFinished() && scan instanceof ScanExecution))
+        return (coveredCallIds.contains(part.getCallId()) || scan instanceof ScanExecution)
                 && request.message().getSweep().equals(firstRequest.message().getSweep())
                 && part.getTokenHash().equals(first.getTokenHash())
                 && part.getScorerDigest() == first.getScorerDigest()
@@ -94,6 +94,7 @@ final class PartExecution implements RowPipeline.Listener {
     void attach(PartSubscription subscription, long nowNanos) {
         subscriptions.add(subscription);
         if (coveredCallIds.add(subscription.request.message().getPart().getCallId())) {
+            subscriptions.forEach(PartSubscription::stopResponding);
             pipeline.runStep(nowNanos, () -> ((ScanExecution) scan).restartReads(nowNanos));
         }
         if (!pipeline.isClosed()
