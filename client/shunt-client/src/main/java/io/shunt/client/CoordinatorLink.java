@@ -110,14 +110,14 @@ final class CoordinatorLink {
 
     void recordAnswer() {
         lostRaceCount = 0;
-        avoidanceNanos /= 2;
     }
 
     /** Notes that a hedge answered first. A coordinator that keeps losing is avoided, for longer each time. */
     void recordLostRace(long nowNanos) {
         if (++lostRaceCount >= MAX_LOST_RACE_COUNT && nowNanos >= avoidedUntilNanos) {
             silent = true;
-            avoidanceNanos = Timing.increaseBackoff(avoidanceNanos);
+            boolean hadRecovered = nowNanos - avoidedUntilNanos > MAX_SILENCE_NANOS;
+            avoidanceNanos = Timing.increaseBackoff(hadRecovered ? 0 : avoidanceNanos);
             avoidedUntilNanos = nowNanos + avoidanceNanos;
         }
     }
@@ -149,7 +149,7 @@ final class CoordinatorLink {
 
     /** A coordinator that has lost all its requests sends no reports, so only a ping reveals its recovery. */
     void onSkipped(long nowNanos) {
-        if (!CoordinatorRouting.hasSpareCapacity(getLoad())) {
+        if (getLoad() > CoordinatorRouting.BUSY_LOAD) {
             refreshStatus(Timing.MIN_BACKOFF_NANOS, nowNanos);
         }
     }

@@ -124,7 +124,8 @@ abstract class QueryCall<T> extends RoutedCall<T> {
 
     /**
      * Called when a result of {@code version} starts to wait for this call. A long call is rebased at once, unless it is
-     * finishing: then it needs the wait in order to end between two versions. So is one that could not be after the wait.
+     * finishing: then it needs the wait in order to end between two versions. So is one in the later half of its time, which
+     * could be too short for a rebase after the wait.
      */
     final void onNewerResultWaiting(long version) {
         long slackNanos = deadline.endNanos() - nanoTime() - MAX_HOLD_NANOS;
@@ -133,7 +134,7 @@ abstract class QueryCall<T> extends RoutedCall<T> {
         }
         if (slackNanos > MAX_SILENCE_NANOS && getRequest().hasSweep()) {
             onSuperseded(version);
-        } else if (slackNanos > 0 && slackNanos < MAX_HOLD_NANOS) {
+        } else if (slackNanos > 0 && nanoTime() - deadline.startNanos() > deadline.endNanos() - nanoTime()) {
             rerunIfOlderThan(version);
         }
     }

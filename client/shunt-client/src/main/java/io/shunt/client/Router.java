@@ -64,13 +64,14 @@ final class Router {
                 lastGroupId, groupId -> GroupRoute.compute(groupId, groupCount, memberLinks, seedLinks));
     }
 
+    /** An idle coordinator cannot tell that it is slow, so the state of its rack overrides a low report. */
     private static double estimateFirstLoad(GroupRoute route, CoordinatorLink link) {
         CoordinatorLink preferred = route.forFirstAttempts().getFirst();
-        boolean isInFailedRack = !link.equals(preferred)
-                && link.sharesRackWith(preferred)
+        boolean isInFailedRack = link.sharesRackWith(preferred)
                 && preferred.getLoad() > CoordinatorRouting.STALLING_LOAD;
-        return link.getLoad() * (route.ownLinks().contains(link) ? 1 : FOREIGN_LOAD_FACTOR)
-                + (isInFailedRack ? Penalty.FAILED_RACK.getLoad() : 0);
+        return Math.max(
+                link.getLoad() * (route.ownLinks().contains(link) ? 1 : FOREIGN_LOAD_FACTOR),
+                isInFailedRack ? Penalty.FAILED_RACK.getLoad() : 0);
     }
 
     private static double estimateRetryLoad(RoutedCall<?> call, CoordinatorLink link) {

@@ -226,6 +226,23 @@ class FailoverTest {
     }
 
     @Test
+    void leavesPausedCoordinatorAfterHedgesThatGainedNothing() {
+        cluster.setHandler(exchange -> exchange.answerAfter(70));
+        for (int index = 0; index < 6; index++) {
+            cluster.waitFor(cluster.screen(0));
+        }
+        assertThat(cluster.client.getMetrics().takeSnapshot().get("client_retries_denied_total"))
+                .isPositive();
+        cluster.setHandler(Exchange::answer);
+        cluster.get(0).node.getLoop().pause();
+
+        var future = cluster.screen(0);
+        cluster.waitFor(future);
+
+        assertThat(future).isCompleted();
+    }
+
+    @Test
     void hedgesLostRequest() {
         cluster.get(0).handler = _ -> {};
         var future = cluster.screen(0);

@@ -45,13 +45,52 @@ class RoutingTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 4})
     void spreadsFewGroupsOverAllCoordinatorsWhenTheyAreBusy(int groupCount) {
-        // An even share of the requests is a load of 0.8.
+        setGroupCount(groupCount);
+        // An even share of the requests is a load of 0.8, and none may be full.
         cluster.coordinators.forEach(coordinator -> coordinator.loadPerRequest = 0.8f * 6 / 100);
         cluster.runScreens(12_000, index -> index % groupCount);
 
         assertThat(cluster.coordinators)
                 .extracting(coordinator -> coordinator.exchanges.size())
-                .allMatch(count -> count < 2_000 * 1.2);
+                .allMatch(count -> count < 2_000 / 0.8);
+    }
+
+    @Test
+    void spillsAHotGroupToCoordinatorsThatHaveGroupsOfTheirOwn() {
+        // Each other coordinator has a load of 0.3, and the hot group alone would be a load of 1.5.
+        cluster.coordinators.forEach(coordinator -> coordinator.loadPerRequest = 0.03f);
+        cluster.runScreens(2_000, index -> 1 + index % 10);
+        cluster.get(0).exchanges.clear();
+
+        cluster.runScreens(12_000, index -> index % 2 == 0 ? 0 : 1 + index / 2 % 5);
+
+        assertThat(cluster.get(0).exchanges.size() * 0.03 / 120).isBetween(0.65, 1.0);
+    }
+
+    @Test
+    void divertsNothingBetweenBusyCoordinatorsOfDifferentGroups() {
+        // Loads of 1 and 0.75.
+        cluster.coordinators.forEach(coordinator -> coordinator.loadPerRequest = 0.045f);
+        cluster.get(0).loadPerRequest = 0.06f;
+        cluster.runScreens(6_000, index -> index % 6);
+        cluster.get(0).exchanges.clear();
+
+        cluster.runScreens(6_000, index -> index % 6);
+
+        assertThat(cluster.get(0).exchanges).hasSize(1_000);
+    }
+
+    @Test
+    void skipsTheRackOfASilentCoordinatorForFirstAttemptsToo() {
+        setGroupCount(1);
+        cluster.coordinators
+                .subList(0, 2)
+                .forEach(coordinator -> coordinator.node.getLoop().pause());
+        cluster.waitFor(cluster.screen(0));
+
+        cluster.runScreens(100, _ -> 0);
+
+        assertThat(cluster.countAttempts("hedge")).isEqualTo(1);
     }
 
     @Test
@@ -157,5 +196,14 @@ class RoutingTest {
         assertThat(cluster.exchanges).hasSize(40);
         assertThat(arrivalTimes.stream().map(nanos -> nanos - startNanos))
                 .containsExactly(100_000L, 1_100_000L, 2_100_000L);
+    }
+
+    private void setGroupCount(int groupCount) {
+        cluster.topology = cluster.topology.toBuilder()
+                .setEpoch(cluster.topology.getEpoch() + 1)
+                .clearGroups()
+                .addAllGroups(cluster.topology.getGroupsList().subList(0, groupCount))
+                .build();
+        cluster.runFor(1_100);
     }
 }

@@ -7,7 +7,12 @@ import io.shunt.api.QueryResult;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.SweepRequest;
 import io.shunt.protocol.wire.SweepQuery;
+import io.shunt.api.SweepRequest;
+import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.Response;
+import io.shunt.protocol.wire.ResultPage;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +87,58 @@ class VersionOrderTest {
                 .toList();
         assertThat(callIds).hasSize(3);
         assertThat(callIds.get(0)).isEqualTo(callIds.get(1)).isNotEqualTo(callIds.get(2));
+    }
+
+    @Test
+    void rebasesLongSweepAtOnceInsteadOfHoldingAScreen() {
+        cluster.setHandler(exchange -> exchange.answerAfter(exchange.request.hasSweep() ? 2_000 : 8));
+        var sweep = recordDelivery(startLongSweep());
+        cluster.runFor(2);
+        cluster.ruleVersion = 2;
+
+        assertThat(cluster.waitFor(recordDelivery(screen()))).isEqualTo(8);
+        cluster.waitFor(sweep);
+        assertThat(deliveredVersions).containsExactly(2L, 2L);
+    }
+
+    @Test
+    void holdsAScreenForALongSweepThatIsSendingItsResult() {
+        cluster.setHandler(exchange -> {
+            if (exchange.request.hasSweep()) {
+                exchange.send(ClientMessage.newBuilder()
+                        .setResultPage(ResultPage.newBuilder().setRequestId(exchange.request.getId())));
+                exchange.runAfter(
+                        60,
+                        () -> exchange.respond(Response.newBuilder()
+                                .setResult(exchange.createSummary().setPageCount(1))));
+            } else {
+                exchange.answer();
+            }
+        });
+        var _ = recordDelivery(startLongSweep());
+        cluster.runFor(2);
+        cluster.ruleVersion = 2;
+
+        cluster.waitFor(recordDelivery(screen()));
+
+        assertThat(deliveredVersions).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void movesLongSweepFromPausedCoordinatorWhileVersionsKeepChanging() {
+        cluster.setHandler(exchange -> exchange.answerAfter(exchange.request.hasSweep() ? 50 : 8));
+        var sweep = recordDelivery(startLongSweep());
+        cluster.runFor(2);
+        cluster.get(0).node.getLoop().pause();
+
+        while (!sweep.isDone()) {
+            cluster.ruleVersion++;
+            var _ = recordDelivery(cluster.screen(0).thenApply(ScreenResult::result));
+            cluster.runFor(200);
+        }
+
+        assertThat(missCount).isZero();
+        assertThat(deliveredVersions).isSorted();
     }
 
     @Test
@@ -211,6 +268,11 @@ class VersionOrderTest {
                 .hasSize(20_000 - missCount)
                 .hasSizeGreaterThan(19_000)
                 .isSorted();
+    }
+
+    private CompletableFuture<QueryResult> startLongSweep() {
+        return cluster.client.sweep(
+                new SweepRequest(Instant.EPOCH, Instant.EPOCH, null, null, true, Duration.ofSeconds(10), false));
     }
 
     private CompletableFuture<QueryResult> screen() {

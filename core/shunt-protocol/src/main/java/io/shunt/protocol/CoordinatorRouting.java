@@ -16,9 +16,9 @@ public final class CoordinatorRouting {
     public static final double STALLING_LOAD = 1.5;
 
     /** From this load up to a full one, a coordinator loses from none to all of its new work. */
-    private static final double BUSY_LOAD = 0.65;
+    public static final double BUSY_LOAD = 0.65;
 
-    /** What a caller knows against a coordinator, mildest first. Each outweighs the previous one as much as a stall does. */
+    /** What a caller knows against a coordinator, mildest first. Each counts as one full load more than the previous one. */
     public enum Penalty {
         /** Another coordinator of its rack has failed the same call, and racks fail together. */
         FAILED_RACK,
@@ -29,7 +29,7 @@ public final class CoordinatorRouting {
 
         @SuppressWarnings("EnumOrdinal") // The order of the constants is their meaning.
         public double getLoad() {
-            return (ordinal() + 1) * STALLING_LOAD;
+            return ordinal() + 1;
         }
     }
 
