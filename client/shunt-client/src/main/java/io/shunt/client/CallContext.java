@@ -1,7 +1,6 @@
 package io.shunt.client;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.protocol.EventLoop;
@@ -38,7 +37,8 @@ final class CallContext {
 
     private final RetryBudget retryBudget = new RetryBudget();
     /** Resends continue when no new calls come, so time refills their budget: one for each batch of calls. */
-    private final RateLimiter resendLimiter = new RateLimiter(ClientEngine.BATCH_INTERVAL_NANOS, ClientEngine.MAX_BATCH_SIZE);
+    private final RateLimiter resendLimiter =
+            new RateLimiter(ClientEngine.BATCH_INTERVAL_NANOS, ClientEngine.MAX_BATCH_SIZE);
 
     private volatile int activeCallCount;
     private long lastRequestId;
@@ -133,9 +133,9 @@ final class CallContext {
     }
 
     void recordScreenLatency(long latencyNanos) {
-        screenLatencyNanos += (Math.min((double) latencyNanos, screenLatencyNanos + Timing.MIN_SILENCE_NANOS)
-                        - screenLatencyNanos)
-                * LATENCY_GAIN;
+        screenLatencyNanos +=
+                (Math.min((double) latencyNanos, screenLatencyNanos + Timing.MIN_SILENCE_NANOS) - screenLatencyNanos)
+                        * LATENCY_GAIN;
     }
 
     RetryBudget getRetryBudget() {

@@ -3,8 +3,6 @@ package io.shunt.client;
 import static io.shunt.client.Timing.MAX_JITTER_NANOS;
 import static io.shunt.client.Timing.MAX_SILENCE_NANOS;
 import static io.shunt.client.Timing.MIN_SILENCE_NANOS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.protocol.CatalogCodec;
@@ -58,9 +56,7 @@ final class CatalogCall extends RoutedCall<CatalogResponse> {
     @Override
     long getHedgeDelayNanos() {
         return isSmallChange()
-                ? Math.min(
-                        super.getHedgeDelayNanos(),
-                        nanoTime() - deadline.startNanos() + MAX_SILENCE_NANOS)
+                ? Math.min(super.getHedgeDelayNanos(), nanoTime() - deadline.startNanos() + MAX_SILENCE_NANOS)
                 : super.getHedgeDelayNanos();
     }
 

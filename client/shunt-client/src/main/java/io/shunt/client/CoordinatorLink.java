@@ -2,8 +2,6 @@ package io.shunt.client;
 
 import static io.shunt.client.Timing.MAX_JITTER_NANOS;
 import static io.shunt.client.Timing.MAX_SILENCE_NANOS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.CoordinatorRouting.Penalty;

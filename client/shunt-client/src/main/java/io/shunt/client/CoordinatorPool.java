@@ -3,7 +3,6 @@ package io.shunt.client;
 import static io.shunt.client.Timing.MAX_BACKOFF_NANOS;
 import static io.shunt.client.Timing.MAX_SILENCE_NANOS;
 import static io.shunt.client.Timing.MIN_BACKOFF_NANOS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.protocol.Cancellable;
@@ -147,8 +146,8 @@ final class CoordinatorPool implements Coordinators {
     /** A failed or stale discovery is repeated on a later status that has a newer epoch. */
     private void discover() {
         discovering = true;
-        Call<ClusterState> call =
-                ReadCall.createForDiscovery(context, Deadline.after(loop.nanoTime(), Duration.ofNanos(MAX_BACKOFF_NANOS)));
+        Call<ClusterState> call = ReadCall.createForDiscovery(
+                context, Deadline.after(loop.nanoTime(), Duration.ofNanos(MAX_BACKOFF_NANOS)));
         var _ = call.getFuture()
                 .whenComplete((state, error) -> loop.execute(() -> {
                     boolean isNew = error == null && state.getEpoch() > topologyEpoch;

@@ -3,10 +3,8 @@ package io.shunt.client;
 import static io.shunt.client.Timing.MAX_JITTER_NANOS;
 import static io.shunt.client.Timing.MAX_SILENCE_NANOS;
 import static io.shunt.client.Timing.MIN_BACKOFF_NANOS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
@@ -285,7 +283,8 @@ abstract class RoutedCall<T> extends Call<T> {
         CoordinatorLink link = isAllowed ? context.getCoordinators().select(this) : null;
         if (link == null
                 || (reason != AttemptReason.UNAVAILABLE && !link.hasSpareCapacity(nanoTime()))
-                || (request.hasScreen() && !context.tryAcquireRetry(attempts.getLast().getLink().isSilent()))) {
+                || (request.hasScreen()
+                        && !context.tryAcquireRetry(attempts.getLast().getLink().isSilent()))) {
             return false;
         }
         send(link, reason);
@@ -332,7 +331,8 @@ abstract class RoutedCall<T> extends Call<T> {
         attempts.add(attempt);
         attemptCount++;
         onAttemptStarted();
-        long timeoutNanos = Math.clamp(deadline.endNanos() - nanoTime(), MICROSECONDS.toNanos(1), Limits.MAX_DEADLINE.toNanos());
+        long timeoutNanos =
+                Math.clamp(deadline.endNanos() - nanoTime(), MICROSECONDS.toNanos(1), Limits.MAX_DEADLINE.toNanos());
         link.send(ClientMessage.newBuilder()
                 .setRequest(getRequest().toBuilder()
                         .setId(attempt.getId())
@@ -394,8 +394,7 @@ abstract class RoutedCall<T> extends Call<T> {
     private void scheduleConnectionCheck(long waitStartNanos) {
         setTimer(nanoTime() + MIN_BACKOFF_NANOS, () -> {
             Failure failure = context.getCoordinators().findConnectionFailure();
-            boolean waitedLongEnough =
-                    failsWhenUnreachable() && isPastTwoIntervals(waitStartNanos, MAX_SILENCE_NANOS);
+            boolean waitedLongEnough = failsWhenUnreachable() && isPastTwoIntervals(waitStartNanos, MAX_SILENCE_NANOS);
             if (failure != null && (findRetryReason(failure) == null || waitedLongEnough)) {
                 failWithUnknownOutcome(failure);
             } else {

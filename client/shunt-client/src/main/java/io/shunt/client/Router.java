@@ -52,7 +52,8 @@ final class Router {
         }
         ToDoubleFunction<CoordinatorLink> estimateLoad =
                 isFirstAttempt ? link -> estimateFirstLoad(route, link) : link -> estimateRetryLoad(call, link);
-        int index = CoordinatorRouting.selectIndex(order, estimateLoad, loop.random().nextDouble());
+        int index = CoordinatorRouting.selectIndex(
+                order, estimateLoad, loop.random().nextDouble());
         order.subList(0, index).forEach(link -> link.onSkipped(loop.nanoTime()));
         return Double.isInfinite(estimateLoad.applyAsDouble(order.get(index))) ? null : order.get(index);
     }
@@ -67,8 +68,8 @@ final class Router {
     /** An idle coordinator cannot tell that it is slow, so the state of its rack overrides a low report. */
     private static double estimateFirstLoad(GroupRoute route, CoordinatorLink link) {
         CoordinatorLink preferred = route.forFirstAttempts().getFirst();
-        boolean isInFailedRack = link.sharesRackWith(preferred)
-                && preferred.getLoad() > CoordinatorRouting.STALLING_LOAD;
+        boolean isInFailedRack =
+                link.sharesRackWith(preferred) && preferred.getLoad() > CoordinatorRouting.STALLING_LOAD;
         return Math.max(
                 link.getLoad() * (route.ownLinks().contains(link) ? 1 : FOREIGN_LOAD_FACTOR),
                 isInFailedRack ? Penalty.FAILED_RACK.getLoad() : 0);

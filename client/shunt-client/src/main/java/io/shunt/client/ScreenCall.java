@@ -1,7 +1,5 @@
 package io.shunt.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
 import io.shunt.protocol.wire.Failure;

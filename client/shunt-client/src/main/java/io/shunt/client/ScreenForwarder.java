@@ -47,7 +47,8 @@ public final class ScreenForwarder implements Component {
                         : localEngine.submitScreen(request, deadline, station));
     }
 
-    private CompletableFuture<ScreenResult> forwardScreen(Request request, Deadline deadline, @Nullable String station) {
+    private CompletableFuture<ScreenResult> forwardScreen(
+            Request request, Deadline deadline, @Nullable String station) {
         if (!hasScreened.get() && !hasScreened.getAndSet(true)) {
             context.loop().execute(this::startEngine);
         }

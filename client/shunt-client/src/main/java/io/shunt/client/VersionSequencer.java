@@ -1,7 +1,5 @@
 package io.shunt.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.shunt.protocol.EventLoop;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -141,7 +141,9 @@ final class ForwardedRequests {
 
         private void finishRepeat() {
             ClientMessage response = originalResponse;
-            if (original == null || response == null || (pin == null && response.getResponse().hasResult())) {
+            if (original == null
+                    || response == null
+                    || (pin == null && response.getResponse().hasResult())) {
                 return;
             }
             originalResponse = null;

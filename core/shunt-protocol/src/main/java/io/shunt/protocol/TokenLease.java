@@ -57,6 +57,7 @@ public final class TokenLease {
 
     public static ShuntException createUnverifiableTokenError() {
         return new ShuntException(
-                ErrorCode.CATALOG_UNAVAILABLE, "cannot verify the token, because no majority of the catalog replicas answers");
+                ErrorCode.CATALOG_UNAVAILABLE,
+                "cannot verify the token, because no majority of the catalog replicas answers");
     }
 }

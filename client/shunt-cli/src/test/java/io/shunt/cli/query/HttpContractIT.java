@@ -162,7 +162,8 @@ class HttpContractIT {
     void findsAParcelsDecisionsOnEveryCoordinator() {
         String scan = formatScan(51, "logged", ", \"hs_code\": \"050710\"");
         String firstId = screen(scan).assertSuccess().get("query_id").asString();
-        String secondId = otherApi.post("/v1/screen", "{\"scans\": [" + scan + "]}")
+        // A screen of this size is not forwarded to its station's coordinator.
+        String secondId = otherApi.post("/v1/screen", "{\"scans\": [" + (scan + ",").repeat(16) + scan + "]}")
                 .assertSuccess()
                 .get("query_id")
                 .asString();
@@ -187,6 +188,20 @@ class HttpContractIT {
         JsonNode monitor = api.post("/v1/tokens/create", "{\"name\": \"viewer\", \"roles\": [\"monitor\"]}")
                 .assertSuccess();
         api.withToken(monitor.get("token").asString()).get(path).assertError(403, "PERMISSION_DENIED");
+    }
+
+    @Test
+    void forwardsASmallScreenToItsStationsCoordinator() {
+        String body = "{\"explain\": true, \"scans\": [" + formatScan(53, "forwarded", "") + "]}";
+        // The first screen opens the connections. A busy host can divert any single one.
+        List<String> coordinators = Stream.generate(() -> otherApi.post("/v1/screen", body)
+                        .assertSuccess()
+                        .at("/explain/coordinator")
+                        .asString())
+                .limit(20)
+                .toList();
+
+        assertThat(coordinators).contains("coordinator-0");
     }
 
     @Test

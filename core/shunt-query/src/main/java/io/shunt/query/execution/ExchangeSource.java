@@ -113,7 +113,8 @@ final class ExchangeSource {
     }
 
     private static boolean hasSpareCapacity(NodeModel node) {
-        return node.isUsable() && CoordinatorRouting.hasSpareCapacity(node.getLoad().getUtilization());
+        return node.isUsable()
+                && CoordinatorRouting.hasSpareCapacity(node.getLoad().getUtilization());
     }
 
     private long countRunningTasks() {
