@@ -95,20 +95,33 @@ public final class ScanParser {
     }
 
     private boolean readFields() {
+        // Each field's offset depends on the previous one, so that chain stays in local variables.
+        int offset = 0;
+        int presenceMask = 0;
         for (int number = ScanRecord.STATION_FIELD_NUMBER; number <= ScanRecord.DESCRIPTION_FIELD_NUMBER; number++) {
-            if (skipTag(number, WireFormat.WIRETYPE_LENGTH_DELIMITED)) {
-                long length = readVarint();
-                // The epoch itself is an empty message, but empty text is omitted.
-                if (length > size - position || (length == 0 && number != ScanRecord.SCANNED_AT_FIELD_NUMBER)) {
-                    return false;
-                }
-                fields.setOffsets(number, position, position + (int) length);
-                fields.presenceMask |= 1 << number;
-                position += (int) length;
-            } else {
+            if (offset == size || bytes[offset] != (number << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED)) {
                 fields.setOffsets(number, 0, 0);
+                continue;
             }
+            // If the tag is the last byte, this reads the padding, and either branch then fails.
+            long length = bytes[offset + 1];
+            int start = offset + 2;
+            if (length <= 0) {
+                position = offset + 1;
+                length = readVarint();
+                start = position;
+                // The epoch itself is an empty message, but empty text is omitted.
+                isCanonical &= length != 0 || number == ScanRecord.SCANNED_AT_FIELD_NUMBER;
+            }
+            if (length > size - start) {
+                return false;
+            }
+            offset = start + (int) length;
+            fields.setOffsets(number, start, offset);
+            presenceMask |= 1 << number;
         }
+        position = offset;
+        fields.presenceMask = presenceMask;
         fields.weightG = readNumber(ScanRecord.WEIGHT_G_FIELD_NUMBER);
         fields.valueCents = readNumber(ScanRecord.VALUE_CENTS_FIELD_NUMBER);
         readCostFactor();

@@ -29,6 +29,9 @@ final class KeyFilter {
     /** For each kind, the kinds that follow it in a pair. All of them are greater. */
     private final int[] secondKindMasks = new int[Terms.KIND_COUNT];
 
+    private final TrigramFilter partyTrigrams = new TrigramFilter();
+    private final TrigramFilter keywordTrigrams = new TrigramFilter();
+
     private int spareEntryCount;
     private int maxPhraseLength;
 
@@ -92,6 +95,7 @@ final class KeyFilter {
 
     /** Adds the phrase in a range of {@code phrases}, and its prefixes. */
     void addPhrase(int kind, CharSequence phrases, int start, int end) {
+        getTrigrams(kind).addPhrase(phrases, start, end);
         var hash = new PhraseHash();
         for (int index = start; index < end; index++) {
             char character = phrases.charAt(index);
@@ -104,6 +108,10 @@ final class KeyFilter {
         }
         addKey(hash.getKey(kind));
         maxPhraseLength = Math.max(maxPhraseLength, hash.getLength());
+    }
+
+    TrigramFilter getTrigrams(int kind) {
+        return kind == Terms.PARTY ? partyTrigrams : keywordTrigrams;
     }
 
     /** Adds the keys of two terms that a rule needs together. */

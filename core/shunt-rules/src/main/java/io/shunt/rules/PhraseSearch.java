@@ -73,7 +73,8 @@ final class PhraseSearch {
     private int addField(ScanFields scan, FieldText field, KeyFilter filter) {
         int start = scan.getStart(field.fieldNumber);
         int end = scan.getEnd(field.fieldNumber);
-        if (!addAsciiText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys)
+        if (filter.getTrigrams(field.kind).mayOccur(scan.getBytes(), start, end)
+                && !addAsciiText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys)
                 && !addLatinText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys)) {
             addReadings(field.kind, field.getReadings(scan), filter, field.phraseKeys);
         }
