@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,6 +180,27 @@ class SweepTest {
                         .filter(scan -> ScanCodec.decode(scan.payload()).weightG() <= 1_000)
                         .toList(),
                 1);
+    }
+
+    /** A batch of such rows reaches its row limit long before its time limit. */
+    @Test
+    void doesNotDelayAFullBatchOfCheapRows() {
+        var cheapCluster = new TestCluster(1, "adaptive", Map.of("max_batch_rows", "8"), /* scoreCostNanos= */ 100);
+        cheapCluster.await(cheapCluster.screen(createScans(200), 5_000));
+        List<EncodedScan> scans = createScans(3_000);
+        cheapCluster.storeEverywhere(scans);
+        List<Task> earlyBatches = new ArrayList<>();
+        var isRead = new AtomicBoolean();
+        cheapCluster.network.observe((_, _, envelope) -> {
+            if (envelope.getExecution().getOutput().getPage().getStatus() == ScanPage.Status.COMPLETE) {
+                isRead.set(true);
+            } else if (!isRead.get() && envelope.getExecution().getTask().getPayloadsCount() > 0) {
+                earlyBatches.add(envelope.getExecution().getTask());
+            }
+        });
+
+        assertExactResult(cheapCluster.await(cheapCluster.sweep(20_000)), scans, 1);
+        assertThat(earlyBatches).hasSizeGreaterThan(20);
     }
 
     /** Twenty sweeps have more lists on a replica than it keeps ids for. */

@@ -160,8 +160,15 @@ final class RecordEncoder {
         return encode((index == 0 ? "" : ",") + quote(name) + ":");
     }
 
+    /** A decision can have thousands of rule ids, so only one that needs escaping gets a generator. */
     private static String quote(String text) {
-        return JsonOutput.format(json -> json.writeString(text));
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character < ' ' || character > '~' || character == '"' || character == '\\') {
+                return JsonOutput.format(json -> json.writeString(text));
+            }
+        }
+        return '"' + text + '"';
     }
 
     private static byte[] encode(String text) {

@@ -14,13 +14,15 @@ import io.shunt.query.plan.Snapshot;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Aggregates the finished rows of a pipeline. */
 final class RowAggregation implements Aggregation {
     private static final int PAGE_ROW_COUNT = 1_024;
-    private static final int TARGET_PAGE_BYTES = 1 << 20;
+    private static final int TARGET_PAGE_BYTES = 128 << 10;
     private static final int MAX_VISITED_ROW_COUNT = 2 * PAGE_ROW_COUNT;
 
     private final List<Row> rows;
@@ -29,6 +31,7 @@ final class RowAggregation implements Aggregation {
     private final RowVerdictCodec codec;
     private final @Nullable RecallComparison comparison;
     private final boolean isPart;
+    private final Map<String, int[]> rowCountByRuleId = new LinkedHashMap<>();
     private int joinedRowCount;
     private long rowBytes;
     private int nextRowIndex;
@@ -71,6 +74,9 @@ final class RowAggregation implements Aggregation {
             }
         }
         summary.setRowCount(comparison == null ? nextRowIndex : comparison.getReadRowCount());
+        if (isFinished()) {
+            rowCountByRuleId.forEach((ruleId, rowCount) -> summary.putRuleCounts(ruleId, rowCount[0]));
+        }
         return page;
     }
 
@@ -96,15 +102,14 @@ final class RowAggregation implements Aggregation {
         return codec.encode(row.getKey(), row.payload, row.scores, match, operator.includesScans());
     }
 
-    private static void countMatch(RuleMatcher.Match match, ResultSummary.Builder summary) {
+    private void countMatch(RuleMatcher.Match match, ResultSummary.Builder summary) {
         switch (match.verdict()) {
             case BLOCK -> summary.setBlockCount(summary.getBlockCount() + 1);
             case INSPECT -> summary.setInspectCount(summary.getInspectCount() + 1);
             case CLEAR -> {}
         }
         for (int index = 0; index < match.ruleIds().size(); index++) {
-            String ruleId = match.ruleIds().get(index);
-            summary.putRuleCounts(ruleId, summary.getRuleCountsOrDefault(ruleId, 0) + 1);
+            rowCountByRuleId.computeIfAbsent(match.ruleIds().get(index), _ -> new int[1])[0]++;
         }
     }
 

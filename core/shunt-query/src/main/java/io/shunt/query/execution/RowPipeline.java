@@ -302,6 +302,7 @@ final class RowPipeline implements AdmissionController.Candidate {
                 || (stage.stageIndex > 0
                         && ledger.getCheckpointedCount() < ledger.getRows().size());
         return stage.getRows().getFirst().attempt == null
+                && stage.getRows().size() < scheduler.getConfig().maxBatchRowCount
                 && (nowNanos < batchDueNanos
                         || (hasEarlierRows && stage.getWaitNanos(nowNanos) < getMaxBatchNanos() / 4));
     }
