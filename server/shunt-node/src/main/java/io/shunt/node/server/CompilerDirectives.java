@@ -66,6 +66,7 @@ final class CompilerDirectives {
             "io/shunt/rules/Segment.findCandidates",
             "io/shunt/rules/Scan*.*",
             "io/shunt/rules/PhraseSearch.*",
+            "io/shunt/rules/TrigramFilter.mayOccur",
             "io/shunt/rules/KeyFilter.has*",
             "io/shunt/rules/CandidateTree.*",
             "io/shunt/rules/Bounds.computePoint");
