@@ -42,7 +42,7 @@ final class ImportCommand implements Callable<Integer> {
             description = "States that the file has every change up to this version, which must be the active one.")
     private @Nullable Long baseVersion;
 
-    @Option(names = "--overwrite", description = "Confirms that the import undoes newer changes by other authors.")
+    @Option(names = "--overwrite", description = "Confirms that the import undoes newer changes.")
     private boolean overwrites;
 
     @Override
@@ -73,9 +73,9 @@ final class ImportCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** Refuses to undo another author's newer version, and warns about undoing the caller's own. */
+    /** Refuses to undo a newer version, or only warns if it is presumed to be the caller's own. */
     private void checkConflicts(Catalog catalog, RuleSet active, RuleFile file, RuleDiff diff) {
-        List<ImportConflict> conflicts = ImportConflict.findAll(catalog, active, file, diff);
+        List<ImportConflict> conflicts = ImportConflict.findAll(catalog, active, file, diff, /* isUnattended= */ System.console() == null);
         if (conflicts.isEmpty()) {
             return;
         }

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * Rules that an import would change, and that were last changed after the version on which its file is based.
  *
  * @param source describes the version or versions that changed them
- * @param isOwn whether the caller is their author
+ * @param isOwn whether the caller is presumed to be their author
  */
 record ImportConflict(List<String> ruleIds, String source, boolean isOwn) {
     /** Attribution reads each version in full, so older versions than this many count as one change. */
@@ -31,9 +31,12 @@ record ImportConflict(List<String> ruleIds, String source, boolean isOwn) {
     /**
      * Returns the conflicts, newest first. A file that records no version of this catalog may be as old as the first one.
      *
+     * <p>Colleagues can share a token, so it proves no authorship. Only an unattended import of a file without a version,
+     * whose purpose is to replace the catalog, takes the versions of its token for its own.
+     *
      * @param diff from {@code active} to the file
      */
-    static List<ImportConflict> findAll(Catalog catalog, RuleSet active, RuleFile file, RuleDiff diff) {
+    static List<ImportConflict> findAll(Catalog catalog, RuleSet active, RuleFile file, RuleDiff diff, boolean isUnattended) {
         long fileVersion = Objects.requireNonNullElse(file.version(), 0L);
         boolean isBaseKnown = fileVersion >= 1 && fileVersion <= active.version();
 
@@ -56,9 +59,9 @@ record ImportConflict(List<String> ruleIds, String source, boolean isOwn) {
                     .rules();
             List<String> ruleIds = new ArrayList<>(listChangedIds(RuleDiff.compute(before, after)));
             ruleIds.removeIf(id -> !unattributedIds.remove(id));
-            boolean isOwn = isRangeComplete
+            boolean isOwn = isUnattended && !isBaseKnown && isRangeComplete
                     && range.stream().allMatch(info -> info.getAuthor().equals(history.getCaller()));
-            if (isOwn && !isBaseKnown && !ruleIds.isEmpty()) {
+            if (isOwn && !ruleIds.isEmpty()) {
                 // A further edit of the caller's own file is routine; only a return to the earlier content is a
                 // conflict.
                 ruleIds.removeAll(Set.copyOf(listChangedIds(RuleDiff.compute(before, file.rules()))));

@@ -1,5 +1,6 @@
 package io.shunt.cli.rules;
 
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -123,6 +124,35 @@ class RulesCommandIT {
                 importText(addBaseVersion(CATALOG, baseVersion + 1).replace("Müller 100", "My alias"));
         assertThat(assertSucceeds(result)).contains("1 modified");
         assertThat(result.errors()).isEmpty();
+    }
+
+    @Test
+    void refusesAStaleExportEvenIfTheNewerChangeUsedTheSameToken() throws IOException {
+        String stale = addBaseVersion(CATALOG, baseVersion);
+        assertSucceeds(importText(stale.replace("Müller 100", "Müller 100|Colleague's alias")));
+
+        assertFails(importText(stale.replace("Müller 101", "My alias")), "changed \"r100\"");
+        assertFails(importText(stale.replace("Müller 100", "My alias")), "changed \"r100\"");
+        assertThat(getRules().version()).isEqualTo(baseVersion + 1);
+        assertSucceeds(importText(stale, "--overwrite"));
+    }
+
+    @Test
+    void fileWithoutAVersionUndoesAChangeOfTheSameTokenOnlyInAScript() throws IOException, InterruptedException {
+        assumeThat(Path.of("/usr/bin/script")).as("util-linux provides the terminal").isExecutable();
+        assertSucceeds(importText(CATALOG + "colleague,block,Horn Traders,,\n"));
+        Path file = Files.writeString(directory.resolve("shared.csv"), CATALOG);
+
+        ProcessBuilder command = TestCluster.createCommandProcess(
+                "rules", "import", file.toString(), "--dir", CLUSTER.getDirectory().getRoot().toString());
+        String commandLine = command.command().stream().collect(Collectors.joining("' '", "'", "'"));
+        Process process = command.command("/usr/bin/script", "-qec", commandLine, "/dev/null").start();
+        assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains("VERSION_CONFLICT");
+        assertThat(process.waitFor()).isOne();
+
+        CommandResult unattended = importText(CATALOG);
+        assertThat(assertSucceeds(unattended)).contains("1 deleted");
+        assertThat(unattended.errors()).contains("warning", "changed \"colleague\"");
     }
 
     @Test
