@@ -185,7 +185,7 @@ public final class ClusterDirectory {
         return root.resolve("logs").resolve(nodeId + ".out");
     }
 
-    Path getStatusFile(String nodeId) {
+    public Path getStatusFile(String nodeId) {
         return root.resolve("run").resolve(nodeId + ".status");
     }
 

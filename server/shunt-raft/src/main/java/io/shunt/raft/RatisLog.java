@@ -179,7 +179,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         Thread.startVirtualThread(() -> {
             try {
                 failed.closeServer();
-            } catch (IOException e) {
+            } catch (IOException | RuntimeException e) {
                 LOG.warn("cannot close the catalog log in {}", directory, e);
             }
             loop.execute(() -> loop.schedule(

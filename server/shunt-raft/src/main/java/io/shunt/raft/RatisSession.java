@@ -159,7 +159,7 @@ final class RatisSession {
             try {
                 running.transferLeadership(successorId);
                 LOG.info("transferred the catalog's leadership to {}", successorId);
-            } catch (IOException e) {
+            } catch (IOException | RuntimeException e) {
                 LOG.warn("cannot transfer the catalog's leadership to {}: {}", successorId, e.toString());
             } finally {
                 loop.execute(onFinished);
@@ -253,8 +253,13 @@ final class RatisSession {
     private void answerRejoin(RatisServer running, Peer sender, RaftMessage request) {
         RaftMessage.Builder reply = RaftMessage.newBuilder().setCallId(request.getCallId());
         channel.runOffLoop(sender, () -> {
-            LogPosition logEnd = running.readLogEnd();
-            loop.execute(() -> channel.send(sender, reply.setLogEnd(logEnd)));
+            try {
+                LogPosition logEnd = running.readLogEnd();
+                loop.execute(() -> channel.send(sender, reply.setLogEnd(logEnd)));
+            } catch (IllegalStateException e) {
+                // The server has closed since the request arrived. The peer asks again.
+                LOG.debug("cannot read the log's end for {}", sender.getId(), e);
+            }
         });
         if (request.getRejoin()) {
             commitMarkerIfLeader(marker -> channel.send(sender, reply.setMarker(marker)));
@@ -330,7 +335,7 @@ final class RatisSession {
             Thread.startVirtualThread(() -> {
                 try {
                     server.join().takeSnapshot();
-                } catch (IOException e) {
+                } catch (IOException | RuntimeException e) {
                     LOG.warn(
                             "cannot write a snapshot in {}",
                             environment.directory().getRoot(),

@@ -1,5 +1,7 @@
 package io.shunt.raft;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RuleSet;
@@ -179,17 +181,9 @@ class RatisLogIT {
             throws IOException {
         startCatalog(3);
         int failedIndex = (catalog.findLeader() + offsetFromLeader) % 3;
-        Path logDirectory = catalog.getDirectory(failedIndex).resolve(RatisDirectory.GROUP_ID.getUuid() + "/current");
-        List<Path> links = new ArrayList<>();
-        for (int index = 1; index < 100; index++) {
-            Path segment = logDirectory.resolve("log_inprogress_" + index);
-            if (Files.notExists(segment)) {
-                links.add(Files.createSymbolicLink(segment, root.resolve(linkTarget)));
-            }
-        }
+        List<Path> links = linkNextSegments(failedIndex, linkTarget);
         catalog.addRules("import", 30_000);
-        catalog.waitUntil(() ->
-                String.valueOf(catalog.getNode(failedIndex).getUnreadyReason()).contains("after a failure"));
+        waitUntilFailed(failedIndex);
 
         for (Path link : links) {
             Files.deleteIfExists(link);
@@ -199,6 +193,32 @@ class RatisLogIT {
 
         assertThat(catalog.addRules("third", 1)).isEqualTo(3);
         assertRules(3, 30_002);
+    }
+
+    /** A node halts on an uncaught exception, and a server that has closed itself throws when its log is read. */
+    @Test
+    void failingReplicaThrowsNothingWhenAPeerAsksForItsLogEnd() throws IOException {
+        startCatalog(5);
+        int leader = catalog.findLeader();
+        int failedIndex = (leader + 1) % 5;
+        int rejoiningIndex = (leader + 2) % 5;
+        // Without a marker from the leader, the replica keeps asking its peers.
+        Predicate<String> isRejoining = TestCatalog.getId(rejoiningIndex)::equals;
+        catalog.stop(rejoiningIndex);
+        catalog.getNode(leader).faults.setPartition(isRejoining, isRejoining);
+        catalog.start(rejoiningIndex);
+        linkNextSegments(failedIndex, ".");
+        List<Throwable> uncaughtExceptions = new CopyOnWriteArrayList<>();
+        Thread.UncaughtExceptionHandler previousHandler = Thread.getDefaultUncaughtExceptionHandler();
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> uncaughtExceptions.add(failure));
+        try {
+            catalog.addRules("import", 30_000);
+            waitUntilFailed(failedIndex);
+        } finally {
+            Thread.setDefaultUncaughtExceptionHandler(previousHandler);
+        }
+
+        assertThat(uncaughtExceptions).isEmpty();
     }
 
     @Test
@@ -367,6 +387,23 @@ class RatisLogIT {
         return RecordingFile.readAllEvents(recordingFile).stream()
                 .map(event -> event.getString("path"))
                 .toList();
+    }
+
+    private List<Path> linkNextSegments(int replicaIndex, String linkTarget) throws IOException {
+        Path logDirectory = catalog.getDirectory(replicaIndex).resolve(RatisDirectory.GROUP_ID.getUuid() + "/current");
+        List<Path> links = new ArrayList<>();
+        for (int index = 1; index < 100; index++) {
+            Path segment = logDirectory.resolve("log_inprogress_" + index);
+            if (Files.notExists(segment)) {
+                links.add(Files.createSymbolicLink(segment, root.resolve(linkTarget)));
+            }
+        }
+        return links;
+    }
+
+    private void waitUntilFailed(int replicaIndex) {
+        catalog.waitUntil(() ->
+                String.valueOf(catalog.getNode(replicaIndex).getUnreadyReason()).contains("after a failure"));
     }
 
     private void startCatalog(int replicaCount) throws IOException {

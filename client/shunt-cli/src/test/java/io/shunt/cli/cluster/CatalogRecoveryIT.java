@@ -58,6 +58,21 @@ class CatalogRecoveryIT {
     }
 
     @Test
+    void replicaThatCannotWriteItsStatusFileKeepsRunningAndWritesItLater() throws Exception {
+        CLUSTER.getProcesses().kill(List.of("catalog-0"));
+        CLUSTER.getProcesses().start("catalog-0");
+        Path statusFile = CLUSTER.getDirectory().getStatusFile("catalog-0");
+        Files.createDirectory(statusFile);
+        TestCluster.waitUntilAsserted(() -> assertThat(CLUSTER.getDirectory().getLogFile("catalog-0"))
+                .content()
+                .contains("Cannot write the status file"));
+
+        Files.delete(statusFile);
+
+        CLUSTER.getProcesses().awaitReady(List.of("catalog-0"), TestCluster.TIMEOUT);
+    }
+
+    @Test
     void keepsChangesWhenLeaderAndFollowerReturnOnOldAndEmptyDisks(@TempDir Path oldDisk) throws Exception {
         try (var traffic = new CheckedTraffic(CLUSTER.getClient(), List.of("intake-0"))) {
             List<String> ids = listLeaderFirst();

@@ -67,7 +67,7 @@ public final class NodeMain {
         if (roundCount == 0) {
             return;
         }
-        reportStatus(options, "warming up");
+        writeStatus(options, "warming up", /* isNew= */ true);
         boolean confinesC2 = Boolean.getBoolean("shunt.confinesC2");
         if (confinesC2) {
             CompilerDirectives.beginWarmUp(member.role());
@@ -103,21 +103,33 @@ public final class NodeMain {
     /** Reports each change of what the node waits for, until it is ready. */
     private static void reportReadiness(NodeServer server, NodeOptions options, CountDownLatch stopRequested)
             throws IOException, InterruptedException {
-        String reportedStatus = "";
+        String loggedStatus = "";
+        String writtenStatus = "";
         do {
             String status = server.readStatus();
-            if (!status.equals(reportedStatus)) {
-                reportStatus(options, status);
-                reportedStatus = status;
+            if (!status.equals(writtenStatus) && writeStatus(options, status, !status.equals(loggedStatus))) {
+                writtenStatus = status;
             }
-        } while (!reportedStatus.equals(StatusFile.READY)
+            loggedStatus = status;
+        } while (!writtenStatus.equals(StatusFile.READY)
                 && !stopRequested.await(READINESS_POLL_INTERVAL.toMillis(), MILLISECONDS));
     }
 
-    private static void reportStatus(NodeOptions options, String status) throws IOException {
-        LOG.info("Status: {}", status);
-        if (options.statusFile() != null) {
-            StatusFile.write(options.statusFile(), status);
+    /** Returns false if the status file cannot be written. A node survives a full disk, so that is no reason to halt. */
+    private static boolean writeStatus(NodeOptions options, String status, boolean isNew) {
+        if (isNew) {
+            LOG.info("Status: {}", status);
+        }
+        try {
+            if (options.statusFile() != null) {
+                StatusFile.write(options.statusFile(), status);
+            }
+            return true;
+        } catch (IOException e) {
+            if (isNew) {
+                LOG.warn("Cannot write the status file: {}", e.toString());
+            }
+            return false;
         }
     }
 
