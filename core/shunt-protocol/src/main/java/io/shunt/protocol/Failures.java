@@ -16,6 +16,17 @@ public final class Failures {
         return create(exception.getCode(), exception.getMessage());
     }
 
+    /** Returns {@code failure} for those who may not read scans, such as the role {@code monitor} or a trace collector. */
+    public static Failure removeScanFields(Failure failure) {
+        return switch (ErrorCode.valueOf(failure.getCode())) {
+            case SCORER_FAILED, INVALID_ARGUMENT ->
+                failure.toBuilder()
+                        .setMessage("the message can quote a scan, so only the caller gets it")
+                        .build();
+            default -> failure;
+        };
+    }
+
     public static ShuntException toException(Failure failure) {
         return new ShuntException(ErrorCode.valueOf(failure.getCode()), failure.getMessage());
     }

@@ -1,5 +1,6 @@
 package io.shunt.coordinator.admin;
 
+import io.shunt.protocol.Failures;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.OutcomeRecorder;
 import io.shunt.protocol.wire.Failure;
@@ -49,7 +50,7 @@ final class HttpOutcomes implements OutcomeRecorder {
                     .setEndedAtMillis(wallTimeMillis)
                     .setSweep(isSweep)
                     .setElapsedMs(elapsedNanos / 1e6)
-                    .setFailure(failure)
+                    .setFailure(Failures.removeScanFields(failure))
                     .build());
         }
     }

@@ -1,5 +1,6 @@
 package io.shunt.coordinator.admin;
 
+import io.shunt.protocol.Failures;
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ResultJson;
 import io.shunt.protocol.BackgroundExecutor;
@@ -154,7 +155,7 @@ final class QueryRecorder implements QueryObserver {
                 .setTrace(trace.toByteString());
         Failure failure = query.getFailure();
         if (failure != null) {
-            record.setFailure(failure);
+            record.setFailure(Failures.removeScanFields(failure));
         }
         return record.build();
     }

@@ -241,6 +241,18 @@ class CoordinatorAdminTest {
     }
 
     @Test
+    void keepsNoMessageThatNamesAScan() {
+        startCluster(0);
+        admins.get(0).onQueryEnded(new TestQuery(1, 0, 0, ErrorCode.SCORER_FAILED));
+        admins.get(0).getHttpOutcomes().recordOutcome(-2, false, 0, Failures.create(ErrorCode.SCORER_FAILED, "test"));
+        admins.get(0).onQueryEnded(new TestQuery(3, 0, 0, ErrorCode.OVERLOADED));
+
+        assertThat(call(TRACES).getTraces().getQueriesList())
+                .extracting(QueryRecord::getQueryId, record -> record.getFailure().getMessage().contains("test"))
+                .containsExactlyInAnyOrder(tuple(1L, false), tuple(-2L, false), tuple(3L, true));
+    }
+
+    @Test
     void findsATraceOnAnotherCoordinator() {
         startCluster(0);
         TestQuery query = new TestQuery(7, 0, 1, null);

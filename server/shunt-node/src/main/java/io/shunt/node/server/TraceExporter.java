@@ -1,5 +1,6 @@
 package io.shunt.node.server;
 
+import io.shunt.protocol.Failures;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -135,7 +136,7 @@ final class TraceExporter implements QueryObserver, AutoCloseable {
                 .setAttribute("shunt.deadline_ms", explanation.deadlineMs());
         Failure failure = query.getFailure();
         if (failure != null) {
-            span.setAttribute("error.type", failure.getCode()).setStatus(StatusCode.ERROR, failure.getMessage());
+            span.setAttribute("error.type", failure.getCode()).setStatus(StatusCode.ERROR, Failures.removeScanFields(failure).getMessage());
         }
         for (Explanation.Revision revision : explanation.revisions()) {
             Attributes attributes = Attributes.builder()
