@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +54,23 @@ class RuleDistributionTest {
             assertThat(match(worker, second, "ivory word0")).containsExactly("rule0");
             assertThat(worker.findMatcher(2, first.contentHash())).isNull();
         });
+    }
+
+    @Test
+    void commitsAtMost16VersionsAheadOfTheActiveOne() {
+        cluster.upsert("first");
+        setWorkerLoads(/* utilization= */ 1, /* stragglerCount= */ 0, /* stragglerCores= */ 1);
+        Cancellable partition = cluster.network.drop(withholdFrom(10));
+        List<CompletableFuture<CatalogResponse>> responses = IntStream.range(0, 30)
+                .mapToObj(index -> cluster.startCall(TestCluster.createUpsert("rule-" + index)))
+                .toList();
+        cluster.scheduler.runFor(Duration.ofMillis(1_500));
+
+        assertThat(cluster.readMetric(cluster.log.leaderId, "rule_version")).isEqualTo(1);
+        assertThat(cluster.readMetric(cluster.log.leaderId, "catalog_head_version"))
+                .isEqualTo(17);
+        partition.cancel();
+        assertThat(responses).extracting(cluster::await).noneMatch(CatalogResponse::hasFailure);
     }
 
     @ParameterizedTest

@@ -64,6 +64,25 @@ class DiskTest {
     }
 
     @Test
+    void copyOfAMemoryDiskIsDurableAndIndependent() throws IOException {
+        for (int seed = 0; seed < 10; seed++) {
+            var disk = new MemoryDisk();
+            disk.write("synced", 0, new byte[] {1, 2});
+            disk.sync("synced");
+            disk.write("synced", 2, new byte[] {3});
+            disk.write("unsynced", 0, new byte[] {1});
+            MemoryDisk copy = disk.copy();
+
+            disk.write("synced", 0, new byte[] {9});
+            disk.losePower(new SplittableRandom(seed));
+            copy.losePower(new SplittableRandom(seed));
+
+            assertThat(copy.read("synced", 0, 10)).containsExactly(1, 2, 3);
+            assertThat(copy.read("unsynced", 0, 10)).containsExactly(1);
+        }
+    }
+
+    @Test
     void powerLossCanDamageSyncedBytesOnlyInAPageThatWasWrittenAgain() throws IOException {
         byte[] content = new byte[Disk.PAGE_BYTES + 1];
         Arrays.fill(content, (byte) 7);

@@ -8,6 +8,7 @@ import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
 import io.shunt.rules.RuleDiff;
 import io.shunt.rules.format.RuleFile;
+import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -75,7 +76,7 @@ final class ImportCommand implements Callable<Integer> {
 
     /** Refuses to undo a newer version, or only warns if it is presumed to be the caller's own. */
     private void checkConflicts(Catalog catalog, RuleSet active, RuleFile file, RuleDiff diff) {
-        List<ImportConflict> conflicts = ImportConflict.findAll(catalog, active, file, diff, /* isUnattended= */ System.console() == null);
+        List<ImportConflict> conflicts = ImportConflict.findAll(catalog, active, file, diff, isUnattended());
         if (conflicts.isEmpty()) {
             return;
         }
@@ -92,6 +93,12 @@ final class ImportCommand implements Callable<Integer> {
                     ErrorCode.VERSION_CONFLICT,
                     message + "; edit a new export, or review with --dry-run and confirm with --overwrite");
         }
+    }
+
+    @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.
+    private static boolean isUnattended() {
+        Console console = System.console();
+        return console == null || !console.isTerminal();
     }
 
     /** Detects a cut that leaves the last row valid. Many programs omit the final line break, so that alone is no sign. */

@@ -36,7 +36,8 @@ record ImportConflict(List<String> ruleIds, String source, boolean isOwn) {
      *
      * @param diff from {@code active} to the file
      */
-    static List<ImportConflict> findAll(Catalog catalog, RuleSet active, RuleFile file, RuleDiff diff, boolean isUnattended) {
+    static List<ImportConflict> findAll(
+            Catalog catalog, RuleSet active, RuleFile file, RuleDiff diff, boolean isUnattended) {
         long fileVersion = Objects.requireNonNullElse(file.version(), 0L);
         boolean isBaseKnown = fileVersion >= 1 && fileVersion <= active.version();
 
@@ -59,7 +60,9 @@ record ImportConflict(List<String> ruleIds, String source, boolean isOwn) {
                     .rules();
             List<String> ruleIds = new ArrayList<>(listChangedIds(RuleDiff.compute(before, after)));
             ruleIds.removeIf(id -> !unattributedIds.remove(id));
-            boolean isOwn = isUnattended && !isBaseKnown && isRangeComplete
+            boolean isOwn = isUnattended
+                    && !isBaseKnown
+                    && isRangeComplete
                     && range.stream().allMatch(info -> info.getAuthor().equals(history.getCaller()));
             if (isOwn && !ruleIds.isEmpty()) {
                 // A further edit of the caller's own file is routine; only a return to the earlier content is a

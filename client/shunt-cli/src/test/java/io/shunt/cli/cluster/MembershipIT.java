@@ -3,14 +3,21 @@ package io.shunt.cli.cluster;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.api.QueryResult;
+import io.shunt.api.SweepRequest;
 import io.shunt.cli.TestCluster;
 import io.shunt.cli.TestCluster.CommandResult;
 import io.shunt.node.config.ClusterSpec;
+import io.shunt.node.config.MemberConfig;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.ReplicaGroup;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,8 +65,30 @@ class MembershipIT {
     }
 
     @Test
-    void storesScansOfAddedStation() throws Exception {
-        run("node", "add", "intake-3", "--rack", "3");
+    void sweepsAnAddedStationBeforeItsNodeStartsAndThenStoresItsScans() throws Exception {
+        MemberConfig member = CLUSTER.getDirectory().allocateMember("intake-3", NodeRole.INTAKE, /* rack= */ 3, null);
+        CLUSTER.getClient()
+                .callCatalog(
+                        CatalogRequest.newBuilder()
+                                .setAddMember(member.toMember(/* tls= */ false))
+                                .build(),
+                        TestCluster.TIMEOUT)
+                .join();
+
+        // The new group's other replicas must answer without the 2 s for which a recovery waits for a silent peer.
+        Instant now = Instant.now();
+        QueryResult result = CLUSTER.getClient()
+                .sweep(new SweepRequest(now, now, null, null, true, Duration.ofMillis(1_500), /* explain= */ true))
+                .join();
+        assertThat(result.explanation().attempts())
+                .filteredOn(attempt -> attempt.operator().startsWith("read")
+                        && attempt.outcome().equals("completed"))
+                .hasSizeGreaterThanOrEqualTo(readTopology().getGroupsList().stream()
+                        .mapToInt(ReplicaGroup::getReadQuorum)
+                        .sum());
+
+        CLUSTER.getDirectory().putMember(member);
+        CLUSTER.start("intake-3");
         traffic.setStations(List.of("intake-0", "intake-3"));
 
         assertThat(readTopology().getGroupsList().getLast().getStationsList()).containsExactly("intake-3");

@@ -13,8 +13,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -23,6 +25,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +34,29 @@ class RollingRestartIT {
     @RegisterExtension
     static final TestCluster CLUSTER =
             new TestCluster(new ClusterSpec().setNodeCounts(3, 1, 1, 2, 3), TestCluster.WITHOUT_FAULTS);
+
+    private final Map<String, Integer> previousLogLengthByNode = new HashMap<>();
+
+    @BeforeEach
+    void recordLogLengths() throws IOException {
+        for (String nodeId : CLUSTER.getDirectory().getNodeIds()) {
+            previousLogLengthByNode.put(nodeId, readNewLog(nodeId).length());
+        }
+    }
+
+    @Test
+    void answersEveryQueryWhileEachNodeIsStoppedInTurnWithoutADrain() throws Exception {
+        CheckedTraffic.publishRule(CLUSTER.getClient());
+        try (var traffic = new CheckedTraffic(CLUSTER.getClient(), List.of("intake-0", "intake-1", "intake-2"))) {
+            for (String nodeId : CLUSTER.getDirectory().getNodeIds()) {
+                traffic.awaitRound();
+                assertThat(CLUSTER.run("cluster", "stop", nodeId).exitCode()).isZero();
+                assertStoppedCleanly(nodeId);
+                traffic.awaitRound();
+                CLUSTER.start(nodeId);
+            }
+        }
+    }
 
     @Test
     void answersEveryQueryWhileANodeOfEachRoleIsStoppedWithoutADrain() throws Exception {
@@ -58,14 +84,9 @@ class RollingRestartIT {
         }
 
         for (String nodeId : CLUSTER.getDirectory().getNodeIds()) {
-            assertThat(CLUSTER.getDirectory().getLogFile(nodeId))
-                    .content()
-                    .contains("\"Draining\"", "\"Stopped\"")
-                    .doesNotContain("still running", "Cannot write segment");
+            assertStoppedCleanly(nodeId);
         }
-        assertThat(CLUSTER.getDirectory().getLogFile(leaderId))
-                .content()
-                .contains("the catalog's leadership to catalog-");
+        assertThat(readNewLog(leaderId)).contains("the catalog's leadership to catalog-");
         assertThat(listPids()).doesNotContainAnyElementsOf(previousPids);
         TestCluster.waitUntilAsserted(() -> assertThat(CLUSTER.run("status").output())
                 .containsPattern("intake-2 .* draining")
@@ -130,6 +151,18 @@ class RollingRestartIT {
         }
         CLUSTER.start(coordinatorIds.toArray(String[]::new));
         assertThat(answeredParcels).as("answered parcels without a record").isEmpty();
+    }
+
+    private void assertStoppedCleanly(String nodeId) throws IOException {
+        assertThat(readNewLog(nodeId))
+                .contains("\"Draining\"", "\"Stopped\"")
+                .doesNotContain("still running", "Cannot write segment");
+    }
+
+    /** Returns what the node has logged during this test. */
+    private String readNewLog(String nodeId) throws IOException {
+        return Files.readString(CLUSTER.getDirectory().getLogFile(nodeId))
+                .substring(previousLogLengthByNode.getOrDefault(nodeId, 0));
     }
 
     private static Set<String> readLoggedParcels(String nodeId) throws IOException {

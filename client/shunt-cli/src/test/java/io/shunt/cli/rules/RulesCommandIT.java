@@ -1,8 +1,8 @@
 package io.shunt.cli.rules;
 
-import static org.assertj.core.api.Assumptions.assumeThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
@@ -139,14 +139,21 @@ class RulesCommandIT {
 
     @Test
     void fileWithoutAVersionUndoesAChangeOfTheSameTokenOnlyInAScript() throws IOException, InterruptedException {
-        assumeThat(Path.of("/usr/bin/script")).as("util-linux provides the terminal").isExecutable();
+        assumeThat(Path.of("/usr/bin/script"))
+                .as("util-linux provides the terminal")
+                .isExecutable();
         assertSucceeds(importText(CATALOG + "colleague,block,Horn Traders,,\n"));
         Path file = Files.writeString(directory.resolve("shared.csv"), CATALOG);
 
         ProcessBuilder command = TestCluster.createCommandProcess(
-                "rules", "import", file.toString(), "--dir", CLUSTER.getDirectory().getRoot().toString());
+                "rules",
+                "import",
+                file.toString(),
+                "--dir",
+                CLUSTER.getDirectory().getRoot().toString());
         String commandLine = command.command().stream().collect(Collectors.joining("' '", "'", "'"));
-        Process process = command.command("/usr/bin/script", "-qec", commandLine, "/dev/null").start();
+        Process process = command.command("/usr/bin/script", "-qec", commandLine, "/dev/null")
+                .start();
         assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains("VERSION_CONFLICT");
         assertThat(process.waitFor()).isOne();
 

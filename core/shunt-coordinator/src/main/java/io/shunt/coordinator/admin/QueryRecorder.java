@@ -1,9 +1,9 @@
 package io.shunt.coordinator.admin;
 
-import io.shunt.protocol.Failures;
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ResultJson;
 import io.shunt.protocol.BackgroundExecutor;
+import io.shunt.protocol.Failures;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.OutcomeRecorder;
 import io.shunt.protocol.TraceCodec;

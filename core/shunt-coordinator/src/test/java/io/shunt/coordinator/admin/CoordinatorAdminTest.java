@@ -248,7 +248,9 @@ class CoordinatorAdminTest {
         admins.get(0).onQueryEnded(new TestQuery(3, 0, 0, ErrorCode.OVERLOADED));
 
         assertThat(call(TRACES).getTraces().getQueriesList())
-                .extracting(QueryRecord::getQueryId, record -> record.getFailure().getMessage().contains("test"))
+                .extracting(
+                        QueryRecord::getQueryId,
+                        record -> record.getFailure().getMessage().contains("test"))
                 .containsExactlyInAnyOrder(tuple(1L, false), tuple(-2L, false), tuple(3L, true));
     }
 

@@ -29,8 +29,9 @@ class CostModelTest {
         assertThat(prefersIntake(2)).isEqualTo(expectsIntake);
     }
 
+    /** On an intake node, 60 takes 40% of the slack, which leaves time for a replacement, and 70 takes nearly half. */
     @ParameterizedTest
-    @CsvSource({"1, true", "100, false"})
+    @CsvSource({"1, true", "60, true", "70, false", "100, false"})
     void scoresACostlyRowOnAFastWorkerHoweverBusyThatIs(int costRatio, boolean expectsIntake) {
         fillPool(model.getJoinPool(), 6, 1, 0.9);
         fillPool(model.getIntakePool(), 4, 0.1, 0);

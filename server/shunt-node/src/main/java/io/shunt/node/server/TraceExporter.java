@@ -1,6 +1,5 @@
 package io.shunt.node.server;
 
-import io.shunt.protocol.Failures;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -18,6 +17,7 @@ import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.samplers.Sampler;
 import io.shunt.api.Explanation;
 import io.shunt.protocol.BackgroundExecutor;
+import io.shunt.protocol.Failures;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.TraceCodec;
 import io.shunt.protocol.wire.Failure;
@@ -136,7 +136,9 @@ final class TraceExporter implements QueryObserver, AutoCloseable {
                 .setAttribute("shunt.deadline_ms", explanation.deadlineMs());
         Failure failure = query.getFailure();
         if (failure != null) {
-            span.setAttribute("error.type", failure.getCode()).setStatus(StatusCode.ERROR, Failures.removeScanFields(failure).getMessage());
+            span.setAttribute("error.type", failure.getCode())
+                    .setStatus(
+                            StatusCode.ERROR, Failures.removeScanFields(failure).getMessage());
         }
         for (Explanation.Revision revision : explanation.revisions()) {
             Attributes attributes = Attributes.builder()
