@@ -295,7 +295,7 @@ early for an error in the harness, with no wrong answer until then.
 | In run 2, a screen that raced a revocation got 401, and its scan was stored | Fixed before run 4. The Java client's retry could still end in `UNAUTHENTICATED`, which was fixed after these runs |
 | In runs 4 and 5, three repeats under one `Idempotency-Key` lacked scans confirmed 8 to 26 ms before them | Each was confirmed after the start of the first copy, which was still running. Fixed after these runs; see [version-rebase.md](version-rebase.md#a-reused-idempotency-key) |
 | A failed write of a new term leaves Ratis's `raft-meta` truncated. The replica then cannot open its log, and its status says to empty the directory | Fixed after these runs: a hard link retains the last term and vote that the replica acted on. A reset to term 0 was rejected, because every disk can fill at once |
-| Once in 14 injections of failing writes, the replica's process exited | Open. Its log could not be written either, so the cause is unknown |
+| Once in 14 injections of failing writes, the replica's process exited | Its log could not be written either. Two causes were [found and fixed](#why-a-replica-with-failing-writes-exited) after these runs |
 | The Java callback saw answers past the deadline: 10 in run 4, by up to 11 ms, and 4 in run 5, by up to 0.3 ms | The client reads the clock just before it completes the future. A stall after that is likely, and not proven |
 | Some HTTP responses came over 100 ms late, most of them during the random pauses | The cause of the others was not established |
 | Stores succeed for up to 1.2 s without a catalog majority | That is the token lease, and P7 does not cover stores. The checker was changed to allow it |
@@ -319,3 +319,40 @@ Not covered: power loss, separate machines, packet loss, clock steps, retention,
 | `RandomFaultRun` | Yes. Two sweeps for each change equal the former one for each of two clients, and seeds 1 to 40 keep their faults |
 
 Commit 37e96c1 later made a replica restore a `raft-meta` that a failed write had truncated. It recovered in all of 12 injections, and did not exit in 18.
+
+### Why a replica with failing writes exited
+
+Four clusters ran under rule changes, while one or two replicas at a time got a file size limit of 0 for up to 4.5 s, alone or with a pause or restart of another replica.
+
+| Build | Injections | Exits |
+| --- | --- | --- |
+| Before | 149 | 2, both with `File too large` from the main thread |
+| Before, without a status file | 218 | 0 |
+| After | 239 | 0 |
+
+The first guess, an uncaught exception on a Ratis thread, was not what these runs showed: a replica that was not ready yet halted because it could not write its status
+file. But the guess was a second fault. When Ratis has closed itself, a rejoining peer's request for the log's end threw on a thread of ours. `RatisLogIT` provoked that in
+both of two tries. Which of the two caused the original exit cannot be known.
+
+### Tests restored since
+
+| Test | Change |
+| --- | --- |
+| `RollingRestartIT` | The original case is back beside that of `cluster restart`. Each reads only what the nodes logged during it |
+| `DiskTest` | Asserts again that `MemoryDisk.copy` is independent, and now also that it is durable |
+| `RuleDistributionTest` | Has the limit of 16 pending versions, which left with `VersionHandoverTest` |
+| `MembershipIT` | Sweeps a new replica group before its node starts, and fails without that fix. With 400 ms deadlines during three `node add` commands, d38593a failed 273 of 1,067 sweeps, and this build 0 of 1,203 |
+| `CostModelTest` | See below |
+
+The old planner kept a row off a slow intake node if it would take over 20% of the slack, and was tested with a row of 60 times the cost, which takes 40%. The cost model's limit
+is just under half, after which no replacement could finish, and its test had moved to 100. It now has the boundary, 60 and 70. A limit of a third, which 60 exceeds, was simulated.
+With streams of such rows and pauses it missed 0 instead of 1 of 650,000 screens. On `hot-spots` and `rack-stampede` neither missed any, and it raised the sweeps' p99 by 8 and 9 ms. The model stays.
+
+### Caveats in the manual
+
+| Statement | Outcome |
+| --- | --- |
+| "Traces hold no scan fields" | False: the message of `SCORER_FAILED` reached the role `monitor`, and that of an invalid scan the trace collector. Fixed |
+| A gateway resends unconfirmed scans "for you" | It does so from memory, and its caller never learns the outcome. The manual now says so |
+| Replicas cannot notice that all their disks were emptied | Left. It is beyond P8, and needs a record outside the group |
+| A decision log has one copy, and a crash loses its backlog | Left, and reported as a gap. Replicating it would add a write to every screen |
