@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.TokenLease;
 import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.CatalogRequest;
@@ -86,6 +87,20 @@ class CatalogRecoveryTest {
         }
 
         assertRecovered();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreWaitsForTokenLeasesOnlyIfItReplacesTokens(boolean replacesTokens) {
+        loseCatalog(List.of());
+        RestoreOptions.Builder options = RestoreOptions.newBuilder();
+        if (replacesTokens) {
+            options.setVersionFloor(2).setNewToken(NEW_GRANT);
+        }
+
+        Duration elapsed = cluster.measure(() -> call(createRestore(options)));
+
+        assertThat(elapsed.toNanos() >= TokenLease.EXPIRY_WAIT_NANOS).isEqualTo(replacesTokens);
     }
 
     @Test

@@ -156,8 +156,9 @@ public final class CatalogCommand {
         var activeVersion = new AtomicLong();
         try (ShuntClient client = connection.createClient()) {
             readPages(file, page -> {
+                // Only the last page applies the options, and a request with a new token waits for the token leases.
                 var request = CatalogRequest.newBuilder()
-                        .setRestoreBackupPage(options)
+                        .setRestoreBackupPage(page.getIsLast() ? options : RestoreOptions.newBuilder())
                         .setPayload(page.toByteString());
                 activeVersion.set(
                         client.callCatalog(request.build(), PAGE_TIMEOUT).join().getVersion());
