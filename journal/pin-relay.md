@@ -39,3 +39,17 @@ At 50 coordinators the tree is a trade: 5 ms of median latency for 2.8 cores and
 
 The hedge delay first came from measured latencies alone. An idle fleet never waits for pacing, so at the start of a burst coordinators took their relays for silent. That was the
 p99.9 of 56 to 70 ms; with the pacing of each level as a lower bound, hedges fell from 14,300 to 650.
+
+## The cost of a rule change as coordinators are added
+
+Simulated variants of `larkspur`, 13 s each and one seed, with six changes that reach the workers up to 2 s late. The probes are the excess over a run without changes.
+
+| Coordinators | 12 | 24 | 48 | 96 |
+| --- | --- | --- | --- | --- |
+| 100 intake nodes and 88 join workers: probes for each worker and change | 4.6 | 7.4 | 8.3 | 7.8 |
+| Pin requests a second at all replicas | 3,394 | 5,955 | 6,417 | 6,459 |
+| A fleet that grows with them, from 44 to 352 join workers: probes for each worker and change | 5.5 | 6.4 | 8.1 | 8.4 |
+| Pin requests a second at all replicas | 4,276 | 5,936 | 5,968 | 5,906 |
+
+Both level off: only the coordinators of a worker's shards probe it, and only the roots of the tree ask the replicas. A change added no pins, and the requests forwarded to the catalog stayed at 87 to 98.
+One cost still grows: every node is a witness, so each further coordinator adds about 3.5 packets to a change.

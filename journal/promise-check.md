@@ -356,3 +356,47 @@ With streams of such rows and pauses it missed 0 instead of 1 of 650,000 screens
 | A gateway resends unconfirmed scans "for you" | It does so from memory, and its caller never learns the outcome. The manual now says so |
 | Replicas cannot notice that all their disks were emptied | Left. It is beyond P8, and needs a record outside the group |
 | A decision log has one copy, and a crash loses its backlog | Left, and reported as a gap. Replicating it would add a write to every screen |
+
+## Separate machines, with power loss
+
+A seventh model, which had written none of the code, deployed the release archive by [operations.md](../docs/operations.md#deploy), with TLS but without systemd.
+Nine virtual machines with one or two cores ran 5 catalog replicas, 3 coordinators, 3 join workers and 5 intake nodes. One more was a spare, and one sent the load
+through a new Python recorder, with its own matcher and scorer jar. A power loss killed a machine's processes and dropped its unsynced writes, as a control file confirmed.
+
+- **Load, about 12 minutes:** screens with resends, stores, invalid requests, poison scans, sweeps, recalls, rule reads, two rule writers that lose a third of their first acknowledgements, and
+  tokens that are created, used and revoked. A quarter of the requests went through a gateway, and so through the Java client.
+- **Power loss:** of single machines; of a catalog majority, with one replica returning on an old disk; and of all machines, seven times in each run, once during their start.
+- **Network:** a split of the fleet, two one-way partitions, a partial one, and 20 s with 8% loss, reordering and duplicates.
+- **Operations:** an emptied intake disk and catalog disk; a machine with three nodes destroyed and replaced at a new address; a scorer that throws, sleeps and spins on one machine;
+  a scorer rollout; a backup, the loss of every catalog disk and a restore. Run 2 also moved two clocks by 5 minutes, and restored with other scorers in the cluster file.
+- **Checks:** those of the previous section, except the Java client's order of delivery. After the last power loss, every scan was swept, and every key that the restore kept was replayed.
+
+| Run | Commit | Requests | Rows checked | Rows required of sweeps; recalls | Versions | Responses without a majority | Responses to revoked tokens |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | b6e2596 | 100,656 | 1,704,988 | 1,138,993; 327,999 | 1,167 | 261 | 5,024 |
+| 2 | 3966c05 | 94,425 | 1,637,183 | 1,081,488; 322,276 | 1,033 | 298 | 4,777 |
+
+**Neither run violated P1 to P5, P7 or P8, no error carried a verdict, and no revoked token was accepted.** The checker detected the five errors planted in each record.
+38 and 34 HTTP responses came 100 to 450 ms past their deadline, all while the caller's own connections lost packets, and none through the gateway. Screens succeeded again 14 to 17 s
+after a power loss of all machines, which were restarted after 2 s.
+
+| After a power loss or damage | Outcome in both runs |
+| --- | --- |
+| A snapshot that a replica had just installed | Same checksum |
+| A backup, the secrets and the cluster file, just after their commands returned | All 39 files had the same checksums |
+| The decision log, compared with every answered screen | **It is not durable at the answer,** as the manual says: 17 of 62,166 and 40 of 58,469 screens were lost, at most 199 ms after the last surviving record. A search reported a gap for each |
+| 51 zeroed pages in a decision log | The 60 and 20 screens that vanished were each in a reported gap |
+| A zeroed page in an idle segment | The scrubber found it, and all 37 and 34 scans were copied back. The oldest of 11 segments took 310 s |
+
+The runs and a review of the source since d38593a found these. Each has a test that fails without its fix.
+
+| Finding | Found by | Test |
+| --- | --- | --- |
+| A replaced intake node that was still running kept answering reads for a station that had been added during its uptime. The end of a recovery cleared a local variable instead of the field | Review | `MembershipTest` |
+| After the loss of every catalog disk, the scorers came from the catalog's cluster file. That activated scorers which were only staged, or named ones that no worker held | Review; run 2 confirmed the fix | `CatalogRecoveryTest` |
+| A restore of about 30 MB took 20 s. Every page waited 1.26 s for the token leases, although only the last can replace tokens | Both runs | `CatalogRecoveryTest` |
+| The `hedge` baseline failed the liveness check of seeds 5057 and 6761. A part has no known size, so it copied every long one, with all its joins, for the budget of one batch. It now copies only the part of a failed coordinator | Simulator | `SweepRootTest` |
+
+`RollingRestartIT` again requires a round of traffic while an undrained node is down, though for one node of each role instead of all ten.
+
+Not covered: a full disk, retention, overload, and a restore with no surviving node.

@@ -193,3 +193,29 @@ nodes shared one core with 16 busy loops, and a change that is refused after one
 
 So the seconds come before the first commit, and only without CPU. I had expected the activator's wait of 2 s. On that host one commit takes about as long as the election timeout of 200 to 400 ms,
 so elections probably repeat; Ratis's own log was not read. The timeout stays, because a longer one would delay every ordinary failover. Ten samples do not show that the two builds differ.
+
+## Acknowledgement times on the rebuilt engine
+
+`version-skew` had shown a change of 3.4 s. I traced the leader's decisions, in the simulator and on five 8-core virtual machines under cgroup limits, with 40 clients on a sixth.
+The real runs had 104 to 442 s of steal.
+
+| Without `rule_delay` | 20-rule changes within 250 ms | The others, ms | Imports and reverts, s |
+| --- | --- | --- | --- |
+| Simulator, seeds 3 to 6 | 175 of 176 | 522 | 0.50 to 0.98 |
+| Real processes, seeds 11 and 12 | 85 of 88 | 1,073; 1,049; 323 | 1.14 to 1.89 |
+
+The three slowest were sent at the instant when the leader's rack became ten times slower. At 0.05 cores the leader cannot finish a change in time, and it needs four stalls
+and a transfer to step down; the next change took under 180 ms. The cause of the 323 ms was not established. The simulated log had ignored the request to step down, so with seed 3 every change
+took 440 ms or more for 15 s. It now transfers the leadership.
+
+With `rule_delay`, the table counts from the first report in which the holders' capacity reached the load at the activation, until the activation. Its commit and the last pin added under 12 ms with seed 1.
+
+| With `rule_delay` | Within 500 ms | Slowest, ms | Median acknowledgement, ms | `sweep` p99, ms |
+| --- | --- | --- | --- | --- |
+| Real processes, seed 13 | 44 of 44 | 400 | | |
+| Simulator, seed 1 | 45 of 46 | 2,075 | | |
+| Simulator, seeds 2 to 4 | 136 of 138 | 613 | 1,135 to 1,181 | 156 to 171 |
+| The same, requiring 5% of the spare capacity instead of 25% | 136 of 138 | 626 | 949 to 991 | 203 to 247 |
+
+The slow change is the import: it took 3.3 s on real processes, of which 306 ms followed that report. With seed 1, holders of 8 cores faced a load of 7.3 to 8.6 for two seconds. The smaller share
+removes no late change and slows the sweeps, so the quarter stays.

@@ -29,7 +29,9 @@ public final class CatalogCodec {
     }
 
     public static boolean changesTokens(CatalogRequest request) {
-        return request.hasCreateToken() || request.hasRevokeToken() || request.getRestoreBackupPage().hasNewToken();
+        return request.hasCreateToken()
+                || request.hasRevokeToken()
+                || request.getRestoreBackupPage().hasNewToken();
     }
 
     public static boolean isTopologyChange(CatalogRequest request) {
