@@ -51,6 +51,9 @@ Each row compares two successive builds, and those on `near-capacity` also diffe
 | A replica that scores for 45 ms instead of 20 | T3: 108 against 107 |
 | A batch delay of 35 ms | T3 fell from 107 to 18, but only because a sweep of the last 50 ms then finds fewer rows. Lagged T3 gained nothing beyond 30 ms |
 | A part waits for its coordinator only as long as it has run | A large sweep stalls a coordinator as it starts, so it was copied from one to the next |
+| Ranking a node lower for 8 s after it let a probe time out | No fewer late screens |
+| Ranking its whole rack lower for 250 ms | When racks slow down in turn, 635 screens took over 135 ms instead of 1,002. But `overload` missed 177 screens instead of 41 |
+| Refunding the duplicates that win their race | `overload` missed 298 screens in four seeds, with the rack rule |
 
 The batch delay that was kept has the same side effect: sweeps without a lag find about 5% fewer rows near capacity.
 

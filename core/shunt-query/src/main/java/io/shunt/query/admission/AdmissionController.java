@@ -139,8 +139,7 @@ public final class AdmissionController {
             // Refusing the newcomer also saves its reads and scores.
             entries.add(new Entry(query, ownNanos, query.equals(newcomer) ? 2 * ownNanos : ownNanos));
             // In lasting overload the queue need only keep the read, scoring and join busy.
-            usableShare =
-                    query.equals(newcomer) ? Math.max(3 * config.stepShare, 1 - shedShare) : usableShare;
+            usableShare = query.equals(newcomer) ? Math.max(3 * config.stepShare, 1 - shedShare) : usableShare;
             totalNanos += unreadNanos;
             queuedNanos += ownNanos;
             // Nothing is shed for a query that is nearly done, or that is most of the queue and may be misjudged.
