@@ -120,7 +120,7 @@ final class TestCluster {
     Topology topology = createTopology();
 
     private final SimulatedNode client;
-    private Coordinator coordinator;
+    Coordinator coordinator;
     private Topology pinnedTopology = topology;
     private long nextRequestId = 1;
 

@@ -310,9 +310,10 @@ public final class QueryEngine implements Component {
         return status;
     }
 
-    /** Tells callers to prefer other coordinators. */
-    public void drain() {
-        draining = true;
+    /** Tells callers whether to prefer other coordinators. */
+    public void setDraining(boolean isDraining) {
+        draining = isDraining;
+        statusNanos = Long.MIN_VALUE;
     }
 
     public boolean hasPinned() {

@@ -1,7 +1,6 @@
 package io.shunt.node.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.http.HttpWarmUp;
 import io.shunt.node.config.ClusterFile;
@@ -48,10 +47,9 @@ public final class NodeMain {
                 delayShutdownForDrain(stopRequested);
                 reportReadiness(server, options, stopRequested);
                 var heapLimiter = new HeapLimiter();
-                while (!stopRequested.await(HeapLimiter.CHECK_INTERVAL.toSeconds(), SECONDS)) {
-                    // A full collection would free none of these rows, and stall screens while it visits them.
-                    if (!server.holdsManyRows()) {
-                        heapLimiter.collectIfOversized();
+                while (!stopRequested.await(HeapLimiter.drawCheckIntervalMillis(), MILLISECONDS)) {
+                    if (heapLimiter.isOversized()) {
+                        server.collectGarbage();
                     }
                 }
                 server.drain();

@@ -21,6 +21,7 @@ import io.shunt.transport.NettyEventLoop;
 import io.shunt.transport.NettyNetwork;
 import io.shunt.transport.NodeCredentials;
 import io.shunt.transport.TransportFaults;
+import io.shunt.protocol.Cancellable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +109,13 @@ final class ServerLoop implements AutoCloseable {
 
     Optional<String> readUnreadyReason() throws IOException {
         return EventLoops.call(loop, () -> Optional.ofNullable(assembly.getUnreadyReason()));
+    }
+
+    /** Returns the action that ends the diversion, which any thread may run. Only a coordinator diverts. */
+    Runnable divertQueries() throws IOException {
+        Cancellable diversion = EventLoops.call(
+                loop, () -> assembly.findComponent(Coordinator.class).map(Coordinator::divertQueries).orElse(() -> {}));
+        return () -> loop.execute(diversion::cancel);
     }
 
     void drain(Runnable onIdle) {
