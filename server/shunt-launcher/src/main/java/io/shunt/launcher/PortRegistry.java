@@ -17,19 +17,30 @@ import java.util.stream.IntStream;
  * could otherwise take while a node is down.
  */
 final class PortRegistry {
-    private static final int FIRST_PORT = 16_384;
+    private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+    private static final int DEFAULT_END_PORT = 32_768;
+
+    /** A lower range would be too small, so it is better to share the ephemeral one. */
+    private static final int MIN_END_PORT = 8_192;
+
     private static final int BLOCK_SIZE = 8;
-    private static final int BLOCK_COUNT = (32_768 - FIRST_PORT) / BLOCK_SIZE;
 
     private final Path registryDirectory;
+    private final int blockCount;
 
-    PortRegistry(Path registryDirectory) {
+    /** The ports are in the upper half of those below {@code firstEphemeralPort}. */
+    PortRegistry(Path registryDirectory, int firstEphemeralPort) {
+        int endPort = firstEphemeralPort < MIN_END_PORT ? DEFAULT_END_PORT : Math.min(DEFAULT_END_PORT, firstEphemeralPort);
+        blockCount = endPort / 2 / BLOCK_SIZE;
         this.registryDirectory = registryDirectory;
     }
 
-    static PortRegistry openDefault() {
+    static PortRegistry openDefault() throws IOException {
+        int firstEphemeralPort = Files.isReadable(EPHEMERAL_RANGE_FILE)
+                ? Integer.parseInt(Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().replaceAll("\\s.*", ""))
+                : DEFAULT_END_PORT;
         return new PortRegistry(
-                Path.of(System.getProperty("java.io.tmpdir"), "shunt-ports-" + System.getProperty("user.name")));
+                Path.of(System.getProperty("java.io.tmpdir"), "shunt-ports-" + System.getProperty("user.name")), firstEphemeralPort);
     }
 
     /** Returns at least {@code count} ports that nothing listens on and that no other cluster has reserved. */
@@ -40,15 +51,15 @@ final class PortRegistry {
             Path marker = Files.createTempFile(clusterDirectory, ".ports-", "");
             Deque<Integer> ports = new ArrayDeque<>();
             // Other users have their own registries, so a random start makes a collision with them unlikely.
-            int firstBlock = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
+            int firstBlock = ThreadLocalRandom.current().nextInt(blockCount);
             for (int offset = 0; ports.size() < count; offset++) {
-                if (offset == BLOCK_COUNT) {
+                if (offset == blockCount) {
                     Files.delete(marker);
                     throw new IOException(
                             "fewer than %d ports are free; delete unused cluster directories, which are listed in %s"
                                     .formatted(count, registryDirectory));
                 }
-                int firstPort = FIRST_PORT + (firstBlock + offset) % BLOCK_COUNT * BLOCK_SIZE;
+                int firstPort = (blockCount + (firstBlock + offset) % blockCount) * BLOCK_SIZE;
                 Path reservation = registryDirectory.resolve(Integer.toString(firstPort));
                 if (!Files.exists(reservation) || !Files.exists(Path.of(Files.readString(reservation)))) {
                     Files.writeString(reservation, marker.toString());

@@ -17,8 +17,15 @@ class PortRegistryTest {
     private Path directory;
 
     @Test
+    void staysBelowALoweredEphemeralRange() throws IOException {
+        var registry = new PortRegistry(directory.resolve("registry"), 16_384);
+
+        assertThat(registry.reservePorts(directory, 100)).allMatch(port -> port >= 8_192 && port < 16_384);
+    }
+
+    @Test
     void keepsPortsReservedUntilClusterDirectoryIsDeleted() throws IOException {
-        var registry = new PortRegistry(directory.resolve("registry"));
+        var registry = new PortRegistry(directory.resolve("registry"), 32_768);
         Path firstCluster = Files.createDirectory(directory.resolve("first"));
         Path secondCluster = Files.createDirectory(directory.resolve("second"));
 
