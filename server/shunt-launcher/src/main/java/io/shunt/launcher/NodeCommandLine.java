@@ -154,6 +154,9 @@ public final class NodeCommandLine {
                     "-XX:Tier4MinInvocationThreshold=60",
                     "-XX:Tier4CompileThreshold=2000",
                     "-XX:Tier4LoadFeedback=100",
+                    // The loops of the threads would otherwise stay in the interpreter for many minutes.
+                    "-XX:Tier3BackEdgeThreshold=1000",
+                    "-XX:Tier4BackEdgeThreshold=2000",
                     // Less inlining halves the compiler's work.
                     "-XX:FreqInlineSize=80",
                     "-XX:MaxInlineLevel=6",
