@@ -30,17 +30,20 @@ final class PortRegistry {
 
     /** The ports are in the upper half of those below {@code firstEphemeralPort}. */
     PortRegistry(Path registryDirectory, int firstEphemeralPort) {
-        int endPort = firstEphemeralPort < MIN_END_PORT ? DEFAULT_END_PORT : Math.min(DEFAULT_END_PORT, firstEphemeralPort);
+        int endPort =
+                firstEphemeralPort < MIN_END_PORT ? DEFAULT_END_PORT : Math.min(DEFAULT_END_PORT, firstEphemeralPort);
         blockCount = endPort / 2 / BLOCK_SIZE;
         this.registryDirectory = registryDirectory;
     }
 
     static PortRegistry openDefault() throws IOException {
         int firstEphemeralPort = Files.isReadable(EPHEMERAL_RANGE_FILE)
-                ? Integer.parseInt(Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().replaceAll("\\s.*", ""))
+                ? Integer.parseInt(
+                        Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().replaceAll("\\s.*", ""))
                 : DEFAULT_END_PORT;
         return new PortRegistry(
-                Path.of(System.getProperty("java.io.tmpdir"), "shunt-ports-" + System.getProperty("user.name")), firstEphemeralPort);
+                Path.of(System.getProperty("java.io.tmpdir"), "shunt-ports-" + System.getProperty("user.name")),
+                firstEphemeralPort);
     }
 
     /** Returns at least {@code count} ports that nothing listens on and that no other cluster has reserved. */

@@ -32,14 +32,15 @@ final class CompilerDirectives {
 
     private static final List<String> COORDINATOR_PATTERNS = List.of(
             "java/lang/*.*",
+            "java/nio/*.*",
             "java/util/*.*",
+            "sun/security/provider/*.*",
             "com/google/protobuf/*.*",
             "io/shunt/api/*.*",
             "io/shunt/catalog/*.*",
             "io/shunt/coordinator/*.*",
             "io/shunt/decisionlog/*.*",
             "io/shunt/http/*.*",
-            "io/shunt/json/*.*",
             "io/shunt/protocol/*.*",
             "io/shunt/query/*.*",
             "io/shunt/storage/*.*");
@@ -51,8 +52,9 @@ final class CompilerDirectives {
             "io/shunt/protocol/wire/Write*.*",
             "io/shunt/protocol/wire/Scan*.*");
 
-    /** A recall runs these for each stored row, so they repay their compilation within a second, and are never excluded. */
+    /** A recall or a large result runs these for each row, so they repay their compilation within a second, and are never excluded. */
     private static final List<String> ROW_PATTERNS = List.of(
+            "io/shunt/json/*.*",
             "io/shunt/storage/PageReader.*",
             "io/shunt/storage/Rows.*",
             "io/shunt/storage/RowFilter.*",

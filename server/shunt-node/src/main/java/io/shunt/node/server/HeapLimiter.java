@@ -25,6 +25,7 @@ final class HeapLimiter {
     boolean isOversized() {
         return oldGenerations.stream()
                 .anyMatch(pool -> pool.getUsage().getUsed()
-                        > pool.getUsage().getInit() + 2 * pool.getCollectionUsage().getUsed());
+                        > pool.getUsage().getInit()
+                                + 2 * pool.getCollectionUsage().getUsed());
     }
 }

@@ -13,6 +13,7 @@ import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.fault.FaultDecorators;
 import io.shunt.node.fault.FaultSettings;
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.Metrics;
 import io.shunt.protocol.NodeContext;
@@ -21,7 +22,6 @@ import io.shunt.transport.NettyEventLoop;
 import io.shunt.transport.NettyNetwork;
 import io.shunt.transport.NodeCredentials;
 import io.shunt.transport.TransportFaults;
-import io.shunt.protocol.Cancellable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -114,7 +114,10 @@ final class ServerLoop implements AutoCloseable {
     /** Returns the action that ends the diversion, which any thread may run. Only a coordinator diverts. */
     Runnable divertQueries() throws IOException {
         Cancellable diversion = EventLoops.call(
-                loop, () -> assembly.findComponent(Coordinator.class).map(Coordinator::divertQueries).orElse(() -> {}));
+                loop,
+                () -> assembly.findComponent(Coordinator.class)
+                        .map(Coordinator::divertQueries)
+                        .orElse(() -> {}));
         return () -> loop.execute(diversion::cancel);
     }
 
