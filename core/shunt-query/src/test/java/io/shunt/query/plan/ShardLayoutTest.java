@@ -39,6 +39,16 @@ class ShardLayoutTest {
         assertThat(orders).flatMap(order -> order.subList(0, 2)).doesNotHaveDuplicates();
     }
 
+    @Test
+    void keepsTheShardsOffTheLeadingCoordinators() {
+        ShardLayout layout = createLayout(100, 350, 50);
+        List<Member> coordinators = layout.getTopology().getMembers(NodeRole.COORDINATOR);
+
+        assertThat(IntStream.range(0, layout.getShardCount()))
+                .map(shardIndex -> layout.listCoordinators(shardIndex).getFirst())
+                .doesNotContainAnyElementsOf(coordinators.subList(0, coordinators.size() / 2));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {90, 350})
     void givesEveryWorkerTheSameNumberOfShardsAndEveryShardAnEvenShare(int workerCount) {
