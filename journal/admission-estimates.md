@@ -54,6 +54,7 @@ Each row compares two successive builds, and those on `near-capacity` also diffe
 | Ranking a node lower for 8 s after it let a probe time out | No fewer late screens |
 | Ranking its whole rack lower for 250 ms | When racks slow down in turn, 635 screens took over 135 ms instead of 1,002. But `overload` missed 177 screens instead of 41 |
 | Refunding the duplicates that win their race | `overload` missed 298 screens in four seeds, with the rack rule |
+| A probe with every part, to find a paused coordinator sooner | `fanout-tail`'s sweep p99 fell from 102 to 90 ms, still far from 70. Each part would risk a false suspicion, so it was not kept |
 
 The batch delay that was kept has the same side effect: sweeps without a lag find about 5% fewer rows near capacity.
 

@@ -10,8 +10,6 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.Task;
-import io.shunt.query.cost.SchedulerConfig;
-import io.shunt.query.cost.Tuning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,8 +20,6 @@ import org.junit.jupiter.api.Test;
 
 /** Which workers get reads and batches, and how many at a time. */
 class PlacementTest {
-    private static final SchedulerConfig CONFIG = new SchedulerConfig(new Tuning(Map.of()));
-
     private final TestCluster cluster = TestCluster.createWarm("adaptive", Map.of());
     private final List<String> joinWorkerIds = new ArrayList<>();
     private final List<String> readWorkerIds = new ArrayList<>();
@@ -43,7 +39,7 @@ class PlacementTest {
     }
 
     @Test
-    void keepsABacklogOnTheCoordinator() {
+    void keepsABacklogOnTheCoordinatorAndOneBatchAheadOnTheWorker() {
         List<EncodedScan> scans = createScans(3_000);
         cluster.storeEverywhere(scans);
         long requestId = cluster.sweep(5_000);
@@ -55,7 +51,7 @@ class PlacementTest {
         }
 
         assertExactResult(cluster.await(requestId), scans, 1);
-        assertThat(maxTaskCount).isBetween(1, 2 + (int) CONFIG.windowBatchCount);
+        assertThat(maxTaskCount).isBetween(2, 3);
     }
 
     @Test

@@ -30,14 +30,8 @@ final class RowArchive extends AbstractList<Row> implements RandomAccess {
     /** It exceeds the largest scan. */
     private static final int CHUNK_BYTES = 1 << 20;
 
-    // The fields of a record, which ends with the scores and the payload.
-    private static final int KEY_HIGH = 0;
-    private static final int KEY_LOW = 8;
-    private static final int STREAM_HASH = 16;
-    private static final int BLOCKING_RULE_COUNT = 20;
-    private static final int SCORE_COUNT = 24;
-    private static final int PAYLOAD_SIZE = 28;
-    private static final int HEADER_BYTES = 32;
+    /** The key and four counts, which the scores and the payload follow. */
+    private static final int HEADER_BYTES = 2 * Long.BYTES + 4 * Integer.BYTES;
 
     /** The unit of a record's address, which then fits into an {@code int}. */
     private static final int ALIGNMENT_BYTES = 8;
@@ -142,10 +136,7 @@ final class RowArchive extends AbstractList<Row> implements RandomAccess {
     }
 
     private void writeRecord(Row row, int address) {
-        ByteBuffer record = chunks.get(address / CHUNK_ADDRESS_COUNT)
-                .duplicate()
-                .order(ByteOrder.nativeOrder())
-                .position(address % CHUNK_ADDRESS_COUNT * ALIGNMENT_BYTES)
+        ByteBuffer record = openRecord(address)
                 .putLong(row.keyHigh)
                 .putLong(row.keyLow)
                 .putInt(row.streamHash)
@@ -158,26 +149,29 @@ final class RowArchive extends AbstractList<Row> implements RandomAccess {
         row.payload.copyTo(record);
     }
 
+    private ByteBuffer openRecord(int address) {
+        return chunks.get(address / CHUNK_ADDRESS_COUNT)
+                .duplicate()
+                .order(ByteOrder.nativeOrder())
+                .position(address % CHUNK_ADDRESS_COUNT * ALIGNMENT_BYTES);
+    }
+
     private Row readRecord(int index, int address, RuleMatcher.Match match) {
-        ByteBuffer chunk = chunks.get(address / CHUNK_ADDRESS_COUNT);
-        int offset = address % CHUNK_ADDRESS_COUNT * ALIGNMENT_BYTES;
-        int[] scores = new int[chunk.getInt(offset + SCORE_COUNT)];
-        for (int scorerIndex = 0; scorerIndex < scores.length; scorerIndex++) {
-            scores[scorerIndex] = chunk.getInt(offset + HEADER_BYTES + Integer.BYTES * scorerIndex);
-        }
-        byte[] payload = new byte[chunk.getInt(offset + PAYLOAD_SIZE)];
-        chunk.get(offset + HEADER_BYTES + Integer.BYTES * scores.length, payload);
-        var row = new Row(
-                chunk.getLong(offset + KEY_HIGH),
-                chunk.getLong(offset + KEY_LOW),
-                UnsafeByteOperations.unsafeWrap(payload),
-                chunk.getInt(offset + STREAM_HASH),
-                scores);
+        ByteBuffer record = openRecord(address);
+        long keyHigh = record.getLong();
+        long keyLow = record.getLong();
+        int streamHash = record.getInt();
+        int blockingRuleCount = record.getInt();
+        int[] scores = new int[record.getInt()];
+        byte[] payload = new byte[record.getInt()];
+        Arrays.setAll(scores, _ -> record.getInt());
+        record.get(payload);
+        var row = new Row(keyHigh, keyLow, UnsafeByteOperations.unsafeWrap(payload), streamHash, scores);
         row.index = index;
         row.state = Row.State.JOINED;
         row.stageIndex = scores.length;
         row.match = match;
-        row.blockingRuleCount = chunk.getInt(offset + BLOCKING_RULE_COUNT);
+        row.blockingRuleCount = blockingRuleCount;
         return row;
     }
 }
