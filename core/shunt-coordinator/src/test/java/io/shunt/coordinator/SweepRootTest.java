@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Component;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Peer;
@@ -23,6 +24,7 @@ import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultPage;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.RowVerdict;
+import io.shunt.protocol.wire.WorkerLoad;
 import io.shunt.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,6 +46,7 @@ class SweepRootTest {
     private final List<Part> parts = new ArrayList<>();
     private final Set<Long> cancelledIds = new HashSet<>();
     private long requestId;
+    private boolean reportsDraining;
 
     private record Part(SimulatedNode node, Peer root, Request request) {
         void sendResponse(Response.Builder response) {
@@ -94,7 +97,13 @@ class SweepRootTest {
                     .addStations("station-" + groupId));
         }
         // With nine coordinators, the root is no shard's first or second choice.
-        for (int index = 1; index < 9; index++) {
+        addCoordinators(state, 9);
+        requestId = cluster.submit(
+                Request.newBuilder().setSweep(TestCluster.createSweep().setCallId(CALL_ID)), 2_000);
+    }
+
+    private void addCoordinators(ClusterState.Builder state, int totalCount) {
+        for (int index = 1; index < totalCount; index++) {
             state.addMembers(Member.newBuilder()
                     .setId("coordinator-" + index)
                     .setRole(NodeRole.COORDINATOR)
@@ -104,9 +113,6 @@ class SweepRootTest {
         cluster.topology = new Topology(state.build());
         cluster.await(cluster.screen(createScans(1), 300));
         cluster.scheduler.runFor(Duration.ofSeconds(1));
-
-        requestId = cluster.submit(
-                Request.newBuilder().setSweep(TestCluster.createSweep().setCallId(CALL_ID)), 2_000);
     }
 
     private static TestCluster createCluster(String policy) {
@@ -123,7 +129,8 @@ class SweepRootTest {
                     cancelledIds.add(envelope.getClient().getCancelRequestId());
                 } else {
                     ProbeReply.Builder reply = ProbeReply.newBuilder()
-                            .setProbe(envelope.getExecution().getProbe());
+                            .setProbe(envelope.getExecution().getProbe())
+                            .setLoad(WorkerLoad.newBuilder().setDraining(reportsDraining));
                     parts.forEach(part -> reply.addTaskIds(part.request().getId()));
                     sender.send(Envelope.newBuilder()
                             .setExecution(ExecutionMessage.newBuilder().setProbeReply(reply))
@@ -177,6 +184,24 @@ class SweepRootTest {
         cluster.network.setLinkModel((_, _, _) -> 100_000);
         runMillis(700);
         assertThat(listNodesOfNextSweep()).hasSize(3).contains(delayedNode);
+    }
+
+    @Test
+    void failsOverToACoordinatorWhoseLastReportSaidThatItDrains() {
+        cluster = new TestCluster(1, "adaptive", Map.of());
+        parts.clear();
+        reportsDraining = true;
+        addCoordinators(cluster.topology.getState().toBuilder().setEpoch(1), 3);
+        Cancellable diversion = cluster.coordinator.divertQueries();
+        cluster.await(cluster.sweep(2_000));
+        diversion.cancel();
+        reportsDraining = false;
+
+        SimulatedNode firstNode = listNodesOfNextSweep().getFirst();
+        firstNode.getLoop().pause();
+        runMillis(700);
+
+        assertThat(parts).map(Part::node).hasSize(2).doesNotHaveDuplicates();
     }
 
     private List<SimulatedNode> listNodesOfNextSweep() {

@@ -54,8 +54,11 @@ public final class PartRouter {
         List<NodeModel> coordinators = coordinatorsByShard.get(shardIndex % coordinatorsByShard.size());
         int index = CoordinatorRouting.selectIndex(
                 coordinators, node -> estimateLoad(node, earlierTasks), new SplittableRandom(queryId).nextDouble());
-        coordinators.subList(0, index).forEach(node -> tasks.getHealth().refresh(node, nowNanos));
-        return coordinators.get(index);
+        NodeModel selected = coordinators.get(index);
+        // A substitute gets no parts, so its last report can be from a drain or a stall that is long over.
+        (selected.isUsable() ? coordinators.subList(0, index) : coordinators)
+                .forEach(node -> tasks.getHealth().refresh(node, nowNanos));
+        return selected;
     }
 
     private static double estimateLoad(NodeModel node, List<PartTask> earlierTasks) {
