@@ -8,7 +8,9 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +27,20 @@ final class DirectIo {
     private static final ThreadLocal<ByteBuffer> BUFFER = ThreadLocal.withInitial(
             () -> ByteBuffer.allocateDirect(BUFFER_BYTES + Disk.PAGE_BYTES).alignedSlice(Disk.PAGE_BYTES));
 
+    /** Finding a file's store parses the mount table, which takes too long for each read. */
+    private static final Map<Path, Long> BLOCK_SIZE_BY_DIRECTORY = new ConcurrentHashMap<>();
+
     private DirectIo() {}
+
+    private static long getBlockSize(Path file) throws IOException {
+        Path directory = file.resolveSibling("");
+        Long blockSize = BLOCK_SIZE_BY_DIRECTORY.get(directory);
+        if (blockSize == null) {
+            blockSize = Files.getFileStore(file).getBlockSize();
+            BLOCK_SIZE_BY_DIRECTORY.put(directory, blockSize);
+        }
+        return blockSize;
+    }
 
     /** Returns the calling thread's aligned buffer, cleared. */
     static ByteBuffer getBuffer() {
@@ -40,7 +55,7 @@ final class DirectIo {
             directOptions.add((OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
                     .getField("DIRECT")
                     .get(null));
-            long blockSize = Files.getFileStore(file).getBlockSize();
+            long blockSize = getBlockSize(file);
             if (blockSize > Disk.PAGE_BYTES) {
                 throw new IOException("block_size=%d, expected at most %d".formatted(blockSize, Disk.PAGE_BYTES));
             }

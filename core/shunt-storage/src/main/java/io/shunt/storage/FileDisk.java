@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -52,30 +53,53 @@ public final class FileDisk implements Disk {
         }
     }
 
+    /** Filling the page cache costs as much as filtering the rows, so a large range that it lacks bypasses it. */
     @Override
     public int readInto(String name, int offset, int length, byte[] buffer) throws IOException {
         try (var file = new RandomAccessFile(directory.resolve(name).toFile(), "r")) {
             int readLength = Math.clamp(file.length() - offset, 0, length);
-            file.seek(offset);
-            file.readFully(buffer, 0, readLength);
+            if (readLength < BulkFileWriter.MIN_DIRECT_BYTES || isCached(file.getChannel(), offset, readLength)) {
+                file.seek(offset);
+                file.readFully(buffer, 0, readLength);
+            } else {
+                readDirect(name, offset, readLength, buffer);
+            }
             return readLength;
+        }
+    }
+
+    private static boolean isCached(FileChannel channel, int offset, int length) {
+        try (Arena arena = Arena.ofConfined()) {
+            return channel.map(FileChannel.MapMode.READ_ONLY, offset, length, arena)
+                    .isLoaded();
+        } catch (IOException _) {
+            // The file system cannot map files. The read reports any other failure.
+            return true;
         }
     }
 
     @Override
     public byte[] readUncached(String name, int length) throws IOException {
+        byte[] content = new byte[Math.min(getLength(name), length)];
+        readDirect(name, 0, content.length, content);
+        return content;
+    }
+
+    private void readDirect(String name, int offset, int length, byte[] target) throws IOException {
         try (FileChannel channel = DirectIo.openChannel(directory.resolve(name), READ)) {
-            byte[] content = new byte[Math.clamp(channel.size(), 0, length)];
-            for (int offset = 0; offset < content.length; ) {
+            for (int copiedLength = 0; copiedLength < length; ) {
+                int position = offset + copiedLength;
+                int skippedLength = position % PAGE_BYTES;
                 ByteBuffer buffer = DirectIo.getBuffer();
-                int readLength = Math.min(channel.read(buffer, offset), content.length - offset);
-                if (readLength < 0) {
-                    throw new EOFException("file %s ends at offset=%d".formatted(name, offset));
+                buffer.limit(Math.min(buffer.capacity(), Blocks.alignToPage(skippedLength + length - copiedLength)));
+                int readLength =
+                        Math.min(channel.read(buffer, position - skippedLength) - skippedLength, length - copiedLength);
+                if (readLength <= 0) {
+                    throw new EOFException("file %s ends at offset=%d".formatted(name, position));
                 }
-                buffer.get(0, content, offset, readLength);
-                offset += readLength;
+                buffer.get(skippedLength, target, copiedLength, readLength);
+                copiedLength += readLength;
             }
-            return content;
         }
     }
 

@@ -63,6 +63,27 @@ class DiskTest {
         }
     }
 
+    /** The file's pages were written past the page cache, so the first read of each range is direct too. */
+    @Test
+    void readsUnalignedRangesIntoABufferWhetherOrNotTheyAreCached() throws IOException {
+        var disk = new FileDisk(directory);
+        byte[] content = new byte[3_000_001];
+        new SplittableRandom(1).nextBytes(content);
+        disk.write("a", 0, content);
+        byte[] buffer = new byte[1_500_000];
+        for (int pass = 0; pass < 2; pass++) {
+            for (int offset : new int[] {0, 4_095, 1_234_567, 2_000_000, 2_999_990, 4_000_000}) {
+                int expectedLength = Math.clamp(content.length - offset, 0, buffer.length);
+
+                assertThat(disk.readInto("a", offset, buffer.length, buffer)).isEqualTo(expectedLength);
+                int start = Math.min(offset, content.length);
+                assertThat(Arrays.mismatch(buffer, 0, expectedLength, content, start, start + expectedLength))
+                        .isEqualTo(-1);
+            }
+            disk.read("a", 0, content.length);
+        }
+    }
+
     @Test
     void copyOfAMemoryDiskIsDurableAndIndependent() throws IOException {
         for (int seed = 0; seed < 10; seed++) {

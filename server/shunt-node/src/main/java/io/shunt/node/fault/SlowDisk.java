@@ -23,6 +23,11 @@ public record SlowDisk(Disk delegate, Runnable delay) implements Disk {
     }
 
     @Override
+    public int readInto(String name, int offset, int length, byte[] buffer) throws IOException {
+        return delegate.readInto(name, offset, length, buffer);
+    }
+
+    @Override
     public byte[] readUncached(String name, int length) throws IOException {
         return delegate.readUncached(name, length);
     }
