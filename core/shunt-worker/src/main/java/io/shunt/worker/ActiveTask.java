@@ -17,7 +17,7 @@ final class ActiveTask {
     record Key(Peer coordinator, long taskId) {}
 
     /** Bounds the time for which one output occupies the event loops of the worker and of the coordinator. */
-    static final int MAX_MATCH_COUNT = 40_000;
+    static final int MAX_MATCH_COUNT = 10_000;
 
     final Key key;
     final Task request;

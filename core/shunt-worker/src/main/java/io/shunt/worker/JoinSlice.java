@@ -77,12 +77,14 @@ final class JoinSlice implements Runnable {
         StandInScorer.burnRowCost(processor, joinCostNanos, scan.getCostFactor());
         RuleMatcher.Match match = requireNonNull(task.matcher).match(scan, scores);
         if (match.verdict() != Verdict.CLEAR) {
-            task.output.addMatches(TaskOutput.RowMatch.newBuilder()
-                    .setRowIndex(rowIndex)
+            TaskOutput.Match encodedMatch = TaskOutput.Match.newBuilder()
                     .setBlocked(match.verdict() == Verdict.BLOCK)
                     .setBlockingRuleCount(
                             match.verdict() == Verdict.BLOCK ? task.matcher.countBlockingRules(match.ruleIds()) : 0)
-                    .addAllRuleIds(match.ruleIds()));
+                    .addAllRuleIds(match.ruleIds())
+                    .build();
+            task.output.addMatches(
+                    TaskOutput.RowMatch.newBuilder().setRowIndex(rowIndex).setMatch(encodedMatch.toByteString()));
         }
         return match.ruleIds().size();
     }

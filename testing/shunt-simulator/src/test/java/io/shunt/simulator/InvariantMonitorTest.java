@@ -51,7 +51,11 @@ class InvariantMonitorTest {
         assertThatThrownBy(() -> send(startOutput(2).setRuleVersion(4))).hasMessageContaining("rule_version=4");
         assertThatThrownBy(() -> send(startOutput(2).setJoinedRowCount(2))).hasMessageContaining("joined_row_count=2");
         assertThatThrownBy(() -> send(startOutput(2)
-                        .addMatches(TaskOutput.RowMatch.newBuilder().addRuleIds("ivory"))))
+                        .addMatches(TaskOutput.RowMatch.newBuilder()
+                                .setMatch(TaskOutput.Match.newBuilder()
+                                        .addRuleIds("ivory")
+                                        .build()
+                                        .toByteString()))))
                 .hasMessageContaining("a verdict");
     }
 

@@ -1,10 +1,17 @@
 package io.shunt.query.execution;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.ShuntException;
+import io.shunt.api.Verdict;
+import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.query.admission.MemoryBudget;
+import io.shunt.rules.DeltaIndex;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -13,13 +20,31 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds the matches that one query retains. Equal matches and equal rule ids are shared, so a collection has few objects to copy. */
 final class MatchPool {
+    private static final DeltaIndex.CountedMatch NO_MATCH = new DeltaIndex.CountedMatch(RuleMatcher.Match.CLEAR, 0);
+
     private final MemoryBudget.Reservation memory;
+    private final Map<ByteString, DeltaIndex.CountedMatch> matchByEncoding = new HashMap<>();
     private final Map<String, String> ruleIds = new HashMap<>();
     private final Map<RuleMatcher.Match, RuleMatcher.Match> matches = new HashMap<>();
     private long matchCount;
 
     MatchPool(MemoryBudget.Reservation memory) {
         this.memory = memory;
+    }
+
+    /** Decodes a {@link TaskOutput.Match}, which is null for a clear row. */
+    DeltaIndex.CountedMatch decodeMatch(@Nullable ByteString encoding) {
+        DeltaIndex.CountedMatch match = encoding == null ? NO_MATCH : matchByEncoding.get(encoding);
+        if (match == null) {
+            TaskOutput.Match decoded = CatalogCodec.parse(TaskOutput.Match.parser(), requireNonNull(encoding));
+            Verdict verdict = decoded.getBlocked() ? Verdict.BLOCK : Verdict.INSPECT;
+            match = new DeltaIndex.CountedMatch(
+                    shareMatch(new RuleMatcher.Match(verdict, decoded.getRuleIdsList())),
+                    decoded.getBlockingRuleCount());
+            // The encoding shares the buffer of its whole output.
+            matchByEncoding.put(ByteString.copyFrom(encoding.asReadOnlyByteBuffer()), match);
+        }
+        return match;
     }
 
     /** Returns the equal of {@code match} that a row retains instead of {@code previous}, or throws {@link ShuntException}. */
@@ -33,9 +58,10 @@ final class MatchPool {
                             .formatted(Limits.MAX_MATCHES_PER_QUERY));
         }
         memory.reserve(MemoryBudget.estimateMatchBytes(match) - MemoryBudget.estimateMatchBytes(released));
-        if (match.ruleIds().isEmpty()) {
-            return match;
-        }
+        return match.ruleIds().isEmpty() ? match : shareMatch(match);
+    }
+
+    private RuleMatcher.Match shareMatch(RuleMatcher.Match match) {
         RuleMatcher.Match sharedMatch = matches.get(match);
         if (sharedMatch != null) {
             return sharedMatch;

@@ -174,7 +174,7 @@ final class RowPipeline implements AdmissionController.Candidate {
             row.scores[stageIndex] = results.getScore(rowIndex, stageIndex - attempt.stageIndex);
         }
         if (hasVerdict) {
-            DeltaIndex.CountedMatch match = results.getMatch(rowIndex);
+            DeltaIndex.CountedMatch match = matches.decodeMatch(results.findMatch(rowIndex));
             setMatch(row, match);
             ledger.finishRow(row, requireNonNull(row.match));
             rebaser.addRow(row, attempt.snapshot.ruleVersion());

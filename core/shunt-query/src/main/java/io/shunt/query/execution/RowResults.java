@@ -2,13 +2,11 @@ package io.shunt.query.execution;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.shunt.api.RuleMatcher;
-import io.shunt.api.Verdict;
+import com.google.protobuf.ByteString;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.query.cost.Estimates;
 import io.shunt.query.plan.Snapshot;
-import io.shunt.rules.DeltaIndex;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,24 +16,15 @@ final class RowResults {
     /** Noise explains a smaller excess over a row's estimate. */
     private static final long MIN_COSTLY_NANOS = MILLISECONDS.toNanos(1);
 
-    private static final DeltaIndex.CountedMatch NO_MATCH = new DeltaIndex.CountedMatch(RuleMatcher.Match.CLEAR, 0);
-
     private final TaskOutput output;
     private final int scorerCount;
-    private final Map<Integer, DeltaIndex.CountedMatch> matchByIndex = new HashMap<>();
+    private final Map<Integer, ByteString> matchByIndex = new HashMap<>();
     private final Map<Integer, ScoreFailure> failureByIndex = new HashMap<>();
 
     RowResults(TaskOutput output, int scorerCount) {
         this.output = output;
         this.scorerCount = scorerCount;
-        for (TaskOutput.RowMatch match : output.getMatchesList()) {
-            matchByIndex.put(
-                    match.getRowIndex(),
-                    new DeltaIndex.CountedMatch(
-                            new RuleMatcher.Match(
-                                    match.getBlocked() ? Verdict.BLOCK : Verdict.INSPECT, match.getRuleIdsList()),
-                            match.getBlockingRuleCount()));
-        }
+        output.getMatchesList().forEach(match -> matchByIndex.put(match.getRowIndex(), match.getMatch()));
         output.getScoreFailuresList()
                 .forEach(failure -> failureByIndex.put(failure.getRowIndex(), failure.getFailure()));
     }
@@ -101,8 +90,10 @@ final class RowResults {
         return output.getScores(rowIndex * scorerCount + scorerOffset);
     }
 
-    DeltaIndex.CountedMatch getMatch(int rowIndex) {
-        return matchByIndex.isEmpty() ? NO_MATCH : matchByIndex.getOrDefault(rowIndex, NO_MATCH);
+    /** Returns the row's encoded {@link TaskOutput.Match}, or null if it is clear. */
+    @Nullable
+    ByteString findMatch(int rowIndex) {
+        return matchByIndex.isEmpty() ? null : matchByIndex.get(rowIndex);
     }
 
     long getScoreCpuNanos(int rowIndex) {
