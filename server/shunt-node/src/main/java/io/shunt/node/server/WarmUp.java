@@ -2,6 +2,7 @@ package io.shunt.node.server;
 
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
+import io.shunt.api.RecallRequest;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
@@ -88,7 +89,8 @@ final class WarmUp {
         for (int round = 0; round < roundCount; round++) {
             answeredCount += runRound(TIMEOUT);
             if (round % ROUNDS_PER_RULE_CHANGE == 0) {
-                changeRules(RULES_PER_CHANGE);
+                client.recall(new RecallRequest(changeRules(RULES_PER_CHANGE) - 1, TIMEOUT))
+                        .join();
                 forceReplans();
             }
         }
@@ -134,9 +136,9 @@ final class WarmUp {
                 now.minusMillis(2), now, selectedStations, where, random.nextBoolean(), deadline, false);
     }
 
-    private void changeRules(int count) {
+    private long changeRules(int count) {
         List<Rule> rules = IntStream.range(0, count).mapToObj(this::createRule).toList();
-        client.changeRules(RuleChange.of(rules, List.of()), TIMEOUT).join();
+        return client.changeRules(RuleChange.of(rules, List.of()), TIMEOUT).join();
     }
 
     private Rule createRule(int index) {
