@@ -1,5 +1,6 @@
 package io.shunt.json;
 
+import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
@@ -26,6 +27,23 @@ public final class JsonBuffer {
 
     public void writeTo(OutputStream target) throws IOException {
         target.write(buffer, 0, size);
+    }
+
+    /** Returns a view of the content, which is valid until the next change. */
+    public ByteBuffer asByteBuffer() {
+        return ByteBuffer.wrap(buffer, 0, size);
+    }
+
+    /** Returns the index of the first line feed from {@code start}. There must be one before {@code end}. */
+    public static int findLineFeed(byte[] bytes, int start, int end) {
+        int index = start;
+        while (index + Long.BYTES <= end && flagBytesBelow((long) WORD.get(bytes, index) ^ ONES * '\n', 1) == 0) {
+            index += Long.BYTES;
+        }
+        while (bytes[index] != '\n') {
+            index++;
+        }
+        return index;
     }
 
     /** Returns a copy of the content and empties the buffer. */

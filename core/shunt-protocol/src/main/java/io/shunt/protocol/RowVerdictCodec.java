@@ -1,5 +1,7 @@
 package io.shunt.protocol;
 
+import com.google.protobuf.WireFormat;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -71,6 +73,22 @@ public final class RowVerdictCodec {
         try {
             return RowVerdict.parseFrom(row);
         } catch (InvalidProtocolBufferException e) {
+            throw new ShuntException(ErrorCode.INTERNAL, "malformed result row: " + e.getMessage());
+        }
+    }
+
+    /** Returns whether a row is flagged, without decoding its text. */
+    public static boolean hasRuleIds(ByteString row) {
+        try {
+            CodedInputStream input = row.newCodedInput();
+            for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+                if (WireFormat.getTagFieldNumber(tag) == RowVerdict.RULE_IDS_FIELD_NUMBER) {
+                    return true;
+                }
+                input.skipField(tag);
+            }
+            return false;
+        } catch (IOException e) {
             throw new ShuntException(ErrorCode.INTERNAL, "malformed result row: " + e.getMessage());
         }
     }

@@ -1,5 +1,6 @@
 package io.shunt.decisionlog;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.shunt.json.JsonBuffer;
@@ -15,11 +16,14 @@ import org.jspecify.annotations.Nullable;
 final class LineChecksums {
     private static final String PREFIX = ",\"crc32c\":\"";
     private static final String SUFFIX = "\"}";
+    private static final byte[] PREFIX_BYTES = PREFIX.getBytes(ISO_8859_1);
+    private static final byte[] LINE_END_BYTES = (SUFFIX + "\n").getBytes(ISO_8859_1);
     private static final int DIGIT_COUNT = 8;
     private static final int FIELD_LENGTH = PREFIX.length() + DIGIT_COUNT + SUFFIX.length();
 
     private final CRC32C crc = new CRC32C();
-    private String previousChecksum = "";
+    /** Hexadecimal digits. The array is replaced, and never modified. */
+    private byte[] previousChecksum = {};
 
     LineChecksums() {}
 
@@ -33,21 +37,20 @@ final class LineChecksums {
         return lines.remaining() + lines.remaining() / 8L + FIELD_LENGTH;
     }
 
-    /** Returns {@code lines}, which are JSON objects that each end with a line feed, with their checksums. */
-    ByteBuffer addChecksums(ByteBuffer lines) {
-        JsonBuffer output = new JsonBuffer();
+    /** Appends {@code lines}, which are JSON objects that each end with a line feed, with their checksums. */
+    void addChecksums(ByteBuffer lines, JsonBuffer output) {
         byte[] bytes = lines.array();
         int end = lines.arrayOffset() + lines.limit();
-        for (int start = end - lines.remaining(), index = start; index < end; index++) {
-            if (bytes[index] == '\n') {
-                int length = index - 1 - start;
-                previousChecksum = computeChecksum(bytes, start, length);
-                output.appendBytes(bytes, start, length);
-                output.appendAscii(PREFIX + previousChecksum + SUFFIX + "\n");
-                start = index + 1;
-            }
+        for (int start = end - lines.remaining(); start < end; ) {
+            int lineFeedIndex = JsonBuffer.findLineFeed(bytes, start, end);
+            int length = lineFeedIndex - 1 - start;
+            previousChecksum = computeChecksum(bytes, start, length);
+            output.appendBytes(bytes, start, length);
+            output.appendBytes(PREFIX_BYTES);
+            output.appendBytes(previousChecksum);
+            output.appendBytes(LINE_END_BYTES);
+            start = lineFeedIndex + 1;
         }
-        return ByteBuffer.wrap(output.takeBytes());
     }
 
     static boolean hasChecksum(String line) {
@@ -61,15 +64,20 @@ final class LineChecksums {
             return null;
         }
         int length = line.length() - FIELD_LENGTH;
-        String expected = computeChecksum(line.getBytes(ISO_8859_1), 0, length);
-        previousChecksum = line.substring(length + PREFIX.length(), line.length() - SUFFIX.length());
-        return previousChecksum.equals(expected) ? line.substring(0, length) + "}" : null;
+        byte[] bytes = line.getBytes(ISO_8859_1);
+        byte[] expected = computeChecksum(bytes, 0, length);
+        previousChecksum = Arrays.copyOfRange(bytes, length + PREFIX.length(), line.length() - SUFFIX.length());
+        return Arrays.equals(previousChecksum, expected) ? line.substring(0, length) + "}" : null;
     }
 
-    private String computeChecksum(byte[] bytes, int start, int length) {
+    private byte[] computeChecksum(byte[] bytes, int start, int length) {
         crc.reset();
-        crc.update(previousChecksum.getBytes(ISO_8859_1));
+        crc.update(previousChecksum);
         crc.update(bytes, start, length);
-        return HexFormat.of().toHexDigits((int) crc.getValue());
+        byte[] digits = new byte[DIGIT_COUNT];
+        for (int index = 0; index < DIGIT_COUNT; index++) {
+            digits[index] = (byte) HexFormat.of().toLowHexDigit((int) crc.getValue() >>> 4 * (DIGIT_COUNT - 1 - index));
+        }
+        return digits;
     }
 }

@@ -1,5 +1,6 @@
 package io.shunt.decisionlog;
 
+import io.shunt.json.JsonBuffer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
@@ -25,6 +26,7 @@ final class LogFiles implements Closeable {
     private final Path directory;
     private final long maxBytes;
     private final LongFunction<byte[]> header;
+    private final JsonBuffer output = new JsonBuffer();
     private @Nullable BulkFileWriter writer;
     private LineChecksums checksums = new LineChecksums();
     private long previousFileSize;
@@ -91,11 +93,13 @@ final class LogFiles implements Closeable {
     private void write(BulkFileWriter target, ByteBuffer lines) throws IOException {
         long validSize = target.getChannel().size();
         LineChecksums extended = new LineChecksums(checksums);
+        output.clear();
+        if (validSize == 0) {
+            extended.addChecksums(ByteBuffer.wrap(header.apply(previousFileSize)), output);
+        }
+        extended.addChecksums(lines, output);
         try {
-            if (validSize == 0) {
-                target.write(extended.addChecksums(ByteBuffer.wrap(header.apply(previousFileSize))), 0);
-            }
-            target.write(extended.addChecksums(lines), target.getChannel().size());
+            target.write(output.asByteBuffer(), validSize);
             checksums = extended;
         } catch (IOException e) {
             target.getChannel().truncate(validSize);

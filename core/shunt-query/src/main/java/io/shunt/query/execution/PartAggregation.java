@@ -32,8 +32,8 @@ final class PartAggregation implements Aggregation {
     private record FlaggedPage(List<ByteString> rows, List<ByteString> scans) {
         Stream<Decisions.Decision> decodeDecisions() {
             List<RowVerdict> flaggedRows = rows.stream()
+                    .filter(RowVerdictCodec::hasRuleIds)
                     .map(RowVerdictCodec::decode)
-                    .filter(row -> row.getRuleIdsCount() > 0)
                     .toList();
             return IntStream.range(0, scans.size())
                     .mapToObj(index -> new Decisions.Decision(
