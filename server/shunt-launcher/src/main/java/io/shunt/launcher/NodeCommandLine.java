@@ -105,8 +105,8 @@ public final class NodeCommandLine {
                 "-XX:-UseSerialGC",
                 "-XX:+UseParallelGC",
                 "-XX:-UseAdaptiveSizePolicy",
-                "-Xmn" + 64 * loopCount + "m",
-                "-Xms" + 256 * loopCount + "m",
+                "-Xmn" + 128 * loopCount + "m",
+                "-Xms" + 320 * loopCount + "m",
                 "-Xmx" + (4_096 + 256 * (loopCount - 1)) + "m");
     }
 
@@ -118,11 +118,12 @@ public final class NodeCommandLine {
             // The scan index needs up to 4 MiB for each hour of retention. See journal/scan-store.md.
             case INTAKE ->
                 List.of("-Xmn16m", "-Xms80m", "-Xmx" + (124 + 4 * (long) Math.ceil(retentionS / 3_600)) + "m");
-            // Beside a large sweep, a larger young generation pauses screens past their deadlines. See
-            // journal/large-queries.md.
-            case COORDINATOR -> List.of("-Xmn64m", isLarge ? "-Xms512m" : "-Xms320m", "-Xmx4g");
+            case COORDINATOR -> isLarge ? List.of("-Xmn256m", "-Xms512m", "-Xmx4g") : List.of("-Xmn64m", "-Xms320m", "-Xmx4g");
             case CATALOG -> List.of("-Xmn32m", "-Xms288m", "-Xmx4g");
-            default -> isLarge ? List.of("-Xmn64m", "-Xms192m", "-Xmx2g") : List.of("-Xmn16m", "-Xms144m", "-Xmx2g");
+            default -> {
+                long youngMib = isLarge ? Math.min(256, 32 * (long) Math.ceil(cores)) : 16;
+                yield List.of("-Xmn" + youngMib + "m", "-Xms" + (youngMib + 128) + "m", "-Xmx2g");
+            }
         };
     }
 
