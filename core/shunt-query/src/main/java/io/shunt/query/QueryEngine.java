@@ -1,5 +1,6 @@
 package io.shunt.query;
 
+import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -77,6 +78,7 @@ public final class QueryEngine implements Component {
     private final LoadMeter loadMeter;
     private final InputShedder shedder;
     private final MemoryBudget memory;
+    private final Supplier<CoordinatorStatus> statusSource = this::getStatus;
     private CoordinatorStatus status = CoordinatorStatus.getDefaultInstance();
     private long statusNanos = Long.MIN_VALUE;
     private long topologyEpoch = -1;
@@ -146,7 +148,7 @@ public final class QueryEngine implements Component {
         long nowNanos = loop.nanoTime();
         long deadlineNanos = nowNanos - delayNanos + MICROSECONDS.toNanos(message.getTimeoutMicros());
         return new ClientRequest(
-                new ClientRequest.Key(client, message.getId()), message, nowNanos, deadlineNanos, this::getStatus);
+                new ClientRequest.Key(client, message.getId()), message, nowNanos, deadlineNanos, statusSource);
     }
 
     /** Starts an authorized screen, sweep or store. Throws {@link ShuntException} if it is refused at once. */

@@ -60,22 +60,19 @@ record NetworkContext(
 
     void dispatchMessage(Peer sender, Envelope envelope, long delayNanos) {
         receivedFrameCount.increment();
-        dispatch(component -> component.onMessage(sender, envelope, delayNanos));
+        for (int index = 0; index < components.size(); index++) {
+            try {
+                components.get(index).onMessage(sender, envelope, delayNanos);
+            } catch (RuntimeException | Error e) {
+                loop.reportError(e);
+            }
+        }
     }
 
     /** Defers the call, so that no component is entered from within its own {@link Peer#send}. */
     void dispatchDisconnect(Peer peer) {
         disconnectCount.increment();
-        loop.execute(() -> dispatch(component -> component.onDisconnect(peer)));
-    }
-
-    private void dispatch(Consumer<Component> call) {
-        for (int index = 0; index < components.size(); index++) {
-            try {
-                call.accept(components.get(index));
-            } catch (RuntimeException | Error e) {
-                loop.reportError(e);
-            }
-        }
+        // Each task is guarded by itself.
+        components.forEach(component -> loop.execute(() -> component.onDisconnect(peer)));
     }
 }

@@ -1,5 +1,7 @@
 package io.shunt.query.admission;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.ShuntException;
@@ -24,7 +26,9 @@ public final class MemoryBudget {
     private final long limitBytes;
     private final HeapBudget.Account account;
     private final LongSupplier logBacklogBytes;
-    private final Set<Reservation> reservations = new HashSet<>();
+    /** Those that hold bytes. A hash set would compute two identity hashes for each screen. */
+    private final List<Reservation> reservations = new ArrayList<>();
+
     private long usedBytes;
     private long sweepBytes;
 
@@ -40,6 +44,7 @@ public final class MemoryBudget {
         private final Lane lane;
         private final Object queryKey;
         private long heldBytes;
+        private int index = -1;
 
         private Reservation(Lane lane, Object queryKey) {
             this.lane = lane;
@@ -76,11 +81,19 @@ public final class MemoryBudget {
 
         public void release() {
             addBytes(-heldBytes);
-            reservations.remove(this);
+            if (index >= 0) {
+                Reservation last = reservations.removeLast();
+                if (!equals(last)) {
+                    last.index = index;
+                    reservations.set(index, last);
+                }
+                index = -1;
+            }
         }
 
         private void addBytes(long bytes) {
-            if (heldBytes == 0) {
+            if (index < 0 && bytes != 0) {
+                index = reservations.size();
                 reservations.add(this);
             }
             heldBytes += bytes;

@@ -1,5 +1,6 @@
 package io.shunt.query.admission;
 
+import java.util.ArrayList;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Pin;
@@ -21,15 +22,28 @@ public final class PinRounds {
     private final EventLoop loop;
     private final Consumer<Pin> onPinned;
     private final Deque<Round> runningRounds = new ArrayDeque<>();
-    private Set<Consumer<Pin>> unsentCallers = new LinkedHashSet<>();
+    private List<Caller> unsentCallers = new ArrayList<>();
     private @Nullable Pin newestPin;
+
+    private static final class Caller implements Cancellable {
+        private @Nullable Consumer<Pin> callback;
+
+        Caller(Consumer<Pin> callback) {
+            this.callback = callback;
+        }
+
+        @Override
+        public void cancel() {
+            callback = null;
+        }
+    }
 
     private static final class Round {
         private final long startNanos;
-        private final Set<Consumer<Pin>> callers;
+        private final List<Caller> callers;
         private Cancellable request = () -> {};
 
-        Round(long startNanos, Set<Consumer<Pin>> callers) {
+        Round(long startNanos, List<Caller> callers) {
             this.startNanos = startNanos;
             this.callers = callers;
         }
@@ -44,9 +58,8 @@ public final class PinRounds {
 
     /** Adds a caller to the round that the next {@link #flush} starts. */
     public Cancellable add(Consumer<Pin> caller) {
-        Set<Consumer<Pin>> callers = unsentCallers;
-        callers.add(caller);
-        return () -> callers.remove(caller);
+        unsentCallers.add(new Caller(caller));
+        return unsentCallers.getLast();
     }
 
     /** Returns the pin of the last round. It says nothing about a query that arrived after that round started. */
@@ -67,7 +80,7 @@ public final class PinRounds {
         if (hasUnsentCallers() && runningRounds.size() < MAX_RUNNING_ROUNDS) {
 
             Round round = new Round(loop.nanoTime(), unsentCallers);
-            unsentCallers = new LinkedHashSet<>();
+            unsentCallers = new ArrayList<>(round.callers.size());
             runningRounds.add(round);
             round.request = pinner.requestPin(pin -> finish(round, pin));
         }
@@ -85,7 +98,11 @@ public final class PinRounds {
         while (runningRounds.contains(finishedRound)) {
             Round round = runningRounds.removeFirst();
             round.request.cancel();
-            List.copyOf(round.callers).forEach(caller -> caller.accept(pin));
+            for (Caller caller : round.callers) {
+                if (caller.callback != null) {
+                    caller.callback.accept(pin);
+                }
+            }
         }
     }
 }

@@ -36,6 +36,7 @@ public abstract sealed class QueryExecution implements EndedQuery
 
     final ClientRequest request;
     final QueryTracker tracker;
+    long firstTickNanos;
     private final long queryId;
     private Cancellable pinRequest = () -> {};
     private long pinnedNanos = RequestTimeline.NOT_REACHED;
@@ -97,20 +98,67 @@ public abstract sealed class QueryExecution implements EndedQuery
         }
     }
 
+    // Every screen has these two events, and creating a capturing lambda calls into the JVM. See journal/engine-overhead.md.
+
+    final void runStart() {
+        try {
+            start(request.arrivalNanos());
+        } catch (RuntimeException e) {
+            fail(toFailure(e));
+        }
+    }
+
+    final void runTick(long nowNanos) {
+        try {
+            if (!isEnded()) {
+                onTick(nowNanos);
+            }
+        } catch (RuntimeException e) {
+            fail(toFailure(e));
+        }
+    }
+
+    /** Omits the ticks before {@code timeNanos}, but none at which a timeout or a progress report may be due. */
+    final void skipTicksUntil(long timeNanos) {
+        long remainingNanos = request.deadlineNanos() - request.arrivalNanos();
+        long intervalNanos = MICROSECONDS.toNanos(request.message().getProgressIntervalMicros());
+        firstTickNanos = Math.min(
+                Math.min(timeNanos, intervalNanos > 0 ? progressSentNanos + intervalNanos : Long.MAX_VALUE),
+                request.arrivalNanos() + Math.min(MAX_PIN_WAIT_NANOS, remainingNanos / 2));
+    }
+
     /** Passes the next pin to {@code step}, unless the catalog has no rule version. */
     final void requestPin(PinRounds pins, Consumer<Pin> step) {
         pinRequest.cancel();
-        pinRequest = pins.add(pin -> runStep(() -> {
-            if (request.key().client().getTokenHash() != null) {
-                checkToken(pin);
+        pinRequest = pins.add(new PinReceiver(step));
+    }
+
+    private final class PinReceiver implements Consumer<Pin> {
+        private final Consumer<Pin> step;
+
+        PinReceiver(Consumer<Pin> step) {
+            this.step = step;
+        }
+
+        @Override
+        public void accept(Pin pin) {
+            if (isEnded()) {
+                return;
             }
-            if (pin.ruleVersion() == 0) {
-                throw new ShuntException(
-                        ErrorCode.NO_RULE_VERSION, "the catalog has no rule version yet; import rules first");
+            try {
+                if (request.key().client().getTokenHash() != null) {
+                    checkToken(pin);
+                }
+                if (pin.ruleVersion() == 0) {
+                    throw new ShuntException(
+                            ErrorCode.NO_RULE_VERSION, "the catalog has no rule version yet; import rules first");
+                }
+                recordPinned();
+                step.accept(pin);
+            } catch (RuntimeException e) {
+                fail(toFailure(e));
             }
-            recordPinned();
-            step.accept(pin);
-        }));
+        }
     }
 
     void checkToken(Pin pin) {
@@ -142,7 +190,7 @@ public abstract sealed class QueryExecution implements EndedQuery
         if (intervalNanos > 0 && nowNanos - progressSentNanos >= intervalNanos && isPinned() && isHealthy) {
             sendProgress(nowNanos);
         }
-        runStep(() -> onTick(nowNanos));
+        runTick(nowNanos);
     }
 
     /** A query that has waited long for its pin fails early, or the caller's own timer would hide the cause. */
@@ -186,8 +234,12 @@ public abstract sealed class QueryExecution implements EndedQuery
             summary.setTrace(buildTrace());
         }
         stopResponding();
-        sender = new ResultSender(request, tracker.getLoop(), summary, aggregation, () -> end(null));
+        sender = new ResultSender(request, tracker.getLoop(), summary, aggregation, this);
         sender.sendPages();
+    }
+
+    final void onResultSent() {
+        end(null);
     }
 
     final void stopResponding() {

@@ -1,5 +1,6 @@
 package io.shunt.query.execution;
 
+import java.util.ArrayList;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.EventLoop;
@@ -78,12 +79,18 @@ public final class QueryTracker {
             throw new ShuntException(ErrorCode.OVERLOADED, "cause=coordinator: running_queries=" + queryByKey.size());
         }
         if (queryByKey.putIfAbsent(query.request.key(), query) == null) {
-            query.runStep(() -> query.start(query.request.arrivalNanos()));
+            query.runStart();
         }
     }
 
     public void tick(boolean isHealthy, long nowNanos) {
-        for (QueryExecution query : List.copyOf(queryByKey.values())) {
+        List<QueryExecution> dueQueries = new ArrayList<>();
+        for (QueryExecution query : queryByKey.values()) {
+            if (nowNanos >= query.firstTickNanos) {
+                dueQueries.add(query);
+            }
+        }
+        for (QueryExecution query : dueQueries) {
             query.tick(isHealthy, nowNanos);
         }
     }

@@ -19,7 +19,7 @@ final class ResultSender implements Cancellable {
     private final EventLoop loop;
     private final ResultSummary.Builder summary;
     private final Aggregation aggregation;
-    private final Runnable onSent;
+    private final QueryExecution query;
     private boolean cancelled;
 
     ResultSender(
@@ -27,12 +27,12 @@ final class ResultSender implements Cancellable {
             EventLoop loop,
             ResultSummary.Builder summary,
             Aggregation aggregation,
-            Runnable onSent) {
+            QueryExecution query) {
         this.request = request;
         this.loop = loop;
         this.summary = summary;
         this.aggregation = aggregation;
-        this.onSent = onSent;
+        this.query = query;
     }
 
     Aggregation getAggregation() {
@@ -50,7 +50,7 @@ final class ResultSender implements Cancellable {
         List<ByteString> page = aggregation.takePage(summary);
         if (aggregation.isFinished()) {
             request.respond(Response.newBuilder().setResult(summary.addAllRows(page)));
-            onSent.run();
+            query.onResultSent();
             return;
         }
         if (!page.isEmpty()) {

@@ -141,7 +141,9 @@ final class RowAggregation implements Aggregation {
             public Decisions.Decision get(int index) {
                 Row row = joinedRows.get(index);
                 Integer[] scores = new Integer[row.scores.length];
-                Arrays.setAll(scores, scorerIndex -> row.scores[scorerIndex]);
+                for (int scorerIndex = 0; scorerIndex < scores.length; scorerIndex++) {
+ scores[scorerIndex] = row.scores[scorerIndex];
+ }
                 return new Decisions.Decision(row.payload, Arrays.asList(scores), requireNonNull(row.match));
             }
         };

@@ -89,6 +89,8 @@ final class ScanDecoder {
     }
 
     void requireStationsOf(Topology topology) {
-        scans.forEach(scan -> topology.requireGroup(scan.station()));
+        for (EncodedScan scan : scans) {
+            topology.requireGroup(scan.station());
+        }
     }
 }

@@ -66,6 +66,7 @@ public final class ScreenExecution extends QueryExecution implements RowPipeline
 
     @Override
     void start(long nowNanos) {
+        skipTicksUntil(getWriteDueNanos());
         memory.reserve(decoder.estimateHeapBytes());
         requestPin(pins, this::onPinned);
         decodeScans();
@@ -148,7 +149,7 @@ public final class ScreenExecution extends QueryExecution implements RowPipeline
 
     @Override
     public void onRowsFinished(long nowNanos) {
-        runStep(() -> onTick(nowNanos));
+        runTick(nowNanos);
     }
 
     @Override
@@ -167,7 +168,7 @@ public final class ScreenExecution extends QueryExecution implements RowPipeline
                 && pipeline != null
                 && pipeline.isFinished()
                 && !isResponding()
-                && (writeEnded || nowNanos >= flushNanos + 2 * pipeline.getMaxBatchNanos())) {
+                && (writeEnded || nowNanos >= getWriteDueNanos())) {
             ResultSummary.Builder summary = ResultSummary.newBuilder().setStored(writeEnded && writeFailure == null);
             respond(
                     writeFailure == null ? summary : summary.setStoreFailure(writeFailure),
@@ -175,11 +176,15 @@ public final class ScreenExecution extends QueryExecution implements RowPipeline
         }
     }
 
+    private long getWriteDueNanos() {
+        return flushNanos + 2 * tracker.getConfig().getMaxBatchNanos(request.getTimeoutNanos());
+    }
+
     private void onWriteEnded(@Nullable Failure failure) {
         if (!isResponding() && !isEnded()) {
             writeEnded = true;
             writeFailure = failure;
-            runStep(() -> onTick(nanoTime()));
+            runTick(nanoTime());
         } else if (getFailure() == null) {
             StoreOutcome.Builder outcome =
                     StoreOutcome.newBuilder().setRequestId(request.key().requestId());

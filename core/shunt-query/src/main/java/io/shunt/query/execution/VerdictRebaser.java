@@ -22,7 +22,7 @@ final class VerdictRebaser {
 
     private final RowPipeline pipeline;
     private final DeltaService deltas;
-    private final List<Cohort> cohorts = new ArrayList<>();
+    private final List<Cohort> cohorts = new ArrayList<>(1);
 
     /** The cohort that may grow, because no pass has taken it. */
     private @Nullable Cohort openCohort;
