@@ -1,5 +1,6 @@
 package io.shunt.worker;
 
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.protocol.Cancellable;
@@ -18,7 +19,15 @@ final class TaskScores implements ScoreListener {
     private final EventLoop loop;
     private final LoadEstimator estimator;
     private final Runnable onEnded;
-    private final @Nullable Outcome[] outcomes;
+    private final int rowCount;
+    private final int scorerCount;
+
+    // The outcomes. The scores are row by row, and 0 for a row that has failed.
+    private final BitSet rowsWithOutcome = new BitSet();
+    private final int[] scores;
+    private final long[] rowCpuNanos;
+    private final @Nullable ScoreFailure[] failures;
+
     private Cancellable job = () -> {};
     private Cancellable timer = () -> {};
     /** The leading rows that have an outcome. */
@@ -28,17 +37,17 @@ final class TaskScores implements ScoreListener {
     private boolean isPastTimeLimit;
     private boolean ended;
 
-    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    private record Outcome(
-            int[] scores, long cpuNanos, @Nullable ScoreFailure failure) {}
-
     /** {@code onEnded} runs when the task's output has the scores of all rows, or of the leading ones at its time limit. */
     TaskScores(ActiveTask task, EventLoop loop, LoadEstimator estimator, Runnable onEnded) {
         this.task = task;
         this.loop = loop;
         this.estimator = estimator;
         this.onEnded = onEnded;
-        this.outcomes = new Outcome[task.payloads.size()];
+        rowCount = task.payloads.size();
+        scorerCount = task.request.getScorerIndexesCount();
+        scores = new int[rowCount * scorerCount];
+        rowCpuNanos = new long[rowCount];
+        failures = new ScoreFailure[rowCount];
     }
 
     void start(ScorerExecutor executor) {
@@ -64,38 +73,39 @@ final class TaskScores implements ScoreListener {
         double rowWorkNanos = Math.max(
                 (double) task.request.getRowScoreWorkNanos(), (double) spentCpuNanos / Math.max(1, settledCount));
         isPastTimeLimit = task.request.hasRange()
-                || rowWorkNanos * (outcomes.length - settledCount) / estimator.getScoreSpeed(loop.nanoTime())
+                || rowWorkNanos * (rowCount - settledCount) / estimator.getScoreSpeed(loop.nanoTime())
                         > task.request.getTimeLimitNanos();
         scheduleCheck();
         flush();
     }
 
     @Override
-    public void onScores(int rowIndex, int[] scores, long cpuNanos) {
+    public void onScores(int rowIndex, int[] rowScores, long cpuNanos) {
         spentCpuNanos += cpuNanos;
         estimator.recordScoredRow(task.request.getRowScoreWorkNanos());
-        setOutcome(rowIndex, new Outcome(scores, cpuNanos, null));
+        setOutcome(rowIndex, rowScores, cpuNanos, null);
     }
 
     @Override
     public void onFailure(int rowIndex, ScoreFailure failure) {
-        setOutcome(rowIndex, new Outcome(new int[task.request.getScorerIndexesCount()], 0, failure));
+        setOutcome(rowIndex, new int[scorerCount], 0, failure);
     }
 
-    private void setOutcome(int rowIndex, Outcome outcome) {
+    private void setOutcome(int rowIndex, int[] rowScores, long cpuNanos, @Nullable ScoreFailure failure) {
         if (!ended) {
-            outcomes[rowIndex] = outcome;
+            rowsWithOutcome.set(rowIndex);
+            System.arraycopy(rowScores, 0, scores, rowIndex * scorerCount, scorerCount);
+            rowCpuNanos[rowIndex] = cpuNanos;
+            failures[rowIndex] = failure;
         }
     }
 
     @Override
     public void flush() {
-        while (!ended && settledCount < outcomes.length && outcomes[settledCount] != null) {
-            settledCount++;
-        }
+        settledCount = ended ? settledCount : rowsWithOutcome.nextClearBit(settledCount);
         // Shipped rows that came back with no progress could move forever. A page is progress by itself.
         if (!ended
-                && (settledCount == outcomes.length
+                && (settledCount == rowCount
                         || (isPastTimeLimit && (settledCount > 0 || task.request.hasRange())))) {
             end();
         }
@@ -105,14 +115,14 @@ final class TaskScores implements ScoreListener {
         cancel();
         TaskOutput.Builder output = task.output.setScoredRowCount(settledCount);
         for (int rowIndex = 0; rowIndex < settledCount; rowIndex++) {
-            Outcome outcome = requireNonNull(outcomes[rowIndex]);
-            for (int score : outcome.scores()) {
-                output.addScores(score);
+            for (int scorerIndex = 0; scorerIndex < scorerCount; scorerIndex++) {
+                output.addScores(scores[rowIndex * scorerCount + scorerIndex]);
             }
-            output.addScoreCpuNanos(outcome.cpuNanos());
-            if (outcome.failure() != null) {
+            output.addScoreCpuNanos(rowCpuNanos[rowIndex]);
+            ScoreFailure failure = failures[rowIndex];
+            if (failure != null) {
                 output.addScoreFailures(
-                        TaskOutput.RowFailure.newBuilder().setRowIndex(rowIndex).setFailure(outcome.failure()));
+                        TaskOutput.RowFailure.newBuilder().setRowIndex(rowIndex).setFailure(failure));
             }
         }
         task.payloads = task.payloads.subList(0, settledCount);
@@ -130,8 +140,7 @@ final class TaskScores implements ScoreListener {
 
     /** Copies a row's scores to {@code target} from {@code offset}, and returns whether it has any. */
     boolean copyScores(int rowIndex, int[] target, int offset) {
-        Outcome outcome = requireNonNull(outcomes[rowIndex]);
-        System.arraycopy(outcome.scores(), 0, target, offset, outcome.scores().length);
-        return outcome.failure() == null;
+        System.arraycopy(scores, rowIndex * scorerCount, target, offset, scorerCount);
+        return failures[rowIndex] == null;
     }
 }

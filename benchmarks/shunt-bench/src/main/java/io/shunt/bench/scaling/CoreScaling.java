@@ -1,5 +1,7 @@
 package io.shunt.bench.scaling;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
 import io.shunt.client.ShuntClient;
@@ -39,12 +41,12 @@ public final class CoreScaling {
     record RowCounts(LongAdder answered, LongAdder failed) {}
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
-        if (arguments.length != 5 || !List.of("coordinator", "rule").contains(arguments[0])) {
-            throw new IllegalArgumentException("expected coordinator|rule CORES WORKLOAD WARMUP_S DURATION_S");
+        if (arguments.length < 5 || !List.of("coordinator", "rule").contains(arguments[0])) {
+            throw new IllegalArgumentException("expected coordinator|rule CORES WORKLOAD WARMUP_S DURATION_S [PATH=VALUE...]");
         }
         NodeRole role = NodeRole.valueOf(arguments[0].toUpperCase(Locale.ROOT));
         int cores = Integer.parseInt(arguments[1]);
-        Workload workload = WorkloadParser.parse(Path.of(arguments[2]), Map.of());
+        Workload workload = WorkloadParser.parse(Path.of(arguments[2]), Stream.of(arguments).skip(5).map(override -> override.split("=", 2)).collect(Collectors.toMap(pair -> pair[0], pair -> pair[1])));
         var spec = new ClusterSpec()
                 .setCores(role, cores)
                 .setStandInCosts(

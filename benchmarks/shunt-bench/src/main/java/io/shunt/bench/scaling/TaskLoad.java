@@ -33,7 +33,7 @@ final class TaskLoad implements Component {
     private static final long BATCH_NANOS = MILLISECONDS.toNanos(15);
     private static final int MAX_BATCH_ROW_COUNT = 512;
 
-    private static final int RUNNING_TASK_COUNT = 6;
+    private static final int RUNNING_TASK_COUNT = 8;
     private static final long MIN_ROW_NANOS = 1_000;
 
     private final Peer worker;

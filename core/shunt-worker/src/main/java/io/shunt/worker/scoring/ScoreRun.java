@@ -32,7 +32,9 @@ final class ScoreRun implements Processor.Steps {
     private final List<ByteString> payloads;
     private final long maxCpuNanos;
     private final ScanParser parser = new ScanParser();
-    private final int[][] scores;
+    /** Row by row. The event loop reads them from another core, so they share cache lines. */
+    private final int[] scores;
+
     private final @Nullable ScoreFailure[] failures;
     private final long[] rowCpuNanos;
 
@@ -55,7 +57,7 @@ final class ScoreRun implements Processor.Steps {
         this.payloads = payloads;
         this.maxCpuNanos = maxCpuNanos;
         endRowIndex = payloads.size();
-        scores = new int[endRowIndex][];
+        scores = new int[endRowIndex * profile.scorers.size()];
         failures = new ScoreFailure[endRowIndex];
         rowCpuNanos = new long[endRowIndex];
     }
@@ -75,9 +77,8 @@ final class ScoreRun implements Processor.Steps {
         try {
             if (scorerIndex == 0) {
                 scan = parser.decode(payloads.get(rowIndex));
-                scores[rowIndex] = new int[profile.scorers.size()];
             }
-            scores[rowIndex][scorerIndex] = profile.scorers.get(scorerIndex).score(requireNonNull(scan));
+            scores[rowIndex * profile.scorers.size() + scorerIndex] = profile.scorers.get(scorerIndex).score(requireNonNull(scan));
         } catch (Throwable e) {
             failures[rowIndex] = describeCall(ScoreFailure.Cause.THREW, formatException(e));
         }
@@ -132,7 +133,7 @@ final class ScoreRun implements Processor.Steps {
     }
 
     int[] getScores(int index) {
-        return scores[index];
+        return Arrays.copyOfRange(scores, index * profile.scorers.size(), (index + 1) * profile.scorers.size());
     }
 
     @Nullable
