@@ -1,10 +1,10 @@
 package io.shunt.protocol;
 
-import com.google.protobuf.WireFormat;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RowKey;
 import io.shunt.api.RuleMatcher;

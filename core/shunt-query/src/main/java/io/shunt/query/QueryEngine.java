@@ -1,6 +1,5 @@
 package io.shunt.query;
 
-import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -52,6 +51,7 @@ import io.shunt.query.replan.Reoptimizer;
 import io.shunt.query.scoring.ScoreRecovery;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Runs the screens, sweeps and stores of one coordinator. While it has work it ticks: it reviews the running tasks,

@@ -1,8 +1,5 @@
 package io.shunt.worker;
 
-import java.util.BitSet;
-import static java.util.Objects.requireNonNull;
-
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.ScoreStage;
@@ -11,6 +8,7 @@ import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.worker.scoring.ScoreListener;
 import io.shunt.worker.scoring.ScorerExecutor;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the scores of a task's rows, which a {@link ScorerExecutor} computes in any order. */
@@ -105,8 +103,7 @@ final class TaskScores implements ScoreListener {
         settledCount = ended ? settledCount : rowsWithOutcome.nextClearBit(settledCount);
         // Shipped rows that came back with no progress could move forever. A page is progress by itself.
         if (!ended
-                && (settledCount == rowCount
-                        || (isPastTimeLimit && (settledCount > 0 || task.request.hasRange())))) {
+                && (settledCount == rowCount || (isPastTimeLimit && (settledCount > 0 || task.request.hasRange())))) {
             end();
         }
     }

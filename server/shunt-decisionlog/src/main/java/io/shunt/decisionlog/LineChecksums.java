@@ -1,10 +1,10 @@
 package io.shunt.decisionlog;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.shunt.json.JsonBuffer;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +76,8 @@ final class LineChecksums {
         crc.update(bytes, start, length);
         byte[] digits = new byte[DIGIT_COUNT];
         for (int index = 0; index < DIGIT_COUNT; index++) {
-            digits[index] = (byte) HexFormat.of().toLowHexDigit((int) crc.getValue() >>> 4 * (DIGIT_COUNT - 1 - index));
+            digits[index] =
+                    (byte) HexFormat.of().toLowHexDigit((int) crc.getValue() >>> (4 * (DIGIT_COUNT - 1 - index)));
         }
         return digits;
     }

@@ -1,9 +1,9 @@
 package io.shunt.decisionlog;
 
-import io.shunt.json.JsonBuffer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
+import io.shunt.json.JsonBuffer;
 import io.shunt.storage.BulkFileWriter;
 import java.io.Closeable;
 import java.io.IOException;

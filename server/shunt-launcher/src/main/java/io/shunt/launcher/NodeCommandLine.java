@@ -118,7 +118,8 @@ public final class NodeCommandLine {
             // The scan index needs up to 4 MiB for each hour of retention. See journal/scan-store.md.
             case INTAKE ->
                 List.of("-Xmn16m", "-Xms80m", "-Xmx" + (124 + 4 * (long) Math.ceil(retentionS / 3_600)) + "m");
-            case COORDINATOR -> isLarge ? List.of("-Xmn256m", "-Xms512m", "-Xmx4g") : List.of("-Xmn64m", "-Xms320m", "-Xmx4g");
+            case COORDINATOR ->
+                isLarge ? List.of("-Xmn256m", "-Xms512m", "-Xmx4g") : List.of("-Xmn64m", "-Xms320m", "-Xmx4g");
             case CATALOG -> List.of("-Xmn32m", "-Xms288m", "-Xmx4g");
             default -> {
                 long youngMib = isLarge ? Math.min(256, 32 * (long) Math.ceil(cores)) : 16;

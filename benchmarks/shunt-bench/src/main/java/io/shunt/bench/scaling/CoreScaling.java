@@ -1,7 +1,5 @@
 package io.shunt.bench.scaling;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
 import io.shunt.client.ShuntClient;
@@ -22,9 +20,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Saturates one coordinator or rule worker that is confined to some processors, and prints its throughput. The rules,
@@ -42,11 +41,17 @@ public final class CoreScaling {
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
         if (arguments.length < 5 || !List.of("coordinator", "rule").contains(arguments[0])) {
-            throw new IllegalArgumentException("expected coordinator|rule CORES WORKLOAD WARMUP_S DURATION_S [PATH=VALUE...]");
+            throw new IllegalArgumentException(
+                    "expected coordinator|rule CORES WORKLOAD WARMUP_S DURATION_S [PATH=VALUE...]");
         }
         NodeRole role = NodeRole.valueOf(arguments[0].toUpperCase(Locale.ROOT));
         int cores = Integer.parseInt(arguments[1]);
-        Workload workload = WorkloadParser.parse(Path.of(arguments[2]), Stream.of(arguments).skip(5).map(override -> override.split("=", 2)).collect(Collectors.toMap(pair -> pair[0], pair -> pair[1])));
+        Workload workload = WorkloadParser.parse(
+                Path.of(arguments[2]),
+                Stream.of(arguments)
+                        .skip(5)
+                        .map(override -> override.split("=", 2))
+                        .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1])));
         var spec = new ClusterSpec()
                 .setCores(role, cores)
                 .setStandInCosts(

@@ -14,7 +14,7 @@ import java.util.List;
 /** One client that keeps a fixed number of screens running, each with one to three new scans of one station. */
 final class ScreenLoad {
     private static final int CLIENTS_PER_CORE = 2;
-    private static final int RUNNING_SCREEN_COUNT = 1_000;
+    private static final int RUNNING_SCREEN_COUNT = 1_400;
     private static final Duration DEADLINE = Duration.ofMillis(500);
 
     private final ShuntClient client;

@@ -1,13 +1,11 @@
 package io.shunt.query.admission;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.ShuntException;
 import io.shunt.query.cost.Lane;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /**

@@ -1,15 +1,13 @@
 package io.shunt.query.admission;
 
-import java.util.ArrayList;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.VersionPinner;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

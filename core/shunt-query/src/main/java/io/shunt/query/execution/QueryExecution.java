@@ -98,7 +98,8 @@ public abstract sealed class QueryExecution implements EndedQuery
         }
     }
 
-    // Every screen has these two events, and creating a capturing lambda calls into the JVM. See journal/engine-overhead.md.
+    // Every screen has these two events, and creating a capturing lambda calls into the JVM. See
+    // journal/engine-overhead.md.
 
     final void runStart() {
         try {

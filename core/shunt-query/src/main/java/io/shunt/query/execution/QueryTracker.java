@@ -1,6 +1,5 @@
 package io.shunt.query.execution;
 
-import java.util.ArrayList;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.EventLoop;
@@ -12,6 +11,7 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.ProbeReply;
 import io.shunt.query.cost.SchedulerConfig;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -142,8 +142,8 @@ final class RowAggregation implements Aggregation {
                 Row row = joinedRows.get(index);
                 Integer[] scores = new Integer[row.scores.length];
                 for (int scorerIndex = 0; scorerIndex < scores.length; scorerIndex++) {
- scores[scorerIndex] = row.scores[scorerIndex];
- }
+                    scores[scorerIndex] = row.scores[scorerIndex];
+                }
                 return new Decisions.Decision(row.payload, Arrays.asList(scores), requireNonNull(row.match));
             }
         };

@@ -6,7 +6,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 
-/** The rows of one call of {@link ScorerExecutor#submit}. Only the event loop uses it. */
+/** The rows of one call of {@link ScorerExecutor#submit}. Only the event loop uses it, but any thread may read a row's payload. */
 final class ScoreJob {
     static final Comparator<ScoreJob> EARLIEST_DUE_FIRST =
             Comparator.<ScoreJob>comparingLong(job -> job.dueNanos).thenComparingLong(job -> job.sequence);

@@ -78,7 +78,8 @@ final class ScoreRun implements Processor.Steps {
             if (scorerIndex == 0) {
                 scan = parser.decode(payloads.get(rowIndex));
             }
-            scores[rowIndex * profile.scorers.size() + scorerIndex] = profile.scorers.get(scorerIndex).score(requireNonNull(scan));
+            scores[rowIndex * profile.scorers.size() + scorerIndex] =
+                    profile.scorers.get(scorerIndex).score(requireNonNull(scan));
         } catch (Throwable e) {
             failures[rowIndex] = describeCall(ScoreFailure.Cause.THREW, formatException(e));
         }

@@ -11,6 +11,7 @@ import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Processor;
 import io.shunt.protocol.ScoreStage;
 import io.shunt.protocol.wire.ScoreFailure;
+import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -322,9 +323,18 @@ public final class ScorerExecutor {
         }
 
         private static List<ByteString> listPayloads(List<ScoreJob.Row> rows) {
-            List<ByteString> payloads = new ArrayList<>(rows.size());
-            rows.forEach(row -> payloads.add(row.getPayload()));
-            return payloads;
+            // A view, so that the scorer's thread and not the event loop fetches each payload.
+            return new AbstractList<>() {
+                @Override
+                public int size() {
+                    return rows.size();
+                }
+
+                @Override
+                public ByteString get(int index) {
+                    return rows.get(index).getPayload();
+                }
+            };
         }
 
         @Override
@@ -359,12 +369,15 @@ public final class ScorerExecutor {
 
         /** Reports the rows before {@code finishedCount}, and queues those from {@code firstUnstartedIndex} again. */
         private void releaseRows(int finishedCount, int firstUnstartedIndex) {
+            int lastScoredIndex = -1;
             for (int index = 0; index < finishedCount; index++) {
                 reportOutcome(rows.get(index), index);
-                if (run.findFailure(index) == null) {
-                    profile.controlPayload = rows.get(index).getPayload();
-                    recordHealth(null);
-                }
+                lastScoredIndex = run.findFailure(index) == null ? index : lastScoredIndex;
+            }
+            if (lastScoredIndex >= 0) {
+                // Once for a run, because every scorer thread reads the profile's cache line.
+                profile.controlPayload = rows.get(lastScoredIndex).getPayload();
+                recordHealth(null);
             }
             for (ScoreJob.Row row : rows.subList(firstUnstartedIndex, rows.size())) {
                 if (!row.job().cancelled) {
