@@ -66,6 +66,17 @@ class SharedBatchTest {
     }
 
     @Test
+    void keepsTheRowsOfAMuchLessUrgentRequestOutOfTheTask() {
+        long urgentId = screen(FIRST_SCANS, 150);
+        long laterId = screen(SECOND_SCANS, 30_000);
+
+        assertExactResult(cluster.await(urgentId), FIRST_SCANS, 1);
+        assertExactResult(cluster.await(laterId), SECOND_SCANS, 1);
+
+        assertThat(tasks).extracting(Task::getPayloadsCount).containsExactly(2, 3);
+    }
+
+    @Test
     void spreadsCostlyRowsOverTasks() {
         cluster = startBusyCluster(3_000_000);
         screen(FIRST_SCANS, 150);

@@ -26,7 +26,7 @@ final class JoinSlice implements Runnable {
     private final long targetCpuNanos;
     private final ScanParser parser = new ScanParser();
     private long cpuNanos;
-    private int rowCount;
+    private double workNanos;
 
     JoinSlice(ActiveTask task, Processor processor, long joinCostNanos, long targetCpuNanos) {
         this.task = task;
@@ -59,7 +59,10 @@ final class JoinSlice implements Runnable {
                 }
                 output.setJoinedRowCount(output.getJoinedRowCount() + blockRowCount);
                 cpuNanos += blockCpuNanos;
-                rowCount += blockRowCount;
+                // The time of so many matches is the rows' cost, and must not count as this worker's slowness.
+                workNanos += matchCount >= MAX_BLOCK_MATCH_COUNT
+                        ? blockCpuNanos
+                        : blockRowCount * task.request.getRowJoinWorkNanos();
                 task.matchCount += matchCount;
             }
         } catch (RuntimeException e) {
@@ -95,6 +98,6 @@ final class JoinSlice implements Runnable {
 
     /** Returns the CPU time that the slice's rows usually take. */
     double getWorkNanos() {
-        return (double) rowCount * task.request.getRowJoinWorkNanos();
+        return workNanos;
     }
 }

@@ -44,6 +44,10 @@ final class BatchTask extends WorkerTask {
 
     /** Takes the leading rows of {@code stage} up to a running time of {@code batchNanos}, and returns whether more would fit. */
     boolean takeRows(StageExecution stage, double batchNanos, int maxRowCount) {
+        // Urgent rows would wait for the reply, and much less urgent ones can cost far more than estimated.
+        if (stage.pipeline.getDueNanos() - dueNanos > SAME_URGENCY_NANOS) {
+            return false;
+        }
         Attempt attempt = null;
         while (!stage.getRows().isEmpty()) {
             Row row = stage.getRows().getFirst();
