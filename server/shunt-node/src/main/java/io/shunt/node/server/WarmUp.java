@@ -2,7 +2,6 @@ package io.shunt.node.server;
 
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
-import io.shunt.api.RecallRequest;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
@@ -89,8 +88,7 @@ final class WarmUp {
         for (int round = 0; round < roundCount; round++) {
             answeredCount += runRound(TIMEOUT);
             if (round % ROUNDS_PER_RULE_CHANGE == 0) {
-                client.recall(new RecallRequest(changeRules(RULES_PER_CHANGE) - 1, TIMEOUT))
-                        .join();
+                changeRules(RULES_PER_CHANGE);
                 forceReplans();
             }
         }
@@ -136,9 +134,9 @@ final class WarmUp {
                 now.minusMillis(2), now, selectedStations, where, random.nextBoolean(), deadline, false);
     }
 
-    private long changeRules(int count) {
+    private void changeRules(int count) {
         List<Rule> rules = IntStream.range(0, count).mapToObj(this::createRule).toList();
-        return client.changeRules(RuleChange.of(rules, List.of()), TIMEOUT).join();
+        client.changeRules(RuleChange.of(rules, List.of()), TIMEOUT).join();
     }
 
     private Rule createRule(int index) {
