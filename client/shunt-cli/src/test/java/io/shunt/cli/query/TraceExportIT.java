@@ -29,9 +29,10 @@ class TraceExportIT {
     private static final BlockingQueue<String> EXPORTS = new LinkedBlockingQueue<>();
     private static final HttpServer COLLECTOR = startCollector();
 
+    /** Parts run on the last coordinator, which therefore has supported settings. */
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(
-            TestCluster.createSmallSpec().setNodeCounts(1, 1, 0, 3, 1),
+            TestCluster.createSmallSpec().setNodeCounts(1, 1, 0, 4, 1),
             TestCluster.createLaunchOptions(member -> List.of(
                     "env",
                     "OTEL_EXPORTER_OTLP_ENDPOINT=http://127.0.0.1:"
@@ -94,9 +95,11 @@ class TraceExportIT {
 {"explain": true, "from": "%s", "to": "%s"}""".formatted(Instant.now().minusSeconds(60), Instant.now());
     }
 
+    /** A smaller screen would be forwarded to another coordinator. */
     private static String createScreen() {
-        return """
-                {"explain": true, "scans": [{"station": "intake-0", "id": "1", "scanned_at": "%s", "parcel": "P"}]}""".formatted(Instant.now());
+        String scan = """
+                {"station": "intake-0", "id": "1", "scanned_at": "%s", "parcel": "P"}""".formatted(Instant.now());
+        return "{\"explain\": true, \"scans\": [" + (scan + ",").repeat(16) + scan + "]}";
     }
 
     private static HttpServer startCollector() {
