@@ -13,6 +13,7 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.LogPosition;
 import io.shunt.testkit.SimulatedEventLoop;
+import io.shunt.protocol.NodeContext;
 import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.VirtualScheduler;
 import java.util.ArrayList;
@@ -62,8 +63,8 @@ final class SimulatedConsensus {
     }
 
     /** Returns the log of a new process of {@code node}. */
-    ReplicatedLog openLog(SimulatedNode node) {
-        Replica replica = new Replica(node);
+    ReplicatedLog openLog(SimulatedNode node, NodeContext context) {
+        Replica replica = new Replica(node, context);
         replicaById.put(node.getId(), replica);
         return replica;
     }
@@ -179,11 +180,11 @@ final class SimulatedConsensus {
         private int witnessedCount;
         private @Nullable Cancellable pendingStore;
 
-        private Replica(SimulatedNode node) {
+        private Replica(SimulatedNode node, NodeContext context) {
             id = node.getId();
             loop = node.getLoop();
             witnesses = new WitnessQuorum(
-                    node.getContext(),
+                    context,
                     () -> requireNonNull(stateMachine).getHeadVersion(),
                     () -> equals(leader) ? LogPositions.create(term, term, appliedCount) : null);
         }
