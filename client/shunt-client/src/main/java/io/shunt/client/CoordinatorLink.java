@@ -39,7 +39,6 @@ final class CoordinatorLink {
     private long avoidanceNanos;
     private long avoidedUntilNanos;
     private long statusNanos;
-    private long silentSinceNanos;
     private long heardAtNanos;
     private long pingedAtNanos;
 
@@ -94,19 +93,6 @@ final class CoordinatorLink {
         }
     }
 
-    long getStatusNanos() {
-        return statusNanos;
-    }
-
-    /** Applies a report that has come through other nodes. */
-    void recordGossip(double load, long reportedAtNanos, long nowNanos) {
-        if (reportedAtNanos > statusNanos) {
-            statusNanos = reportedAtNanos;
-            status = status.toBuilder().setLoad((float) load).build();
-            silent &= nowNanos < avoidedUntilNanos || reportedAtNanos < silentSinceNanos;
-        }
-    }
-
     void recordDisconnect() {
         connection = Connection.DISCONNECTED;
         for (Attempt attempt : List.copyOf(attempts)) {
@@ -137,7 +123,6 @@ final class CoordinatorLink {
     /** Avoids the coordinator until its next prompt message, unless it has sent one since {@code sinceNanos}. */
     void markSilentIfUnheardSince(long sinceNanos) {
         silent |= heardAtNanos < sinceNanos;
-        silentSinceNanos = sinceNanos;
     }
 
     /** Returns the load on the scale of {@link CoordinatorRouting}, which is infinite without a connection. */

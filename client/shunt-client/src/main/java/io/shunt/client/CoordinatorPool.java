@@ -77,9 +77,6 @@ final class CoordinatorPool implements Coordinators {
         }
         if (message.hasStatus()) {
             link.recordStatus(message.getStatus(), delayNanos, loop.nanoTime());
-            if (envelope.hasLoads() && envelope.getLoads().getTopologyEpoch() == topologyEpoch) {
-                router.recordLoads(envelope.getLoads(), loop.nanoTime() - delayNanos);
-            }
             context.resumeWaitingCalls();
             if (message.getStatus().getTopologyEpoch() > topologyEpoch && !discovering && !seedAddresses.isEmpty()) {
                 discover();

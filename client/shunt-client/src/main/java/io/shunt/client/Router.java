@@ -3,8 +3,6 @@ package io.shunt.client;
 import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.CoordinatorRouting.Penalty;
 import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.LoadDigest;
-import io.shunt.protocol.wire.CoordinatorLoads;
 import io.shunt.protocol.wire.ReplicaGroup;
 import java.util.HashMap;
 import java.util.List;
@@ -20,9 +18,6 @@ final class Router {
      */
     private static final double FOREIGN_LOAD_FACTOR = 1.5;
 
-    /** A coordinator with queries pins more often than this, so one with an older report is paused or idle. */
-    private static final long MAX_ACTIVE_REPORT_AGE_NANOS = 100_000_000;
-
     private final EventLoop loop;
     private final Map<String, Integer> groupIdByStation = new HashMap<>();
     private final Map<Integer, GroupRoute> routeByGroupId = new HashMap<>();
@@ -30,7 +25,6 @@ final class Router {
     private List<CoordinatorLink> seedLinks = List.of();
     private int groupCount = 1;
     private int lastGroupId;
-    private long digestNanos;
 
     Router(EventLoop loop) {
         this.loop = loop;
@@ -47,12 +41,6 @@ final class Router {
                 group -> group.getStationsList().forEach(station -> groupIdByStation.put(station, group.getId())));
     }
 
-    void recordLoads(CoordinatorLoads loads, long sentNanos) {
-        digestNanos = sentNanos;
-        LoadDigest.forEachEntry(
-                loads, (index, load, ageNanos) -> memberLinks.get(index).recordGossip(load, sentNanos - ageNanos, loop.nanoTime()));
-    }
-
     /** Returns the best connected link on which {@code call} has no running attempt, or null. */
     @Nullable
     CoordinatorLink select(RoutedCall<?> call) {
@@ -66,9 +54,7 @@ final class Router {
                 isFirstAttempt ? link -> estimateFirstLoad(route, link) : link -> estimateRetryLoad(call, link);
         int index = CoordinatorRouting.selectIndex(
                 order, estimateLoad, loop.random().nextDouble());
-        if (loop.nanoTime() - digestNanos > Timing.MAX_SILENCE_NANOS) {
-            order.subList(0, index).forEach(link -> link.onSkipped(loop.nanoTime()));
-        }
+        order.subList(0, index).forEach(link -> link.onSkipped(loop.nanoTime()));
         return Double.isInfinite(estimateLoad.applyAsDouble(order.get(index))) ? null : order.get(index);
     }
 
@@ -89,8 +75,8 @@ final class Router {
                 isInFailedRack ? Penalty.FAILED_RACK.getLoad() : 0);
     }
 
-    private double estimateRetryLoad(RoutedCall<?> call, CoordinatorLink link) {
-        double addedLoad = digestNanos - link.getStatusNanos() > MAX_ACTIVE_REPORT_AGE_NANOS ? Penalty.FAILED_RACK.getLoad() : 0;
+    private static double estimateRetryLoad(RoutedCall<?> call, CoordinatorLink link) {
+        double addedLoad = 0;
         for (Attempt attempt : call.getAttempts()) {
             if (attempt.getLink().equals(link)) {
                 addedLoad =

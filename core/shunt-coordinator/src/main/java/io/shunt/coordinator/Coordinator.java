@@ -98,10 +98,6 @@ public final class Coordinator implements Component {
         return connecting ? "connecting to the workers" : null;
     }
 
-    public double getLoad() {
-        return engine.getStatus().getLoad();
-    }
-
     /** Tells clients to use other coordinators, and runs {@code onIdle} when no query is running. */
     public void drain(Runnable onIdle) {
         draining = true;

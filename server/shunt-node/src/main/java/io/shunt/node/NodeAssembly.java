@@ -55,7 +55,6 @@ public final class NodeAssembly implements Component {
     private final FaultDecorators faults;
     private final List<Component> components = new ArrayList<>();
     private final SharedState shared;
-    private final LoadGossip gossip;
     private Topology topology;
     private Consumer<Runnable> drainAction = Runnable::run;
     private boolean draining;
@@ -83,9 +82,8 @@ public final class NodeAssembly implements Component {
             throws IOException {
         this.shared = shared;
         this.clusterFile = clusterFile;
-        gossip = add(new LoadGossip(context));
         this.context = new NodeContext(
-                context.nodeId(), faults.decorateLoop(context.loop()), gossip, context.metrics());
+                context.nodeId(), faults.decorateLoop(context.loop()), context.network(), context.metrics());
         this.resources = resources;
         this.faults = faults;
         topology = new Topology(clusterFile.config().toClusterState());
@@ -132,7 +130,6 @@ public final class NodeAssembly implements Component {
                 clusterFile.config().policy(), clusterFile.config().tuning());
         drainAction = add(new Coordinator(
                 context, policy, shared.heap(), catalog, deltas, catalog, writer, admin, observers))::drain;
-        gossip.setOwnLoad(findComponent(Coordinator.class).orElseThrow()::getLoad);
     }
 
     private void assembleIntake(MemberConfig member) throws IOException {
@@ -208,10 +205,6 @@ public final class NodeAssembly implements Component {
         return components.stream().filter(type::isInstance).map(type::cast).findFirst();
     }
 
-    public NodeContext getContext() {
-        return context;
-    }
-
     public Topology getTopology() {
         return topology;
     }
@@ -242,14 +235,14 @@ public final class NodeAssembly implements Component {
         // Whatever the components check, a client must never reach the protocols between nodes.
         if (sender.getTokenHash() == null || envelope.hasClient()) {
             for (int index = 0; index < components.size(); index++) {
-                components.get(index).onMessage(gossip.decorate(sender), envelope, delayNanos);
+                components.get(index).onMessage(sender, envelope, delayNanos);
             }
         }
     }
 
     @Override
     public void onDisconnect(Peer peer) {
-        components.forEach(component -> component.onDisconnect(gossip.decorate(peer)));
+        components.forEach(component -> component.onDisconnect(peer));
     }
 
     @Override

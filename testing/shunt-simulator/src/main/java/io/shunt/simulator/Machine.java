@@ -325,7 +325,7 @@ final class Machine {
 
         @Override
         public ReplicatedLog openLog(NodeContext context) {
-            return environment.consensus().openLog(owner, context);
+            return environment.consensus().openLog(owner);
         }
     }
 }

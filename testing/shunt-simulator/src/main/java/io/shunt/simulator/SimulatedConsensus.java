@@ -13,7 +13,6 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.LogPosition;
 import io.shunt.testkit.SimulatedEventLoop;
-import io.shunt.protocol.NodeContext;
 import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.VirtualScheduler;
 import java.util.ArrayList;
@@ -63,8 +62,8 @@ final class SimulatedConsensus {
     }
 
     /** Returns the log of a new process of {@code node}. */
-    ReplicatedLog openLog(SimulatedNode node, NodeContext context) {
-        Replica replica = new Replica(node, context);
+    ReplicatedLog openLog(SimulatedNode node) {
+        Replica replica = new Replica(node);
         replicaById.put(node.getId(), replica);
         return replica;
     }
@@ -180,11 +179,11 @@ final class SimulatedConsensus {
         private int witnessedCount;
         private @Nullable Cancellable pendingStore;
 
-        private Replica(SimulatedNode node, NodeContext context) {
+        private Replica(SimulatedNode node) {
             id = node.getId();
             loop = node.getLoop();
             witnesses = new WitnessQuorum(
-                    context,
+                    node.getContext(),
                     () -> requireNonNull(stateMachine).getHeadVersion(),
                     () -> equals(leader) ? LogPositions.create(term, term, appliedCount) : null);
         }

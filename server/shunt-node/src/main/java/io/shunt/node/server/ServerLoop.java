@@ -81,7 +81,7 @@ final class ServerLoop implements AutoCloseable {
     private CoordinatorBackend addHttpBackend(Coordinator coordinator) {
         var backend = new CoordinatorBackend(
                 loop, metrics, coordinator, getTokenLease()::isTokenKnown, assembly::getUnreadyReason);
-        backend.setForwarder(assembly.add(new ScreenForwarder(assembly.getContext(), coordinator)));
+        backend.setForwarder(assembly.add(new ScreenForwarder(context, coordinator)));
         backend.setOutcomeRecorder(
                 assembly.findComponent(CoordinatorAdmin.class).orElseThrow().getHttpOutcomes());
         return assembly.add(backend);
