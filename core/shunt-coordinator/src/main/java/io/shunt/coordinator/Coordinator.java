@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
-import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.CatalogGateway;
 import io.shunt.protocol.Component;
 import io.shunt.protocol.EventLoop;
@@ -101,18 +100,12 @@ public final class Coordinator implements Component {
     /** Tells clients to use other coordinators, and runs {@code onIdle} when no query is running. */
     public void drain(Runnable onIdle) {
         draining = true;
-        engine.setDraining(true);
+        engine.drain();
         if (engine.isIdle()) {
             onIdle.run();
         } else {
             loop.schedule(DRAIN_POLL_NANOS, () -> drain(onIdle));
         }
-    }
-
-    /** Tells clients to use other coordinators until the result is cancelled. This coordinator stays ready. */
-    public Cancellable divertQueries() {
-        engine.setDraining(true);
-        return () -> engine.setDraining(draining);
     }
 
     /** Throws {@link IllegalStateException} if a running query has lost or duplicated a row. It visits every row. */

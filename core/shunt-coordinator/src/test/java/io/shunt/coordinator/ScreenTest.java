@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shunt.api.Limits;
 import io.shunt.api.Scan;
-import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.ScanCodec;
@@ -28,20 +27,6 @@ import org.junit.jupiter.api.Test;
 
 class ScreenTest {
     private final TestCluster cluster = TestCluster.createWarm("adaptive", Map.of());
-
-    @Test
-    void divertingCoordinatorStillAnswersAndStaysReady() {
-        List<EncodedScan> scans = createScans(2);
-        Cancellable diversion = cluster.coordinator.divertQueries();
-
-        assertExactResult(cluster.await(cluster.screen(scans, 150)), scans, 1);
-        assertThat(cluster.clientMessages.getLast().getStatus().getDraining()).isTrue();
-        assertThat(cluster.coordinator.getUnreadyReason()).isNull();
-
-        diversion.cancel();
-        assertExactResult(cluster.await(cluster.screen(scans, 150)), scans, 1);
-        assertThat(cluster.clientMessages.getLast().getStatus().getDraining()).isFalse();
-    }
 
     @Test
     void listsEachDistinctRowOnceInRequestOrder() {

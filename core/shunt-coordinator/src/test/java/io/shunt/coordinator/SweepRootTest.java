@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
-import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Component;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Peer;
@@ -192,9 +191,8 @@ class SweepRootTest {
         parts.clear();
         reportsDraining = true;
         addCoordinators(cluster.topology.getState().toBuilder().setEpoch(1), 3);
-        Cancellable diversion = cluster.coordinator.divertQueries();
+        cluster.coordinator.drain(() -> {});
         cluster.await(cluster.sweep(2_000));
-        diversion.cancel();
         reportsDraining = false;
 
         SimulatedNode firstNode = listNodesOfNextSweep().getFirst();

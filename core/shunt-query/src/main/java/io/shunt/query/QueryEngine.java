@@ -312,10 +312,9 @@ public final class QueryEngine implements Component {
         return status;
     }
 
-    /** Tells callers whether to prefer other coordinators. */
-    public void setDraining(boolean isDraining) {
-        draining = isDraining;
-        statusNanos = Long.MIN_VALUE;
+    /** Tells callers to prefer other coordinators. */
+    public void drain() {
+        draining = true;
     }
 
     public boolean hasPinned() {

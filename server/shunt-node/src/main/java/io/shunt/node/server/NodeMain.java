@@ -48,8 +48,9 @@ public final class NodeMain {
                 reportReadiness(server, options, stopRequested);
                 var heapLimiter = new HeapLimiter();
                 while (!stopRequested.await(HeapLimiter.drawCheckIntervalMillis(), MILLISECONDS)) {
-                    if (heapLimiter.isOversized()) {
-                        server.collectGarbage();
+                    // A full collection would free none of these rows, and stall screens while it visits them.
+                    if (heapLimiter.isOversized() && !server.holdsManyRows()) {
+                        System.gc();
                     }
                 }
                 server.drain();

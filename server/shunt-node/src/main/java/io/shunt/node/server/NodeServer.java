@@ -34,9 +34,6 @@ final class NodeServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
-    /** Callers hear of a diversion in their next reply, and their running screens and sweeps end soon after. */
-    private static final Duration DIVERSION_DELAY = Duration.ofSeconds(1);
-
     private static final int MANY_ROWS_BYTES = 32 << 20;
 
     private final List<ServerLoop> loops = new ArrayList<>();
@@ -103,27 +100,7 @@ final class NodeServer implements AutoCloseable {
         return StatusFile.READY;
     }
 
-    /**
-     * Runs a full collection. A coordinator first lets its callers move to the others, because they have no checkpoint
-     * to continue from. A worker's pause costs only the replanning of its tasks.
-     */
-    void collectGarbage() throws IOException, InterruptedException {
-        // A collection would free none of these rows, and stall their query while it visits them.
-        if (holdsManyRows()) {
-            return;
-        }
-        List<Runnable> resumptions = new ArrayList<>();
-        for (ServerLoop loop : loops) {
-            resumptions.add(loop.divertQueries());
-        }
-        Thread.sleep(DIVERSION_DELAY);
-        if (!holdsManyRows()) {
-            System.gc();
-        }
-        resumptions.forEach(Runnable::run);
-    }
-
-    private boolean holdsManyRows() throws IOException {
+    boolean holdsManyRows() throws IOException {
         return httpServer != null && readMetrics().getOrDefault("buffered_row_bytes", 0.0) > MANY_ROWS_BYTES;
     }
 

@@ -13,7 +13,6 @@ import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.fault.FaultDecorators;
 import io.shunt.node.fault.FaultSettings;
-import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.Metrics;
 import io.shunt.protocol.NodeContext;
@@ -109,16 +108,6 @@ final class ServerLoop implements AutoCloseable {
 
     Optional<String> readUnreadyReason() throws IOException {
         return EventLoops.call(loop, () -> Optional.ofNullable(assembly.getUnreadyReason()));
-    }
-
-    /** Returns the action that ends the diversion, which any thread may run. Only a coordinator diverts. */
-    Runnable divertQueries() throws IOException {
-        Cancellable diversion = EventLoops.call(
-                loop,
-                () -> assembly.findComponent(Coordinator.class)
-                        .map(Coordinator::divertQueries)
-                        .orElse(() -> {}));
-        return () -> loop.execute(diversion::cancel);
     }
 
     void drain(Runnable onIdle) {
