@@ -81,6 +81,18 @@ These did not help in doubled simulations of two seeds, where the loop cost abou
 
 Diverting nothing once every report exceeds 0.9 halved the misses, but a single hot group then no longer spread over idle coordinators.
 
+## A busy coordinator took itself for a stalling one
+
+`LoadMeter` counts late ticks as stalls, which is how a throttled coordinator is found. But a loop that is half busy also runs long iterations. It then reported a load of 0.85, and
+at 80% a load of 1.7, so callers sent its work to others that were as busy. A delay that the thread's own CPU time explains no longer counts.
+The runs are simulated with the higher costs of [admission-estimates.md](admission-estimates.md), and the cells are missed screens.
+
+| Late ticks count | `larkspur` at 60,000 scans/s, 3 s | `mixed-deadlines`, 7 seeds | One slow rack, 7 seeds | Racks that slow down in turn, 7 seeds |
+| --- | --- | --- | --- | --- |
+| Always | 9,364 in one seed | 620 | 3 | 14 |
+| Never | 0 in two | 146 | 125 | 81 |
+| **Unless the loop's CPU time explains them** | 2 in two | 146, with the two allowances added | 12 | 19 |
+
 ## Open problems
 
 - **A cold fleet** fails queries for 30 s at 40,000 scans/s, and for 40 s at 60,000, on commit 2774865. The first engine took 20 s.

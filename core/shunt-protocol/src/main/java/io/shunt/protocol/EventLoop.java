@@ -31,4 +31,7 @@ public interface EventLoop {
 
     /** Returns the total elapsed time that the loop has spent handling events. */
     long getBusyNanos();
+
+    /** Returns the CPU time of the loop's thread, which excludes the time that it waited for a core. Only the loop may call it. */
+    long getCpuNanos();
 }

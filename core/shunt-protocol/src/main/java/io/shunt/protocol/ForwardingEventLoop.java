@@ -40,4 +40,9 @@ public interface ForwardingEventLoop extends EventLoop {
     default long getBusyNanos() {
         return delegate().getBusyNanos();
     }
+
+    @Override
+    default long getCpuNanos() {
+        return delegate().getCpuNanos();
+    }
 }

@@ -272,8 +272,8 @@ public final class QueryEngine implements Component {
         }
         scheduleTick();
 
+        loadMeter.recordTick(lateNanos);
         if (lateNanos > 2 * config.tickNanos) {
-            loadMeter.recordStall(lateNanos - 2 * config.tickNanos);
             tasks.recordOwnStall(lateNanos, nowNanos);
         }
         if (nowNanos - reviewedAtNanos >= config.maxBatchNanos / 2) {

@@ -9,6 +9,8 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Metrics;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -25,6 +27,7 @@ import org.slf4j.LoggerFactory;
  * timers, runs the submitted tasks, and flushes the connections that were written to.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final Logger LOG = LoggerFactory.getLogger(NettyEventLoop.class);
     private static final long CLOCK_ORIGIN_NANOS = Math.min(0, System.nanoTime());
     private static final long MAX_WAIT_NANOS = SECONDS.toNanos(60);
@@ -123,6 +126,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     @Override
     public long getBusyNanos() {
         return busyNanos;
+    }
+
+    @Override
+    public long getCpuNanos() {
+        return THREADS.getCurrentThreadCpuTime();
     }
 
     /**

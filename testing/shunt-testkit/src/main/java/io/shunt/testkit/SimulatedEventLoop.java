@@ -24,6 +24,7 @@ public final class SimulatedEventLoop implements EventLoop {
     private final Runnable scheduledIteration = this::runScheduledIteration;
 
     private Runnable afterEachEvent = () -> {};
+    private long loopCpuNanos;
     private long wakeUpCostNanos;
     private double slowdown = 1;
     private long wallClockOffsetMillis;
@@ -81,6 +82,11 @@ public final class SimulatedEventLoop implements EventLoop {
     }
 
     @Override
+    public long getCpuNanos() {
+        return loopCpuNanos;
+    }
+
+    @Override
     public long getBusyNanos() {
         return busyNanos;
     }
@@ -118,6 +124,7 @@ public final class SimulatedEventLoop implements EventLoop {
     /** Keeps the loop busy for {@code cpuNanos} times the slowdown, and while the CPU limit stalls it. */
     public void consumeCpu(long cpuNanos) {
         consumedCpuNanos += cpuNanos;
+        loopCpuNanos += cpuNanos;
         long startNanos = nanoTime();
         busyUntilNanos = quota.consume(startNanos, (long) (cpuNanos * slowdown));
         busyNanos += busyUntilNanos - startNanos;

@@ -21,6 +21,7 @@ public final class LoadMeter {
     private final EventLoop loop;
     private final SchedulerConfig config;
     private final double memoryNanos;
+    private long tickCpuNanos;
     private long stallEndNanos;
     private long sampledAtNanos;
     private long sampledBusyNanos;
@@ -35,7 +36,20 @@ public final class LoadMeter {
         this.loop = loop;
     }
 
-    public void recordStall(long stallNanos) {
+    /**
+     * Records a tick that ran {@code lateNanos} after its time. A delay that the loop's own work explains is no stall, or a
+     * busy coordinator would send its work to other busy ones.
+     */
+    public void recordTick(long lateNanos) {
+        long cpuNanos = loop.getCpuNanos();
+        long stallNanos = lateNanos - Math.max(2 * config.tickNanos, cpuNanos - tickCpuNanos);
+        tickCpuNanos = cpuNanos;
+        if (stallNanos > 0) {
+            recordStall(stallNanos);
+        }
+    }
+
+    private void recordStall(long stallNanos) {
         long nowNanos = loop.nanoTime();
         // One pause, however long, says little about the time after it.
         boolean followsStall = nowNanos - stallNanos - stallEndNanos < config.maxBatchNanos;

@@ -32,8 +32,18 @@ class LoadMeterTest {
     }
 
     @Test
+    void ticksThatItsOwnWorkDelaysAreNoStalls() {
+        for (int index = 0; index < 100; index++) {
+            loop.consumeCpu(8 * MILLISECOND);
+            scheduler.runFor(Duration.ofMillis(10));
+            meter.recordTick(8 * MILLISECOND);
+            assertThat(meter.getLoad(loop.nanoTime())).isLessThan(1);
+        }
+    }
+
+    @Test
     void oneStallIsNoFullLoad() {
-        meter.recordStall(24 * MILLISECOND);
+        meter.recordTick(28 * MILLISECOND);
 
         assertThat(measureLoad(1, 0, 0)).isLessThan(0.7);
     }
@@ -50,7 +60,7 @@ class LoadMeterTest {
     private double measureLoad(int durationMillis, double busyShare, double stallShare) {
         double load = 0;
         for (int index = 0; index < durationMillis; index++) {
-            meter.recordStall((long) (stallShare * MILLISECOND));
+            meter.recordTick(2 * CONFIG.tickNanos + (long) (stallShare * MILLISECOND));
             loop.consumeCpu((long) (busyShare * MILLISECOND));
             scheduler.runFor(Duration.ofMillis(1));
             load = meter.getLoad(loop.nanoTime());
