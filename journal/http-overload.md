@@ -44,3 +44,22 @@ With a fifth, the 99th percentile of a refusal was 29 to 179 ms. The cost is som
 A refusal costs a read, a write and the parse of the headers: about 25 µs here by the threads' CPU times, against 50 to 70 µs for
 answering two scans. At twice the capacity, a cost ratio r leaves (1 - 2r) / (1 - r) of the capacity for answers, so 90% needs r
 below 0.09. Screens of one or two scans cannot reach that while refusals share a core with the answers.
+
+## With the second engine
+
+One coordinator of half a core (`cgroup`), on an eight-core machine with the benchmark's HTTP caller, deadlines of 150 to 300 ms and 1 µs of stand-in cost. One run of
+each size stepped through the rates, 7 s each, of which 5 count. Cells are queries a second: answered in time, refused, and timed out.
+
+| Offered | 2 scans | Offered | 16 scans |
+| --- | --- | --- | --- |
+| 3,035 | 3,035; 0; 0 | 734 | 734; 0; 0 |
+| 3,991 | 3,641; 341; 9 | 1,125 | 1,084; 41; 0 |
+| 6,028 | 2,649; 3,270; 107 | 1,891 | 961; 885; 43 |
+| 8,013 | 1,549; 6,243; 220 | 2,252 | 1,185; 1,037; 30 |
+| 10,026 | 687; 9,011; 326 | 2,998 | 1,230; 1,702; 65 |
+
+Screens of 16 scans keep 89% of the capacity or more up to 2.7 times it. Those of 2 scans keep 43% at 2.2 times, as the bound above predicts for r near 0.3.
+
+On a busier host they **collapsed** at 2.2 times, with or without forwarding: 54 and 406 answers a second. Once refusals are late, the caller closes each connection at its deadline, so every request also costs an accept and
+a close, and 45% of the I/O threads' time was in the kernel. Refusing at a tenth of the deadline kept refusals prompt to 8,000 a second, but answered only 260. Pausing accepts while the
+queue is long answered 1,330 there and 928 at 12,000, but timed out the rest and lost queries below capacity. Neither was kept.

@@ -66,7 +66,7 @@ The simulator and real processes disagree about the batch size, because a real e
 
 The first real runs of `overload` missed 30% of the burst's screens, which the simulator had not predicted. A busy coordinator lost screens to the others.
 Even a few screens of a group cost a coordinator that group's three writes in every flush, so soon every coordinator wrote to every group, and they and
-the intake nodes saturated. `GroupSharing` now diverts only to a coordinator that is nearly idle, or from one that stalls.
+the intake nodes saturated. `GroupSharing` then diverted only to a coordinator that was nearly idle, or from one that stalled. [A factor](thin-client.md) has replaced it.
 
 These did not help in doubled simulations of two seeds, where the loop cost about 8,500 screens and no diversion about 2,100:
 
@@ -96,7 +96,7 @@ The runs are simulated with the higher costs of [admission-estimates.md](admissi
 ## Open problems
 
 - **A cold fleet** fails queries for 30 s at 40,000 scans/s, and for 40 s at 60,000, on commit 2774865. The first engine took 20 s.
-- **Plain HTTP callers** choose random coordinators, so every coordinator writes to every group: the same loop, permanently. A coordinator should probably forward a screen to its group's coordinator.
+- **Plain HTTP callers** still miss more than Java callers; see [http-forwarding.md](http-forwarding.md).
 - **The engine's share of a join worker** is 10 to 12%, against 4% in the target. It puts T3 at the join tier's capacity.
 - **Excess work** is about 4% under a slow rack, and 2% in the simulator.
 - **Moved rows** leave in ever smaller batches (89, 44, 22, …), because each counts double but the queue does not. Weighting the queue too saved 3% of the

@@ -46,7 +46,7 @@ changes and waited for its deadline. A root now pins twice a second, and rebases
 
 A pass must end before the next version is delivered. By calculation, not measurement, that fails at 10 changes a second for a sweep of
 some hundred thousand rows, or if each change is over about 0.5% of the catalog with the stand-in above. Such a sweep ends in the first longer gap, or
-times out. Passes on several threads are untried. While a long sweep runs, its client's screens wait up to 100 ms after each change.
+times out. Passes on several threads are untried. Screens [wait for a long sweep](thin-client.md#long-sweeps) only once it is sending its result.
 
 `models/rebase.pml` checks the rebase, attaching roots and the client's order, and five naive variants fail in it.
 
