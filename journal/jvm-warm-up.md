@@ -5,6 +5,9 @@
 A node must answer within 150 ms from its first query, under a CPU limit as low as 0.25 core that also pays for the JIT
 compiler and the collector. 805 JVMs must start on 32 cores, and the demo's 12 on 2 cores.
 
+[cold-start.md](cold-start.md) has since changed the warm-up and the compilers of nodes with at most one core, and
+[collector-pauses.md](collector-pauses.md) measures the steady state.
+
 All figures come from a 32-core virtual machine that other builds loaded heavily (load average 50 to 100). CPU time and
 memory are usable; latency is comparable only within one table, whose variants ran at the same time, once each.
 

@@ -95,7 +95,7 @@ The runs are simulated with the higher costs of [admission-estimates.md](admissi
 
 ## Open problems
 
-- **A cold fleet** fails queries for 30 s at 40,000 scans/s, and for 40 s at 60,000, on commit 2774865. The first engine took 20 s.
+- **A cold fleet** fails queries for 30 s at 40,000 scans/s, and for 40 s at 60,000, on commit 2774865. The first engine took 20 s. [cold-start.md](cold-start.md) has the cause and the fix.
 - **Plain HTTP callers** still miss more than Java callers; see [http-forwarding.md](http-forwarding.md).
 - **The engine's share of a join worker** is 10 to 12%, against 4% in the target. It puts T3 at the join tier's capacity.
 - **Excess work** is about 4% under a slow rack, and 2% in the simulator.

@@ -76,6 +76,57 @@ Wrong guesses, with their share of a rule worker's engine time: the thread CPU c
 engine with its ciphers (7%; nodes use BoringSSL), the pooled allocator (4%), the polls between slices (2%), and collections, metrics and other
 background threads (under 1% each). A TLS handler and a write path of our own could save about 14% by these shares, and were not built.
 
+## The floor of one exchange
+
+A C program that answers 100 TCP messages a second shows what a lightly loaded process pays on these virtual machines. Cells are µs of its CPU time for
+each message, on three machines, in single runs of 2 or 3 s.
+
+| The server | After 10 ms of sleep | Without sleep |
+| --- | --- | --- |
+| Echoes | 93 to 134 | 29 to 66 |
+| The same, on its client's processor | 26 to 37 | |
+| Also writes a page and calls `fdatasync` | 278 to 363 | |
+| The same with `O_DIRECT` and `O_DSYNC`, on one machine | 289 | |
+| Also follows 2,000 pointers | 810 to 990 | 55 to 108 |
+| The same in huge pages | 521 to 854 | |
+
+So waking another processor costs about 65 µs, and **after a sleep every cache line costs 0.35 to 0.45 µs**, even in a pinned process. A worker's 350 µs for a message are
+the kernel's 100 and about 600 misses.
+
+With [C2 finished before readiness](cold-start.md), the whole fleet took this in its first 30 s at 40,000 scans/s, cold start included:
+
+| Role | Messages received a second | µs for each scan | µs for each message | Floor of those messages in C, µs for each scan |
+| --- | --- | --- | --- | --- |
+| Intake nodes | 21,000 writes, and the reads | 636 | About 620 | 200 |
+| Join workers | About 18,000 tasks, rows included | 247: 8.7% of their CPU | About 550 | 45 |
+| Coordinators | About 95,000 | 292 | About 125 | |
+| Catalog replicas | | 17 | | |
+| All | | **1,192**, against 1,730 before and a target of 800 | | |
+
+The 38,000 tasks a second are taken to be half reads. The 1,730 µs are of another scheduler, after a warm-up. In 10 s under `strace`, an intake node made 586 syncs, 1,162 file writes, 852 receives, 893 sends, 1,778 polls, 855 `eventfd` writes,
+2,992 futex calls and 8,855 readings of a thread's clock, most of those for the stand-in. It has no timer descriptor, and its periodic work takes under 1 ms/s.
+
+| % of the engine's samples, with TLS | Rule | Intake | Coordinator |
+| --- | --- | --- | --- |
+| Sync and file writes, in the kernel | | 14 | 1 |
+| Polling and sleeping, in the kernel | 10 | 8 | 6 |
+| Sending and receiving, in the kernel | 9 | 5 | 24 |
+| Hand-offs between threads | 3 | 9 | |
+| BoringSSL | 11 | 6 | 6 |
+| The largest Java method | 0.9 | 1.5 | 0.8 |
+
+| Variant, by itself | Gain | Evidence | Outcome |
+| --- | --- | --- | --- |
+| The threads' own loops are compiled, through lower back-edge thresholds | 7% of the write thread; 3% of it and the event loop | Four runs, with four intake nodes for each variant | Kept |
+| Nodes of a machine share one copy of Netty's native libraries | 3%, with the sign varying | The same | Not kept |
+| A young generation of 4 MiB | 3% | One run | Within the noise |
+| No capturing lambdas for a message | At most 2.5%. `PerMethodTrapLimit=0` disables C2's intrinsic for their allocation | The profile | Not built |
+| Prefetching the packet path's code after a wake-up | About 25 µs of 350 | Estimated | Not built |
+
+The gain is mostly the compilers' own CPU time, which a short run used to include. [After an hour](collector-pauses.md#steady-state), the earlier build had about the same shares.
+
+**Both targets are still missed.** No single cost is left that code could remove, so the rest has to come from fewer exchanges, above all writes.
+
 ## `engine-overhead`, with the previous engine
 
 **Problem.** The goal is at most 40 µs of cluster CPU for a screened and stored scan on `engine-overhead`. The first run took 135 µs.
