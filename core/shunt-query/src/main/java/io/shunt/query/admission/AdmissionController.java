@@ -130,10 +130,12 @@ public final class AdmissionController {
         double usableShare = 1;
         double shedShare = Math.min(1, recentShedCount / (recentQueryCount + 1));
         for (Candidate query : queue) {
-            long marginNanos = config.getStepNanos(query.getTimeoutNanos());
+            long stepNanos = config.getStepNanos(query.getTimeoutNanos());
+            // The last rows wait on their workers, and may need a replacement.
+            long marginNanos = Math.min(stepNanos, 4 * config.maxBatchNanos);
             // An estimate can be many times too high, so it takes a burst or an overload to refuse an unread query.
             double unreadNanos = Math.min(
-                    query.estimateUnreadRowCount() * rowNanos, marginNanos + shedShare * query.getTimeoutNanos());
+                    query.estimateUnreadRowCount() * rowNanos, stepNanos + shedShare * query.getTimeoutNanos());
             double ownNanos = query.getUnfinishedRowCount() * rowNanos + unreadNanos;
             long slackNanos = query.getDeadlineNanos() - nowNanos;
             // Refusing the newcomer also saves its reads and scores.

@@ -131,6 +131,11 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void fillsADistantDeadlineAlmostCompletely() {
+        assertThat(admitQueries(25, 1_000, 2_000)).isEqualTo(19);
+    }
+
+    @Test
     void countsAnEarlierQueryOnlyUntilItsDeadline() {
         admitQueries(1, 100_000, 100);
 
