@@ -27,6 +27,8 @@ abstract class QueryCall<T> extends RoutedCall<T> {
     /** The lowest version that the newest attempt can return. */
     private long newestAttemptVersion;
 
+    private int rerunCount;
+
     /** Whether some attempt has begun to send its result. */
     private boolean isFinishing;
 
@@ -148,9 +150,19 @@ abstract class QueryCall<T> extends RoutedCall<T> {
         }
     }
 
+    @Override
+    final String describeTimeout() {
+        return super.describeTimeout()
+                + (rerunCount > 0 && getRequest().getSweep().hasRecall()
+                        ? "; cause=version: the recall was rerun for rerun_count=%d newer rule versions, which allowOlderVersion avoids"
+                                .formatted(rerunCount)
+                        : "");
+    }
+
     /** The running attempts continue, because they may have pinned the new version. */
     private void rerunIfOlderThan(long version) {
         if (newestAttemptVersion < version && !isFinished()) {
+            rerunCount++;
             repeatAttempt(AttemptReason.VERSION);
         }
     }

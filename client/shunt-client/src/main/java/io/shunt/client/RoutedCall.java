@@ -226,7 +226,7 @@ abstract class RoutedCall<T> extends Call<T> {
     }
 
     @Override
-    final String describeTimeout() {
+    String describeTimeout() {
         return super.describeTimeout() + ", after attempt_count=" + attemptCount;
     }
 

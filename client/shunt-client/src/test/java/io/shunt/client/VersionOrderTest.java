@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import io.shunt.api.RecallRequest;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -63,6 +64,19 @@ class VersionOrderTest {
                 .isNotZero()
                 .isEqualTo(attempts.getFirst().getQueryId());
         assertThat(attempts.getLast().getPartCoordinatorsList()).containsExactly("coordinator-0");
+    }
+
+    @Test
+    void namesNewerVersionsAsTheCauseOfARecallsTimeout() {
+        cluster.setHandler(exchange -> exchange.answerAfter(exchange.request.hasSweep() ? 5_000 : 8));
+        var recall = cluster.client.recall(new RecallRequest(1, Duration.ofMillis(500)));
+        cluster.runFor(2);
+        cluster.ruleVersion = 2;
+        cluster.waitFor(screen());
+
+        cluster.waitFor(recall);
+
+        assertThat(recall.exceptionNow()).hasMessageContainingAll("cause=version", "rerun_count=1");
     }
 
     @Test
