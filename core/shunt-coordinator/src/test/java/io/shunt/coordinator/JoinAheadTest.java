@@ -51,7 +51,7 @@ class JoinAheadTest {
 
         sendScreens(cluster);
 
-        assertThat(cluster.pinRoundCount).isBetween(33, 70);
+        assertThat(cluster.pinRoundCount).isBetween(33, 50);
     }
 
     private TestCluster createBusyCluster() {

@@ -99,11 +99,11 @@ class ReplanTest {
 
     @Test
     void keepsTheFinishedRowsOfAWorkerThatSlowsDownHalfway() {
-        // With one batch on each worker, the join has started when its worker slows down.
-        TestCluster cluster = TestCluster.createWarm("adaptive", Map.of("window_batches", "0.5"));
         List<EncodedScan> scans = createScans(400);
         long requestId = cluster.screen(scans, 400);
         TestCluster.TestWorker slow = cluster.runUntilTask(JOINS.and(task -> task.getScorerIndexesCount() == 0));
+        // The join waits for the worker's previous batch, and then finishes some of its rows.
+        cluster.scheduler.runFor(Duration.ofMillis(7));
         slow.cores = 0.1;
 
         ResultSummary result = assertExactResult(cluster.await(requestId), scans, 1);

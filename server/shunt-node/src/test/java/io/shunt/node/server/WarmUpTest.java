@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class WarmUpTest {
     /** A node ignores a failed warm-up, so only this test notices one. */
     @ParameterizedTest
-    @CsvSource({"COORDINATOR, true", "INTAKE, false"})
+    @CsvSource({"COORDINATOR, true", "INTAKE, false", "RULE, true"})
     void answersEveryQueryOfARound(NodeRole role, boolean usesTls) throws Exception {
         var nextPort = new AtomicInteger();
         ClusterConfig config = new ClusterSpec()
