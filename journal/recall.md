@@ -29,6 +29,24 @@ must read a hundred million, count each once (P5) from a read quorum (P8), and l
 With 52 million rows, a change every 100 ms and 1,000 screens a second from the same client, an unordered recall took 13.1 s and one through
 the gateway 13.9 s. An ordered one timed out at 60 s. No screen missed. One run each.
 
+## A fast clock hid confirmed rows
+
+`random-faults --seed 5000148` broke P8 at e17136f, and later passed only because the timing had shifted. Seed 5001920 did so at a81ecfe, as 1 of 3,000.
+A recall without `from` let each replica start at its own wall time less the retention. `RetentionWindow` tolerates a step, but not a clock that is
+wrong at the start of the process. In a trace of the first seed, a replica restarted 3.6 h ahead, skipped its 260 rows, and answered `COMPLETE`.
+A sweep was safe, because it has a `from` and such a replica refuses it.
+
+Such a recall now starts at the replica's purge watermark, which needs a full retention of uptime too ([scan-recovery.md](scan-recovery.md)).
+Both seeds pass with that change alone. The options that were not built:
+
+| Start | Why not |
+| --- | --- |
+| By the coordinator's or the caller's clock | That clock can be fast too |
+| Refuse if the replica has rows before its window | It nearly always has some, since it purges whole segments |
+
+The cost is that the recall also reads expired rows that await their purge: normally up to a sixteenth of the retention plus the grace, and more on a
+replica that was down or has copied its rows. Where the watermarks differ, the quorum unites its lists. That cost was not measured.
+
 ## Roofline
 
 A row has about 200 bytes in 14 fields, of which 65 to 120 are names and description. An estimate for a core of 3 GHz:

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Lists each stored scan with {@code from <= scannedAt < to} whose verdict or rule ids differ from those under {@code
  * sinceVersion}, and each that had a milder verdict under a version in between. All versions use the current scores.
  *
- * @param from null for the start of the retention
+ * @param from null for every stored scan, including expired ones that have not been purged yet
  * @param to null for no bound
  * @param stations null for all stations; an empty list is invalid
  * @param includeScans whether each listed row carries its scan

@@ -170,10 +170,13 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             onPage.accept(createEmptyPage(ScanPage.Status.UNAVAILABLE));
             return;
         }
-        long retainedFromNanos = getAcceptedRange().getFromNanos();
-        long fromNanos = Math.max(
-                query.getRange().getFromNanos(), slice.getSkipsExpiredRows() ? retainedFromNanos : Long.MIN_VALUE);
-        if (fromNanos < retainedFromNanos - MILLISECONDS.toNanos(store.window.getReadGraceMillis())) {
+        // A fast wall clock may cause a refusal, but no omission: only the watermark proves that a row has expired.
+        long fromNanos = slice.getSkipsExpiredRows()
+                ? Math.max(query.getRange().getFromNanos(), SECONDS.toNanos(store.state.getWatermarkSecond()))
+                : query.getRange().getFromNanos();
+        if (!slice.getSkipsExpiredRows()
+                && fromNanos
+                        < getAcceptedRange().getFromNanos() - MILLISECONDS.toNanos(store.window.getReadGraceMillis())) {
             onPage.accept(createEmptyPage(ScanPage.Status.OUTSIDE_RETENTION));
             return;
         }

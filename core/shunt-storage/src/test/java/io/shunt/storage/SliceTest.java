@@ -17,8 +17,10 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SliceTest {
     private final TestCluster cluster = TestCluster.startDefault();
@@ -33,10 +35,7 @@ class SliceTest {
                 .toList());
         cluster.runFor(Duration.ofSeconds(2).plusNanos(cached ? 0 : ScanIndex.MAX_CACHE_IDLE_NANOS));
         ScanReplica replica = cluster.get(0).replica;
-        Queue<ScanSlice> slices = new ArrayDeque<>(List.of(ScanSlice.newBuilder()
-                .setRange(cluster.createRange(0, Instant.MIN, Instant.MAX))
-                .setSkipsExpiredRows(true)
-                .build()));
+        Queue<ScanSlice> slices = new ArrayDeque<>(List.of(createUnboundedSlice()));
         List<RowKey> listedKeys = new ArrayList<>();
         int indexedCount = 0;
 
@@ -64,11 +63,52 @@ class SliceTest {
                 .isEqualTo(!cached && maxRowCount > 100);
     }
 
+    /** The smaller offset puts only the older row before the replica's retention window. */
+    @ParameterizedTest
+    @ValueSource(strings = {"PT1M", "P1D"})
+    void skipsNoRetainedRowAfterStartingWithAFastClock(Duration clockOffset) {
+        List<RowKey> keys = cluster.store(List.of(
+                cluster.createScan(0, cluster.getTime().minusSeconds(90)), cluster.createScan(0, cluster.getTime())));
+        cluster.runFor(Duration.ofMillis(20));
+
+        cluster.clockOffsetMillis = clockOffset.toMillis();
+        cluster.restartAll();
+
+        assertThat(readAllKeys()).containsExactlyInAnyOrderElementsOf(keys);
+    }
+
+    @Test
+    void skipsPurgedRows() {
+        cluster.store(cluster.createScans(5));
+        cluster.runFor(TestCluster.RETENTION.plusSeconds(5));
+        List<RowKey> keys = cluster.store(cluster.createScans(5));
+        cluster.runFor(Duration.ofMillis(20));
+
+        assertThat(readAllKeys()).containsExactlyInAnyOrderElementsOf(keys);
+    }
+
+    private ScanSlice createUnboundedSlice() {
+        return ScanSlice.newBuilder()
+                .setRange(cluster.createRange(0, Instant.MIN, Instant.MAX))
+                .setSkipsExpiredRows(true)
+                .build();
+    }
+
+    private List<RowKey> readAllKeys() {
+        List<RowKey> keys = new ArrayList<>();
+        readSlice(
+                cluster.get(0).replica,
+                createUnboundedSlice(),
+                (keyHigh, keyLow, _, _, _) -> keys.add(new RowKey(keyHigh, keyLow)));
+        return keys;
+    }
+
     private void readSlice(ScanReplica replica, ScanSlice slice, SliceSource.RowVisitor visitor) {
         var page = new CompletableFuture<ScanPage>();
         replica.readPage(slice, visitor, page::complete);
         cluster.scheduler.runUntil(page::isDone, Duration.ofSeconds(5));
 
+        assertThat(page.resultNow().getStatus()).isIn(ScanPage.Status.PARTIAL, ScanPage.Status.COMPLETE);
         if (page.resultNow().getStatus() == ScanPage.Status.PARTIAL) {
             readSlice(
                     replica,
