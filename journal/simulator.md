@@ -141,6 +141,10 @@ Changes to the catalog and the scheduler shifted the timing of every seed, and t
   Since that fix all 10,000 seeds pass the unchanged check, and no miss is excused.
 - Tried and dropped: pings that carry the client's delivered version, so that a coordinator ends older sweeps without a cancellation. It fixed neither seed.
 
+With the second engine, 6400, 8029 and 9394 failed once more, and the check is again unchanged. In 6400 and 9394, admission kept an eighth of a 2 s deadline as its margin; the margin is now
+at most four batches. In 8029 the forced duplicates of scoring ran on the only join worker; such a duplicate now waits for an intake node while its original still runs. Larger batches for
+the duplicates made it worse, and keeping all scoring off a saturated join pool did not suffice.
+
 ## A cgroup quota for each process
 
 The simulator limited only the stages, so packets were free, and `overload` answered 90% of the join capacity where real processes answered 81%.

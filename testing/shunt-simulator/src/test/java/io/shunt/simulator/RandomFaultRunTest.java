@@ -11,6 +11,8 @@ class RandomFaultRunTest {
     static LongStream listSeeds() {
         return Stream.of(
                         LongStream.rangeClosed(1, 40),
+                        // Several long sweeps meet on one join worker, which has no time to spare.
+                        LongStream.of(6400, 8029, 9394),
                         LongStream.range(RandomWorkload.FIRST_EXTENDED_SEED, RandomWorkload.FIRST_EXTENDED_SEED + 10),
                         LongStream.range(RandomWorkload.FIRST_RECALL_SEED, RandomWorkload.FIRST_RECALL_SEED + 10),
                         LongStream.range(

@@ -126,12 +126,21 @@ public final class RowScheduler {
                 prefersIntake ? model.getIntakePool() : model.getJoinPool(), queue, head, work, backlogNanos, nowNanos);
         if (outcome == Outcome.SENT
                 || outcome == Outcome.BATCH_NOT_FULL
-                || (outcome == Outcome.NO_FREE_NODE && !prefersIntake && !model.isScoringWorthAnExchange())) {
+                || (outcome == Outcome.NO_FREE_NODE
+                        && (prefersIntake ? isStillRunning(head) : !model.isScoringWorthAnExchange()))) {
             return outcome;
         }
         Outcome otherOutcome = dispatchToPool(
                 prefersIntake ? model.getJoinPool() : model.getIntakePool(), queue, head, work, backlogNanos, nowNanos);
         return otherOutcome == Outcome.NO_FREE_NODE ? outcome : otherOutcome;
+    }
+
+    /** Such rows wait for an intake node. A duplicate of scoring is not worth a join worker, whose work no other can do. */
+    private static boolean isStillRunning(StageExecution head) {
+        Attempt replacedAttempt = head.getRows().getFirst().attempt;
+        return replacedAttempt != null
+                && replacedAttempt.task.getEndNanos() < 0
+                && replacedAttempt.task.getNode().isUsable();
     }
 
     private Outcome dispatchToPool(
