@@ -43,6 +43,8 @@ The first pair had over 100 s of steal time. In the second run with suspension, 
   A worker therefore scores a control row *after* each failure. The same step keeps a paused or slowed worker from reporting an overdue row.
 - Overdue attempts first ran one after another. On the loaded machine only 4 and 5 of 11 poison queries then got the error that names the row; the others
   timed out or were refused. Both further attempts now start at once. The gain of that change alone was not measured.
+- `random-faults --seed 5000071` found a row without an owner at a81ecfe. A replaced attempt returned its score, and the owner then reported
+  it as overdue. The failure was ignored as stale, but the owner had not joined the row, so the query could only time out. The row is now queued for its next stage.
 
 ## How many threads
 

@@ -55,6 +55,10 @@ final class ScoreFailures {
             }
         }
         if (row.isFinished() || row.stageIndex != attempt.stageIndex || isRecovering(row)) {
+            if (row.isOwnedBy(attempt)) {
+                // Another attempt has scored the row, and its owner will not run the later stages.
+                pipeline.getLedger().queueRow(row, null, nowNanos);
+            }
             return;
         }
         pipeline.getLedger().holdRow(row);

@@ -9,6 +9,7 @@ import io.shunt.api.Scan;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.wire.Request;
+import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.query.Fixtures;
 import io.shunt.query.admission.HeapBudget;
 import io.shunt.query.admission.MemoryBudget;
@@ -99,6 +100,26 @@ class RowLedgerTest {
         startAttempt(3).task.recordEnd(TaskStatus.State.LOST, 0);
 
         assertThatThrownBy(ledger::checkEveryRow).hasMessageContaining("nothing is responsible");
+    }
+
+    @Test
+    void queuesARowWhoseOwnerFailsToScoreItAfterAReplacedAttemptHasScoredIt() {
+        RowLedger pipelineLedger = pipeline.getLedger();
+        Row scoredRow = pipeline.addRow(row.getKey(), row.payload);
+        pipelineLedger.queueRow(scoredRow, null, 0);
+        var task = new BatchTask(tasks, plan.createFragment(0, 3), Fixtures.createNode(1, 0), stages.getFirst(), 0);
+        Attempt owner = pipeline.startAttempt(task, 0, null);
+        owner.takeRow(scoredRow, 0);
+        pipelineLedger.advanceRow(scoredRow, 2, 0);
+
+        ScoreFailure failure =
+                ScoreFailure.newBuilder().setCause(ScoreFailure.Cause.OVERDUE).build();
+        pipeline.getScoreFailures().onFailure(scoredRow, owner, failure, 0);
+        task.recordEnd(TaskStatus.State.COMPLETED, 0);
+
+        pipelineLedger.checkEveryRow();
+        assertThat(scoredRow.state).isEqualTo(Row.State.QUEUED);
+        assertThat(scoredRow.stageIndex).isEqualTo(2);
     }
 
     private Row addQueuedRow() {
