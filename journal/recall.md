@@ -47,6 +47,9 @@ Both seeds pass with that change alone. The options that were not built:
 The cost is that the recall also reads expired rows that await their purge: normally up to a sixteenth of the retention plus the grace, and more on a
 replica that was down or has copied its rows. Where the watermarks differ, the quorum unites its lists. That cost was not measured.
 
+With this fix and that of seed 5000071 ([scorer-isolation.md](scorer-isolation.md)), 6,000 seeds from 5000000 have no safety violation. Three fail the
+liveness check: in 5002151, 5003295 and 5004075, one lookback sweep gets `OVERLOADED` after the faults. They were not traced.
+
 ## Roofline
 
 A row has about 200 bytes in 14 fields, of which 65 to 120 are names and description. An estimate for a core of 3 GHz:
