@@ -18,6 +18,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -74,16 +76,25 @@ class DisasterRecoveryIT {
         api.post("/v1/tokens/revoke", "{\"name\": \"former\"}").assertSuccess();
 
         try (ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<Future<ApiCaller.Outcome>> outcomes = List.of(
+            List<Future<ApiCaller.Outcome>> outcomes = new ArrayList<>(List.of(
                     callers.submit(() -> upsertRule(formerApi, "late")),
-                    callers.submit(() -> formerApi.post("/v1/scans", "{" + formatScans("intake-0") + "}")),
-                    callers.submit(() -> screen(formerApi, "intake-0")),
-                    callers.submit(() -> sweep(formerApi)));
+                    callers.submit(() -> formerApi.post("/v1/scans", "{" + formatScans("intake-0", 1) + "}")),
+                    // A screen of over 16 scans is never forwarded.
+                    callers.submit(() -> screen(formerApi, 17)),
+                    callers.submit(() -> sweep(formerApi))));
             TestCluster.waitUntilAsserted(() -> assertThat(readMetrics()).containsEntry("running_queries", 2.0));
+            Future<ApiCaller.Outcome> smallScreen = callers.submit(() -> screen(formerApi, 1));
+            outcomes.add(smallScreen);
+            TestCluster.waitUntilAsserted(
+                    () -> assertThat(smallScreen.isDone() || readMetrics().get("running_queries") == 3)
+                            .as("the small screen was refused elsewhere, or waits for its pin here")
+                            .isTrue());
             setDroppedSenders(Set.of());
             for (Future<ApiCaller.Outcome> outcome : outcomes) {
                 assertThat(outcome.get().status()).isIn(401, 503);
             }
+        } finally {
+            setDroppedSenders(Set.of());
         }
 
         assertSweep(api, 1);
@@ -199,7 +210,7 @@ class DisasterRecoveryIT {
 
     private static void addStation(String station) {
         assertThat(CLUSTER.run("node", "add", station).errors()).isEmpty();
-        api.post("/v1/scans", "{" + formatScans(station) + "}").assertSuccess();
+        api.post("/v1/scans", "{" + formatScans(station, 1) + "}").assertSuccess();
         confirmedCount++;
     }
 
@@ -236,8 +247,8 @@ class DisasterRecoveryIT {
                 "{\"upsert\": [{\"id\": \"%1$s\", \"action\": \"block\", \"keyword\": \"%1$s\"}]}".formatted(id));
     }
 
-    private static ApiCaller.Outcome screen(ApiCaller caller, String station) {
-        return caller.post("/v1/screen", "{\"deadline_ms\": 20000, " + formatScans(station) + "}");
+    private static ApiCaller.Outcome screen(ApiCaller caller, int scanCount) {
+        return caller.post("/v1/screen", "{\"deadline_ms\": 20000, " + formatScans("intake-0", scanCount) + "}");
     }
 
     private static ApiCaller.Outcome sweep(ApiCaller caller) {
@@ -247,8 +258,9 @@ class DisasterRecoveryIT {
                         .formatted(scanTime, scanTime.plusSeconds(1)));
     }
 
-    private static String formatScans(String station) {
-        return "\"scans\": [{\"station\": \"%s\", \"id\": \"1\", \"scanned_at\": \"%s\", \"parcel\": \"P\"}]"
+    private static String formatScans(String station, int scanCount) {
+        String scan = "{\"station\": \"%s\", \"id\": \"1\", \"scanned_at\": \"%s\", \"parcel\": \"P\"}"
                 .formatted(station, scanTime);
+        return "\"scans\": " + Collections.nCopies(scanCount, scan);
     }
 }
