@@ -43,6 +43,20 @@ class ScreenTest {
     }
 
     @Test
+    void flushesAWriteThatStartsAfterItsPinOnAnIdleCoordinator() {
+        cluster.activeVersion = 0;
+        cluster.await(cluster.screen(createScans(1), 150));
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        cluster.activeVersion = 1;
+        cluster.confirmsWrites = false;
+
+        assertExactResult(cluster.await(cluster.screen(createScans(1), 150)), createScans(1), 1);
+        cluster.scheduler.runFor(Duration.ofMillis(50));
+
+        assertThat(cluster.unflushedWriteCount).isZero();
+    }
+
+    @Test
     void pagesALargeResult() {
         List<EncodedScan> scans = createScans(2_500);
 

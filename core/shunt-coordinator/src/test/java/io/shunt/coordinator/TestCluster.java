@@ -105,6 +105,7 @@ final class TestCluster {
     long activeVersion = 1;
 
     int pinRoundCount;
+    int unflushedWriteCount;
 
     boolean catalogAvailable = true;
     boolean confirmsWrites = true;
@@ -365,6 +366,7 @@ final class TestCluster {
         return new ScanWriter() {
             @Override
             public void write(List<EncodedScan> scans, long timeoutNanos, Consumer<Failure> onOutcome) {
+                unflushedWriteCount++;
                 writtenScans.addAll(scans);
                 if (confirmsWrites) {
                     loop.schedule(1_000_000, () -> onOutcome.accept(null));
@@ -374,7 +376,9 @@ final class TestCluster {
             }
 
             @Override
-            public void flush() {}
+            public void flush() {
+                unflushedWriteCount = 0;
+            }
         };
     }
 

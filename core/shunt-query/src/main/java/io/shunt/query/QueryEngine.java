@@ -252,7 +252,11 @@ public final class QueryEngine implements Component {
     }
 
     private boolean hasWork() {
-        return !isIdle() || tasks.hasRunningTasks() || health.isProbing() || pins.hasUnsentCallers();
+        return !isIdle()
+                || tasks.hasRunningTasks()
+                || health.isProbing()
+                || pins.hasUnsentCallers()
+                || batcher.hasPendingFlush();
     }
 
     private void scheduleTick() {

@@ -43,6 +43,10 @@ public final class Batcher {
         return writer;
     }
 
+    public boolean hasPendingFlush() {
+        return flushDueNanos != Long.MAX_VALUE;
+    }
+
     public void flushIfDue(long nowNanos) {
         if (pins.hasUnsentCallers()) {
             requestFlush(config.maxBatchDelayNanos);
