@@ -400,3 +400,19 @@ The runs and a review of the source since d38593a found these. Each has a test t
 `RollingRestartIT` again requires a round of traffic while an undrained node is down, though for one node of each role instead of all ten.
 
 Not covered: a full disk, retention, overload, and a restore with no surviving node.
+
+### Repeat after the last fixes
+
+An eighth model, which had written none of the code, ran the same faults as run 2 on the release archive of 4b975ec. It added one recall without bounds after the last power loss, which covered 187,625 scans.
+
+| Run | Commit | Requests | Rows checked | Rows required of sweeps; recalls | Versions | Responses without a majority | Responses to revoked tokens |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 4b975ec | 84,029 | 1,494,554 | 981,917; 325,354 | 948 | 264 | 4,281 |
+
+**The run did not violate P1 to P5, P7 or P8, no error carried a verdict, and no revoked token was accepted.** The checker detected the five planted errors.
+28 HTTP responses came 100 to 600 ms past their deadline, all while the caller's own connections lost packets, and none through the gateway.
+Screens succeeded again 15 to 17 s after a power loss of all machines. The snapshot and the 39 files kept their checksums, and all 35 scans of the zeroed page were copied back.
+
+The decision logs lacked 90 of 52,041 screens: 50 after power losses, in spans of up to 422 ms, and 40 in the zeroed pages. **The checker reported 22 of them as lost without a gap,**
+because it expects the gap on the coordinator that received the request. Small screens are now forwarded, and all 22 lie in reported gaps of the coordinator that logged 83% of the screens.
+That they were forwarded to it is an inference, because the record does not name the coordinator that ran a screen.
