@@ -83,6 +83,29 @@ class PlacementTest {
         assertThat(Collections.frequency(runScreens(200, 1), "rule-0")).isBetween(80, 180);
     }
 
+    /** Screens overtake sweeps on a worker, so a sweep's batch would starve on one that all screens prefer. */
+    @Test
+    void doesNotPreferAWorkerForBeingFasterThanTheMedian() {
+        var uneven = new TestCluster(1, "adaptive", Map.of(), 200_000, /* ruleWorkerCores= */ 0.5);
+        // The fast worker is farther away, by less than its speed would save.
+        uneven.network.setLinkModel((sender, receiver, _) ->
+                sender.getId().equals("mixed-0") || receiver.getId().equals("mixed-0") ? 300_000 : 100_000);
+        for (int count = 0; count < 5; count++) {
+            uneven.await(uneven.screen(createScans(600), 5_000));
+        }
+        uneven.network.observe((_, receiverId, envelope) -> {
+            if (envelope.getExecution().getTask().getRuleVersion() != 0) {
+                joinWorkerIds.add(receiverId);
+            }
+        });
+
+        for (int count = 0; count < 200; count++) {
+            assertExactResult(uneven.await(uneven.screen(createScans(1), 5_000)), createScans(1), 1);
+        }
+
+        assertThat(Collections.frequency(joinWorkerIds, "mixed-0")).isLessThan(50);
+    }
+
     @Test
     void movesRowsOutOfTheRackOfAFailedWorker() {
         ClusterState.Builder state = cluster.topology.getState().toBuilder().setEpoch(1);

@@ -191,11 +191,15 @@ final class TestCluster {
 
     /** A join costs twice {@code scoreCostNanos}. */
     TestCluster(long seed, String policy, Map<String, String> tuning, long scoreCostNanos) {
+        this(seed, policy, tuning, scoreCostNanos, /* ruleWorkerCores= */ 1);
+    }
+
+    TestCluster(long seed, String policy, Map<String, String> tuning, long scoreCostNanos, double ruleWorkerCores) {
         scheduler = new VirtualScheduler(seed);
         network = new SimulatedNetwork(scheduler);
         for (Member member : topology.getState().getMembersList()) {
             if (member.getRole() != NodeRole.COORDINATOR) {
-                startWorker(member, topology, scoreCostNanos);
+                startWorker(member, topology, scoreCostNanos, member.getRole() == NodeRole.RULE ? ruleWorkerCores : 1);
             }
         }
         coordinatorNode = network.addNode("coordinator-0");
@@ -329,8 +333,9 @@ final class TestCluster {
         return new Topology(state.build());
     }
 
-    private void startWorker(Member member, Topology topology, long scoreCostNanos) {
+    private void startWorker(Member member, Topology topology, long scoreCostNanos, double cores) {
         TestWorker worker = new TestWorker();
+        worker.cores = cores;
         workers.put(member.getId(), worker);
         worker.node = network.addNode(member.getId());
         worker.processor = new TimerProcessor(scheduler, worker.node.getLoop());
@@ -347,7 +352,7 @@ final class TestCluster {
                         ? List.of(scan -> worker.scorerByDigest.get(digest).score(scan))
                         : null,
                 2 * scoreCostNanos,
-                1);
+                cores);
         worker.component = new Worker(
                 worker.node.getContext(),
                 settings,

@@ -1,4 +1,6 @@
 package io.shunt.query.cost;
+import java.util.function.ToDoubleFunction;
+import java.util.Arrays;
 
 import io.shunt.protocol.wire.WorkerLoad;
 import java.util.List;
@@ -10,6 +12,8 @@ public final class NodePool {
     private List<NodeModel> nodes = List.of();
     private double scoreSpeed = 1;
     private double joinSpeed = 1;
+    private double medianScoreSpeed = 1;
+    private double medianJoinSpeed = 1;
     private double scoreCapacity = 1;
     private double joinCapacity = 1;
     private double utilization;
@@ -48,9 +52,23 @@ public final class NodePool {
             joinCapacity = joinSum;
             scoreSpeed = weightedScoreSpeed / scoreSum;
             joinSpeed = weightedJoinSpeed / joinSum;
+            medianScoreSpeed = computeMedian(WorkerLoad::getScoreSpeed);
+            medianJoinSpeed = computeMedian(WorkerLoad::getSpeed);
             utilization = weightedUtilization / joinSum;
             roundTripNanos = countUsable(nodes) / roundTripRate;
         }
+    }
+
+    private double computeMedian(ToDoubleFunction<WorkerLoad> getValue) {
+        double[] values = new double[nodes.size()];
+        int count = 0;
+        for (NodeModel node : nodes) {
+            if (node.isUsable()) {
+                values[count++] = getValue.applyAsDouble(node.getLoad());
+            }
+        }
+        Arrays.sort(values, 0, count);
+        return values[count / 2];
     }
 
     private static int countUsable(List<NodeModel> candidates) {
@@ -94,6 +112,11 @@ public final class NodePool {
     /** Predicts the wall time that a typical node takes for {@code work}. */
     public double predictRunNanos(Work work) {
         return work.getWallNanos(scoreSpeed, joinSpeed);
+    }
+
+    /** Predicts the wall time that a node of the median speed takes for {@code work}. */
+    public double predictMedianRunNanos(Work work) {
+        return work.getWallNanos(medianScoreSpeed, medianJoinSpeed);
     }
 
     /** Predicts the wall time that all nodes together take for {@code work}, if they have no other. */

@@ -73,13 +73,15 @@ public final class NodeSelector {
                     || (fragment.hasJoin() && node.lacksVersion(snapshot.ruleVersion()))) {
                 health.refresh(node, nowNanos);
             } else if (!needsScorer || node.canScore(snapshot.scorerDigest(), nowNanos)) {
+                // If every screen preferred the few fastest nodes, the sweeps' batches would starve there.
+                double rankedNanos = Math.max(runNanos, pool.predictMedianRunNanos(work));
                 // The utilization stands for the batches of other coordinators.
                 double finishNanos = node.getRoundTripNanos()
-                        + runNanos * (node.getTaskCount() + node.getLoad().getUtilization()) / parallelism
-                        + runNanos;
+                        + rankedNanos * (node.getTaskCount() + node.getLoad().getUtilization()) / parallelism
+                        + rankedNanos;
                 // A slow node is also erratic.
                 double rank = ranking.computeRank(
-                        node, finishNanos * Math.max(1, runNanos / pool.predictRunNanos(work)), previousNode);
+                        node, finishNanos * Math.max(1, rankedNanos / pool.predictRunNanos(work)), previousNode);
                 sampleCount += Double.isInfinite(rank) || node.getTaskCount() >= parallelism ? 0 : 1;
                 if (rank < bestRank) {
                     bestNode = node;
