@@ -38,6 +38,9 @@ final class Activator {
     /** The holders of a version need the capacity for the whole load, and this share of the fleet's spare capacity. */
     private static final double REQUIRED_SPARE_SHARE = 0.25;
 
+    /** The longest wait for further holders, after those that the load itself needs. */
+    private static final int MAX_GRACE_TICK_COUNT = 15;
+
     /** Even a saturated fleet may lose this share of its capacity. */
     private static final double TOLERATED_CAPACITY_LOSS = 0.03;
 
@@ -50,14 +53,36 @@ final class Activator {
     private static final long FOLLOW_UP_NANOS = SECONDS.toNanos(1);
 
     private final ReplicaContext replica;
-    private final NavigableMap<Long, Long> deadlineNanosByVersion = new TreeMap<>();
+    private final NavigableMap<Long, PendingVersion> pendingByVersion = new TreeMap<>();
     private Map<String, JoinWorker> workerById = new LinkedHashMap<>();
     private List<String> replicaIds = List.of();
     private long announceUntilNanos;
     private long tickCount;
+
+    /** When a worker last reported a newer version. */
+    private long advancedAtTick;
+
     private boolean wasFollower;
     private boolean isActivating;
     private boolean isTickScheduled;
+
+    private static final class PendingVersion {
+        final long startTick;
+        final long deadlineNanos;
+
+        /** Until then, the holders must have almost all the capacity. */
+        long graceEndTick;
+
+        PendingVersion(long startTick, long deadlineNanos) {
+            this.startTick = startTick;
+            this.deadlineNanos = deadlineNanos;
+        }
+
+        /** The longer the necessary holders took, the longer the others take to follow. */
+        void restartGrace(long advancedAtTick) {
+            graceEndTick = advancedAtTick + Math.clamp((advancedAtTick - startTick) / 4, 0, MAX_GRACE_TICK_COUNT);
+        }
+    }
 
     private static final class JoinWorker {
         boolean isDraining;
@@ -107,6 +132,7 @@ final class Activator {
             worker.silentSinceTick = Long.MAX_VALUE;
             worker.hasReported = true;
             if (hasAdvanced) {
+                advancedAtTick = tickCount;
                 update();
             }
         }
@@ -126,21 +152,19 @@ final class Activator {
         }
         wasFollower = !isLeader && replica.isCurrent();
         if (!isLeader || now >= announceUntilNanos) {
-            deadlineNanosByVersion.clear();
+            pendingByVersion.clear();
             return;
         }
-        deadlineNanosByVersion.headMap(state.activeVersion(), true).clear();
+        pendingByVersion.headMap(state.activeVersion(), true).clear();
         for (StoredVersion stored : state.listVersions(state.activeVersion(), state.headVersion())) {
             VersionInfo info = stored.getInfo();
-            deadlineNanosByVersion.putIfAbsent(
-                    info.getVersion(),
-                    now
-                            + BASE_TIMEOUT_NANOS
-                            + TIMEOUT_PER_RULE_NANOS * (info.getAddedCount() + info.getModifiedCount()));
+            long timeoutNanos =
+                    BASE_TIMEOUT_NANOS + TIMEOUT_PER_RULE_NANOS * (info.getAddedCount() + info.getModifiedCount());
+            pendingByVersion.putIfAbsent(info.getVersion(), new PendingVersion(tickCount, now + timeoutNanos));
         }
         announce(state, now);
-        deadlineNanosByVersion.descendingMap().forEach((version, deadlineNanos) -> {
-            if (!isActivating && (now >= deadlineNanos || canHoldersCarryLoad(version))) {
+        pendingByVersion.descendingMap().forEach((version, pending) -> {
+            if (!isActivating && (now >= pending.deadlineNanos || hasEnoughHolders(version, pending))) {
                 activate(version);
             }
         });
@@ -188,7 +212,8 @@ final class Activator {
         });
     }
 
-    private boolean canHoldersCarryLoad(long version) {
+    /** Rebases and rescreens follow a change, so holders that can carry the load still wait briefly for others. */
+    private boolean hasEnoughHolders(long version, PendingVersion pending) {
         List<JoinWorker> workers = workerById.values().stream()
                 .filter(worker -> !worker.isDraining)
                 .toList();
@@ -213,8 +238,12 @@ final class Activator {
                     : cores;
             holderCores += worker.readyVersion >= version ? worker.capacityCores : 0;
         }
+        if (holderCores <= busyCores) {
+            pending.restartGrace(advancedAtTick);
+        }
+        double spareShare = tickCount < pending.graceEndTick ? 1 : REQUIRED_SPARE_SHARE;
         double requiredCores = Math.min(
-                busyCores + REQUIRED_SPARE_SHARE * (totalCores - busyCores),
+                busyCores + spareShare * (totalCores - busyCores),
                 (1 - TOLERATED_CAPACITY_LOSS) * totalCores);
         return holderCores > requiredCores
                 || responsiveWorkers.stream().allMatch(worker -> worker.readyVersion >= version);

@@ -120,6 +120,25 @@ class RuleDistributionTest {
         assertThat(cluster.measure(() -> cluster.await(response))).isLessThan(Duration.ofMillis(10));
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 0, 10", "false, 150, 220"})
+    void waitsBrieflyForFurtherHoldersAfterASlowDistribution(boolean doOthersFollow, long minMillis, long maxMillis) {
+        setWorkerLoads(0.55f, 0, 1);
+        Cancellable stragglerFault = cluster.network.hold(withholdFrom(3));
+        Cancellable fault = cluster.network.hold(withholdFrom(6));
+        CompletableFuture<CatalogResponse> response = cluster.startCall(createUpsert("first"));
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+        fault.cancel();
+        cluster.scheduler.runFor(Duration.ofMillis(100));
+        assertThat(response).isNotDone();
+
+        if (doOthersFollow) {
+            stragglerFault.cancel();
+        }
+
+        assertThat(cluster.measure(() -> cluster.await(response)).toMillis()).isBetween(minMillis, maxMillis);
+    }
+
     @Test
     void activatesWhenTheLoadOfTheReadyWorkersFalls() {
         setWorkerLoads(0.9f, 1, 1);
