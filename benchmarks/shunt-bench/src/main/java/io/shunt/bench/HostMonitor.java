@@ -74,11 +74,12 @@ final class HostMonitor {
                     && reading.timeNanos() - reported.timeNanos() > SECOND_NANOS) {
                 onProgress.accept(String.format(
                         Locale.ROOT,
-                        "%s %4d s: nodes use %5.1f cores, bench %.1f%s",
+                        "%s %4d s: nodes use %5.1f cores, bench %.1f, steal %.1f%s",
                         timeNanos <= 0 ? "warm-up" : "run    ",
                         timeNanos / SECOND_NANOS,
                         computeCores(reported, reading, _ -> true),
                         (reading.ownCpuSeconds() - reported.ownCpuSeconds()) / getElapsedSeconds(reported, reading),
+                        (reading.stealSeconds() - reported.stealSeconds()) / getElapsedSeconds(reported, reading),
                         load == null ? "" : load.describeProgress()));
                 reported = reading;
             }

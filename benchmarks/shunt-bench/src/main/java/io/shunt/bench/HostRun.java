@@ -141,8 +141,10 @@ final class HostRun implements AutoCloseable {
         if (load != null) {
             load.start(new ScanGenerator(workload, startTime), originNanos, files);
         }
-        monitor.sleepUntil(-workload.warmupNanos());
+        // This runs each node's fault channel for the first time, which must not take the CPU time of the first
+        // queries.
         faultLoop.execute(() -> startFaults(NettyEventLoop.convertSystemTime(originNanos)));
+        monitor.sleepUntil(-workload.warmupNanos());
         monitor.run(progress);
         monitor.sleepUntil(workload.getEndNanos());
         List<FaultMark> marks = CompletableFuture.supplyAsync(

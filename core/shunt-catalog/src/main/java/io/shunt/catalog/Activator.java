@@ -242,9 +242,8 @@ final class Activator {
             pending.restartGrace(advancedAtTick);
         }
         double spareShare = tickCount < pending.graceEndTick ? 1 : REQUIRED_SPARE_SHARE;
-        double requiredCores = Math.min(
-                busyCores + spareShare * (totalCores - busyCores),
-                (1 - TOLERATED_CAPACITY_LOSS) * totalCores);
+        double requiredCores =
+                Math.min(busyCores + spareShare * (totalCores - busyCores), (1 - TOLERATED_CAPACITY_LOSS) * totalCores);
         return holderCores > requiredCores
                 || responsiveWorkers.stream().allMatch(worker -> worker.readyVersion >= version);
     }

@@ -1,9 +1,9 @@
 package io.shunt.query.cost;
-import java.util.function.ToDoubleFunction;
-import java.util.Arrays;
 
 import io.shunt.protocol.wire.WorkerLoad;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 
 /** The intake or the join workers that a coordinator uses, and what is typical of them. */
 public final class NodePool {

@@ -168,13 +168,17 @@ final class WarmUp {
                 .consignee(random.nextInt(8) == 0 ? "Société " + createWord() + " S.A." : createParty())
                 .origin(pick(COUNTRIES))
                 .destination(pick(COUNTRIES))
-                .hsCode(random.nextInt(8) == 0 ? null : createDigits(6))
+                .hsCode(random.nextInt(8) == 0 ? null : createHsCode())
                 .unNumber(random.nextInt(8) == 0 ? "UN" + random.nextInt(1_000, 3_500) : null)
                 .description(createWord() + " " + createWord() + ", " + createWord())
                 .weightG(random.nextLong(10_000))
                 .valueCents(random.nextLong(100_000))
                 .costFactor(random.nextInt(16) == 0 ? 2.0 : null)
                 .build();
+    }
+
+    private String createHsCode() {
+        return (random.nextInt(8) == 0 ? "HS " : "") + createDigits(4) + pick(List.of("", "", ".")) + createDigits(2);
     }
 
     private String createParty() {
