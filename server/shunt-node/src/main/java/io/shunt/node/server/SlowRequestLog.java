@@ -3,10 +3,12 @@ package io.shunt.node.server;
 import io.shunt.node.fault.SlowRequest;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.query.execution.QueryObserver;
+import java.io.ByteArrayOutputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,16 +26,50 @@ public final class SlowRequestLog {
     }
 
     QueryObserver createObserver(String coordinatorId, BackgroundExecutor executor) {
-        return SlowRequest.createObserver(
-                coordinatorId,
-                request -> executor.submit(
-                        () -> Files.writeString(
-                                file,
-                                MAPPER.writeValueAsString(request) + "\n",
-                                StandardOpenOption.CREATE,
-                                StandardOpenOption.APPEND),
-                        _ -> {},
-                        error -> LOG.warn("Appending to {} failed", file, error)));
+        return SlowRequest.createObserver(coordinatorId, new Appender(executor)::addRequest);
+    }
+
+    /** Runs one write at a time. After a stall all requests are slow, and a hand-off for each would prolong it. */
+    private final class Appender {
+        private final BackgroundExecutor executor;
+        private List<SlowRequest> pendingRequests = new ArrayList<>();
+        private boolean isWriting;
+
+        Appender(BackgroundExecutor executor) {
+            this.executor = executor;
+        }
+
+        void addRequest(SlowRequest request) {
+            pendingRequests.add(request);
+            if (!isWriting) {
+                startWrite();
+            }
+        }
+
+        private void startWrite() {
+            isWriting = !pendingRequests.isEmpty();
+            if (isWriting) {
+                List<SlowRequest> requests = pendingRequests;
+                pendingRequests = new ArrayList<>();
+                executor.submit(() -> appendLines(requests), _ -> startWrite(), error -> {
+                    LOG.warn("Appending to {} failed", file, error);
+                    startWrite();
+                });
+            }
+        }
+    }
+
+    /** Makes one system call, so that the lines of other event loops do not interleave. */
+    private Path appendLines(List<SlowRequest> requests) throws IOException {
+        var lines = new ByteArrayOutputStream();
+        for (SlowRequest request : requests) {
+            lines.write(MAPPER.writeValueAsBytes(request));
+            lines.write('\n');
+        }
+        try (var output = new FileOutputStream(file.toFile(), /* append= */ true)) {
+            lines.writeTo(output);
+        }
+        return file;
     }
 
     /** Returns the requests of all the node's processes, without a last line that is still being written. */
