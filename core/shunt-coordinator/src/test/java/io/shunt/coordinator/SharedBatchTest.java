@@ -9,8 +9,10 @@ import io.shunt.api.Scan;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ResultSummary;
+import io.shunt.protocol.wire.ScanRecord;
 import io.shunt.protocol.wire.ScreenQuery;
 import io.shunt.protocol.wire.Task;
 import java.time.Duration;
@@ -184,12 +186,72 @@ class SharedBatchTest {
         assertThat(cluster.await(blockedQueryId).getFailure().getCode()).isEqualTo("DEADLINE_EXCEEDED");
     }
 
+    @Test
+    void rebasesTheCheapScreensOfAPinRoundOnce() {
+        cluster.workers.values().forEach(worker -> worker.versions.add(2L));
+        cluster.activeVersion = 2;
+        long firstId = screen(FIRST_SCANS, 150);
+        long secondId = screen(SECOND_SCANS, 300);
+
+        assertThat(assertExactResult(cluster.await(firstId), FIRST_SCANS, 2).getReplanCount())
+                .isOne();
+        assertThat(assertExactResult(cluster.await(secondId), SECOND_SCANS, 2).getReplanCount())
+                .isOne();
+        assertThat(cluster.coordinatorNode.getContext().metrics().takeSnapshot())
+                .containsEntry("replans_total{trigger=\"version\"}", 1.0);
+    }
+
+    @Test
+    void explainsOnlyTheRowsOfTheRequest() {
+        screen(FIRST_SCANS, 150);
+        long explainedId = screen(ScreenQuery.newBuilder().setExplain(true), SECOND_SCANS, 200);
+        screen(FIRST_SCANS, 300);
+
+        assertThat(cluster.await(explainedId).getResult().getTrace().getAttemptsList())
+                .extracting(QueryTrace.Attempt::getRowCount)
+                .containsExactly(SECOND_SCANS.size());
+    }
+
+    @Test
+    void treatsASlowRowByTheOptionsAndTheDeadlineOfEachRequest() {
+        cluster.beforeScoring = (scan, processor) -> processor.sleep(scan.id().equals("0") ? 500_000_000 : 0);
+        long healthyId = screen(SECOND_SCANS, 150);
+        long failingId = screen(FIRST_SCANS, 200);
+        long listingId = screen(ScreenQuery.newBuilder().setListFailedRows(true), FIRST_SCANS, 250);
+        long laterId = screen(FIRST_SCANS, 1_500);
+
+        assertExactResult(cluster.await(healthyId), SECOND_SCANS, 1);
+        assertThat(cluster.await(failingId).getFailure().getCode()).isEqualTo("SCORER_FAILED");
+        assertThat(cluster.await(listingId).getResult().getFailedRowsList()).hasSize(1);
+        assertExactResult(cluster.await(laterId), FIRST_SCANS, 1);
+    }
+
+    @Test
+    void failsOnlyTheRequestWhoseRowFailsItsTask() {
+        cluster.workers
+                .values()
+                .forEach(worker -> worker.beforeJoining = scan -> {
+                    if (scan.getText(ScanRecord.ID_FIELD_NUMBER).equals("0")) {
+                        throw new IllegalStateException("injected");
+                    }
+                });
+        long failingId = screen(FIRST_SCANS, 150);
+        long otherId = screen(SECOND_SCANS, 300);
+
+        assertThat(cluster.await(failingId).getFailure().getCode()).isEqualTo("INTERNAL");
+        assertExactResult(cluster.await(otherId), SECOND_SCANS, 1);
+        assertThat(cluster.writtenScans).hasSize(5);
+    }
+
     private long screen(List<EncodedScan> scans, long deadlineMs) {
+        return screen(ScreenQuery.newBuilder(), scans, deadlineMs);
+    }
+
+    private long screen(ScreenQuery.Builder query, List<EncodedScan> scans, long deadlineMs) {
         return cluster.submit(
                 Request.newBuilder()
-                        .setScreen(ScreenQuery.newBuilder()
-                                .addAllScans(
-                                        scans.stream().map(EncodedScan::payload).toList())),
+                        .setScreen(query.addAllScans(
+                                scans.stream().map(EncodedScan::payload).toList())),
                 deadlineMs);
     }
 }

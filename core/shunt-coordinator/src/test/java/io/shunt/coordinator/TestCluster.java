@@ -20,6 +20,7 @@ import io.shunt.protocol.RowVerdictCodec;
 import io.shunt.protocol.RuleCodec;
 import io.shunt.protocol.RuleVersions;
 import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.ScanFields;
 import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.ScanWriter;
 import io.shunt.protocol.Topology;
@@ -135,6 +136,7 @@ final class TestCluster {
         TimerProcessor processor;
         ScanPage.Status refusal;
         double cores = 1;
+        Consumer<ScanFields> beforeJoining = _ -> {};
 
         int getTaskCount() {
             return node.getContext()
@@ -168,8 +170,22 @@ final class TestCluster {
 
         @Override
         public RowMatcher findMatcher(long version, ByteString contentHash) {
+            if (!versions.contains(version)) {
+                return null;
+            }
+            RowMatcher index = RuleIndex.build(List.of(createRule(version)), List.of("risk"));
+            return new RowMatcher() {
+                @Override
+                public Match match(ScanFields scan, int[] scores) {
+                    beforeJoining.accept(scan);
+                    return index.match(scan, scores);
+                }
 
-            return versions.contains(version) ? RuleIndex.build(List.of(createRule(version)), List.of("risk")) : null;
+                @Override
+                public int countBlockingRules(List<String> ruleIds) {
+                    return index.countBlockingRules(ruleIds);
+                }
+            };
         }
 
         @Override

@@ -22,6 +22,7 @@ public final class PinRounds {
     private final Deque<Round> runningRounds = new ArrayDeque<>();
     private List<Caller> unsentCallers = new ArrayList<>();
     private @Nullable Pin newestPin;
+    private long nextRound;
 
     private static final class Caller implements Cancellable {
         private @Nullable Consumer<Pin> callback;
@@ -60,6 +61,11 @@ public final class PinRounds {
         return unsentCallers.getLast();
     }
 
+    /** Returns the number of the round that {@link #add} adds to. All callers of a round get the same pin. */
+    public long getNextRound() {
+        return nextRound;
+    }
+
     /** Returns the pin of the last round. It says nothing about a query that arrived after that round started. */
     public @Nullable Pin findNewestPin() {
         return newestPin;
@@ -80,6 +86,7 @@ public final class PinRounds {
             Round round = new Round(loop.nanoTime(), unsentCallers);
             unsentCallers = new ArrayList<>(round.callers.size());
             runningRounds.add(round);
+            nextRound++;
             round.request = pinner.requestPin(pin -> finish(round, pin));
         }
     }

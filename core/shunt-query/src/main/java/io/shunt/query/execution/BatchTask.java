@@ -21,7 +21,7 @@ final class BatchTask extends WorkerTask {
      * Batches that are due within this time of each other share a worker's window. If each more urgent one had its own, a
      * backlog would move to the workers. A much more urgent one does, so that a long sweep cannot hold the window.
      */
-    private static final long SAME_URGENCY_NANOS = MILLISECONDS.toNanos(250);
+    static final long SAME_URGENCY_NANOS = MILLISECONDS.toNanos(250);
 
     private final Snapshot snapshot;
     private final int stageIndex;
@@ -82,7 +82,7 @@ final class BatchTask extends WorkerTask {
                 .setRowJoinWorkNanos((long) (joinWorkNanos / rowCount));
         long deadlineNanos = 0;
         for (Attempt attempt : attempts) {
-            deadlineNanos = Math.max(deadlineNanos, attempt.pipeline.getDeadlineNanos());
+            deadlineNanos = Math.max(deadlineNanos, attempt.pipeline.getTaskDeadlineNanos());
             for (Row row : attempt.rows) {
                 task.addPayloads(row.payload);
                 for (int scorerIndex = 0; scorerIndex < stageIndex; scorerIndex++) {

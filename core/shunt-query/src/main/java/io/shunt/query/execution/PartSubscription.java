@@ -48,7 +48,9 @@ public final class PartSubscription extends QueryExecution {
             if (!isResponding()) {
                 plan = requireNonNull(part).getPlan();
                 replanCount = pipeline.getHistory().getReplanCount();
-                respond(ResultSummary.newBuilder(), tracker.aggregateRows(pipeline));
+                respond(
+                        ResultSummary.newBuilder(),
+                        tracker.aggregateRows(pipeline, pipeline.getLedger().getRows()));
             }
         });
     }

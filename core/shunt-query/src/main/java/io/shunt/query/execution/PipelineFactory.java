@@ -18,6 +18,7 @@ public final class PipelineFactory {
     private final ScanParser parser = new ScanParser();
     private @Nullable Plan screenPlan;
     private @Nullable Pin lastPin;
+    private @Nullable ScreenGroup openGroup;
 
     public PipelineFactory(RowScheduler scheduler, MemoryBudget memory, ScoreRecovery recovery, DeltaService deltas) {
         this.deltas = deltas;
@@ -45,6 +46,16 @@ public final class PipelineFactory {
             screenPlan = Planner.planScreen(snapshot);
         }
         return screenPlan;
+    }
+
+    /** Returns the newest group that further screens might join. */
+    @Nullable
+    ScreenGroup findOpenGroup() {
+        return openGroup;
+    }
+
+    void setOpenGroup(@Nullable ScreenGroup group) {
+        openGroup = group;
     }
 
     MemoryBudget.Reservation createReservation(Object queryKey) {

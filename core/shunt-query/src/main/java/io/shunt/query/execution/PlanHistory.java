@@ -53,6 +53,18 @@ final class PlanHistory {
         this.metrics = metrics;
     }
 
+    /** Returns a history that continues apart from this one. */
+    PlanHistory copy() {
+        var copy = new PlanHistory(metrics);
+        copy.entries.addAll(entries);
+        copy.revisions.addAll(revisions);
+        return copy;
+    }
+
+    boolean hasTasks() {
+        return !entries.isEmpty();
+    }
+
     Entry addEntry(RemoteTask task, @Nullable Entry replacedEntry) {
         entries.add(new Entry(task, entries.size(), replacedEntry));
         return entries.getLast();

@@ -36,7 +36,9 @@ public abstract sealed class QueryExecution implements EndedQuery
 
     final ClientRequest request;
     final QueryTracker tracker;
-    long firstTickNanos;
+    /** The position in the tracker's {@link TickSchedule}. */
+    int tickIndex;
+
     private final long queryId;
     private Cancellable pinRequest = () -> {};
     private long pinnedNanos = RequestTimeline.NOT_REACHED;
@@ -123,9 +125,10 @@ public abstract sealed class QueryExecution implements EndedQuery
     final void skipTicksUntil(long timeNanos) {
         long remainingNanos = request.deadlineNanos() - request.arrivalNanos();
         long intervalNanos = MICROSECONDS.toNanos(request.message().getProgressIntervalMicros());
-        firstTickNanos = Math.min(
+        long firstTickNanos = Math.min(
                 Math.min(timeNanos, intervalNanos > 0 ? progressSentNanos + intervalNanos : Long.MAX_VALUE),
                 request.arrivalNanos() + Math.min(MAX_PIN_WAIT_NANOS, remainingNanos / 2));
+        tracker.setFirstTickNanos(this, firstTickNanos);
     }
 
     /** Passes the next pin to {@code step}, unless the catalog has no rule version. */
@@ -270,6 +273,9 @@ public abstract sealed class QueryExecution implements EndedQuery
     }
 
     private void end(@Nullable Failure finalFailure) {
+        if (isEnded()) {
+            return;
+        }
         failure = finalFailure;
         endNanos = nanoTime();
         if (finalFailure != null) {

@@ -11,7 +11,6 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.ProbeReply;
 import io.shunt.query.cost.SchedulerConfig;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,7 @@ public final class QueryTracker {
     private final List<QueryObserver> observers;
     private final SchedulerMetrics metrics;
     private final Map<ClientRequest.Key, QueryExecution> queryByKey = new LinkedHashMap<>();
+    private final TickSchedule ticks = new TickSchedule();
 
     private final RowVerdictCodec rowCodec = new RowVerdictCodec();
 
@@ -53,8 +53,8 @@ public final class QueryTracker {
         return new PlanHistory(metrics);
     }
 
-    Aggregation aggregateRows(RowPipeline pipeline) {
-        return new RowAggregation(pipeline, rowCodec);
+    Aggregation aggregateRows(RowPipeline pipeline, List<Row> rows) {
+        return new RowAggregation(pipeline, rows, rowCodec);
     }
 
     public int getRunningCount() {
@@ -79,18 +79,17 @@ public final class QueryTracker {
             throw new ShuntException(ErrorCode.OVERLOADED, "cause=coordinator: running_queries=" + queryByKey.size());
         }
         if (queryByKey.putIfAbsent(query.request.key(), query) == null) {
+            ticks.addQuery(query);
             query.runStart();
         }
     }
 
+    void setFirstTickNanos(QueryExecution query, long timeNanos) {
+        ticks.setFirstTickNanos(query, timeNanos);
+    }
+
     public void tick(boolean isHealthy, long nowNanos) {
-        List<QueryExecution> dueQueries = new ArrayList<>();
-        for (QueryExecution query : queryByKey.values()) {
-            if (nowNanos >= query.firstTickNanos) {
-                dueQueries.add(query);
-            }
-        }
-        for (QueryExecution query : dueQueries) {
+        for (QueryExecution query : ticks.listDueQueries(nowNanos)) {
             query.tick(isHealthy, nowNanos);
         }
     }
@@ -129,6 +128,7 @@ public final class QueryTracker {
 
     void onEnded(QueryExecution query) {
         queryByKey.remove(query.request.key());
+        ticks.removeQuery(query);
         if (RequestTimeline.isSlow(
                 query.request.message(), query.getFailure() == null, query.nanoTime() - query.request.getSentNanos())) {
             RequestTimeline timeline = query.buildTimeline();

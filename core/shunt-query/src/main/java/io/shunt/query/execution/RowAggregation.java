@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Aggregates the finished rows of a pipeline. */
+/** Aggregates the finished rows of one query. */
 final class RowAggregation implements Aggregation {
     private static final int PAGE_ROW_COUNT = 1_024;
     private static final int TARGET_PAGE_BYTES = 128 << 10;
@@ -36,8 +36,8 @@ final class RowAggregation implements Aggregation {
     private long rowBytes;
     private int nextRowIndex;
 
-    RowAggregation(RowPipeline pipeline, RowVerdictCodec codec) {
-        this.rows = pipeline.getLedger().getRows();
+    RowAggregation(RowPipeline pipeline, List<Row> rows, RowVerdictCodec codec) {
+        this.rows = rows;
         this.operator = pipeline.getPlan().getRoot();
         this.scoreFailures = pipeline.getScoreFailures();
         this.codec = codec;

@@ -14,17 +14,21 @@ import io.shunt.query.admission.AdmissionController;
 import io.shunt.query.admission.MemoryBudget;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.Lane;
+import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.plan.Plan;
 import io.shunt.query.replan.Trigger;
 import io.shunt.query.scoring.ScoreRecovery;
 import io.shunt.rules.DeltaIndex;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Takes the rows of one screen, or of one part of a sweep, through the stages of its plan. */
+/** Takes the rows of one {@link ScreenGroup}, or of one part of a sweep, through the stages of its plan. */
 final class RowPipeline implements AdmissionController.Candidate {
     private static final int MAX_MOVE_COUNT = 24;
 
+    /** The deadline of the first query, which orders the pipelines. No later query has an earlier one. */
+    final long firstDeadlineNanos;
     /** Orders pipelines that have the same deadline. */
     final long sequence;
 
@@ -39,7 +43,13 @@ final class RowPipeline implements AdmissionController.Candidate {
     private final ScoreFailures scoreFailures;
     private final VerdictRebaser rebaser;
     private final long timeoutNanos;
-    private final long deadlineNanos;
+    /** The earliest deadline of the queries that still wait. */
+    private long deadlineNanos;
+    /** The latest deadline of the queries. */
+    private long taskDeadlineNanos;
+    /** Null unless the rows belong to several queries. */
+    private @Nullable ToLongFunction<Row> rowDeadlines;
+
     private Plan plan;
     private @Nullable RecallComparison comparison;
     private double expectedRowCount;
@@ -73,7 +83,9 @@ final class RowPipeline implements AdmissionController.Candidate {
         this.parser = parser;
         this.plan = plan;
         this.timeoutNanos = request.getTimeoutNanos();
-        this.deadlineNanos = request.deadlineNanos();
+        this.firstDeadlineNanos = request.deadlineNanos();
+        this.deadlineNanos = firstDeadlineNanos;
+        this.taskDeadlineNanos = firstDeadlineNanos;
         this.history = history;
         this.listener = listener;
         this.sequence = scheduler.allocateSequence();
@@ -89,6 +101,34 @@ final class RowPipeline implements AdmissionController.Candidate {
     void admit(double rowCount, long nowNanos) {
         expectedRowCount = rowCount;
         scheduler.getAdmission().admit(this, nowNanos);
+    }
+
+    /**
+     * Returns whether {@code rowCount} rows of the screen {@code request} may be added. All rows together must cost less
+     * than one exchange, so that no schedule would gain by separating them.
+     */
+    boolean canShare(ClientRequest request, int rowCount) {
+        SchedulerConfig config = scheduler.getConfig();
+        CostModel model = scheduler.getCostModel();
+        double rowNanos = (stages.size() - 1) * model.getScoreCosts().getMeanCpuNanos()
+                + model.getJoinCosts().getMeanCpuNanos();
+        int totalRowCount = ledger.getRows().size() + rowCount;
+        return totalRowCount * rowNanos < config.exchangeCpuNanos
+                && totalRowCount <= config.maxBatchRowCount
+                && request.deadlineNanos() >= firstDeadlineNanos
+                && config.getStepNanos(request.getTimeoutNanos() - timeoutNanos) <= BatchTask.SAME_URGENCY_NANOS
+                && !closed
+                && !isFinished()
+                && !history.hasTasks();
+    }
+
+    /** Notes that the rows belong to several screens, whose deadlines {@code newRowDeadlines} returns. */
+    void share(ToLongFunction<Row> newRowDeadlines) {
+        rowDeadlines = newRowDeadlines;
+    }
+
+    boolean isShared() {
+        return rowDeadlines != null;
     }
 
     /** Lets the rows wait until {@code dueNanos} for those of later queries to fill their batch. */
@@ -247,8 +287,9 @@ final class RowPipeline implements AdmissionController.Candidate {
                 ledger.getCheckpointedCount(),
                 nowNanos);
         plan = newPlan;
-        // Fetching and compiling a delta takes about as long as two batches.
-        if (predictRejoinNanos() < 2 * scheduler.getConfig().maxBatchNanos) {
+        // Fetching and compiling a delta takes about as long as two batches. Its late passes could change the rows
+        // of a screen that a shared pipeline has already answered.
+        if (isShared() || predictRejoinNanos() < 2 * scheduler.getConfig().maxBatchNanos) {
             rejoinRows(nowNanos);
         } else {
             rebaser.startPass();
@@ -344,6 +385,18 @@ final class RowPipeline implements AdmissionController.Candidate {
         return isInputKnown() && ledger.getUnfinishedCount() == 0 && rebaser.isCurrent();
     }
 
+    /** Returns whether {@code queryRows}, which are all the rows of one query, are final. */
+    boolean hasFinished(List<Row> queryRows) {
+        if (isFinished()) {
+            return true;
+        }
+        boolean hasFinished = isShared() && !closed;
+        for (int index = 0; hasFinished && index < queryRows.size(); index++) {
+            hasFinished = queryRows.get(index).isFinished();
+        }
+        return hasFinished;
+    }
+
     boolean isClosed() {
         return closed;
     }
@@ -385,13 +438,31 @@ final class RowPipeline implements AdmissionController.Candidate {
     /** Returns the time by which workers order this query's tasks. Only a sweep that is about to miss overtakes screens. */
     long getDueNanos() {
         return getLane() == Lane.SWEEP
-                ? deadlineNanos
-                : deadlineNanos - timeoutNanos + scheduler.getConfig().getStepNanos(timeoutNanos);
+                ? firstDeadlineNanos
+                : firstDeadlineNanos - timeoutNanos + scheduler.getConfig().getStepNanos(timeoutNanos);
     }
 
     @Override
     public long getDeadlineNanos() {
         return deadlineNanos;
+    }
+
+    void setDeadlineNanos(long newDeadlineNanos) {
+        deadlineNanos = newDeadlineNanos;
+    }
+
+    /** Returns the deadline of the query that holds {@code row}. */
+    long getDeadlineNanos(Row row) {
+        return rowDeadlines == null ? deadlineNanos : rowDeadlines.applyAsLong(row);
+    }
+
+    /** Returns when no query can use a task's output any longer. */
+    long getTaskDeadlineNanos() {
+        return taskDeadlineNanos;
+    }
+
+    void extendTaskDeadline(long queryDeadlineNanos) {
+        taskDeadlineNanos = Math.max(taskDeadlineNanos, queryDeadlineNanos);
     }
 
     @Override

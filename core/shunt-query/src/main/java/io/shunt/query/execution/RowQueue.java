@@ -11,7 +11,7 @@ final class RowQueue {
     private double joinWorkNanos;
 
     private static int compareStages(StageExecution left, StageExecution right) {
-        int order = Long.compare(left.pipeline.getDeadlineNanos(), right.pipeline.getDeadlineNanos());
+        int order = Long.compare(left.pipeline.firstDeadlineNanos, right.pipeline.firstDeadlineNanos);
         order = order != 0 ? order : Long.compare(left.pipeline.sequence, right.pipeline.sequence);
         return order != 0 ? order : Integer.compare(right.stageIndex, left.stageIndex);
     }

@@ -13,6 +13,7 @@ import io.shunt.query.scoring.ScoreRecovery;
 import io.shunt.query.scoring.UnscoredRow;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The rows of one query that a worker could not score. Each returns to the pipeline with scores, or fails. */
@@ -38,7 +39,7 @@ final class ScoreFailures {
     /** Fails a row if it is quarantined, and returns whether it is. */
     boolean failIfQuarantined(Row row, long nowNanos) {
         ScoreFailure failure = recovery.findQuarantinedFailure(
-                getScorerDigest(), row.getKey(), pipeline.getDeadlineNanos() - nowNanos);
+                getScorerDigest(), row.getKey(), pipeline.getDeadlineNanos(row) - nowNanos);
         if (failure != null) {
             failRow(row, failure);
         }
@@ -68,7 +69,7 @@ final class ScoreFailures {
                         describeRow(row),
                         node.getId(),
                         failure,
-                        pipeline.getDeadlineNanos(),
+                        pipeline.getDeadlineNanos(row),
                         new RowRecovery(row, row.stageIndex)));
     }
 
@@ -107,7 +108,7 @@ final class ScoreFailures {
                 .toFailedRow(failure, pipeline.getPlan().getSnapshot().scorerNames());
         FailedRowRecord record = FailedRows.encode(failedRow);
         listedBytes += record.getSerializedSize();
-        if (!listsFailedRows || listedBytes > MAX_LISTED_BYTES) {
+        if (!(listsFailedRows || pipeline.isShared()) || listedBytes > MAX_LISTED_BYTES) {
             throw FailedRows.toException(failedRow);
         }
         pipeline.getLedger().failRow(row);
@@ -127,6 +128,15 @@ final class ScoreFailures {
 
     boolean isRecovering(Row row) {
         return !recoveryByRow.isEmpty() && row.state == Row.State.HELD && recoveryByRow.containsKey(row);
+    }
+
+    /** Throws the error of the first of {@code rows} that has failed. A shared pipeline leaves that to each screen. */
+    void requireNoFailure(List<Row> rows) {
+        for (int index = 0; !recordByFailedRow.isEmpty() && index < rows.size(); index++) {
+            if (rows.get(index).state == Row.State.FAILED) {
+                throw FailedRows.toException(FailedRows.decode(getFailure(rows.get(index))));
+            }
+        }
     }
 
     FailedRowRecord getFailure(Row row) {

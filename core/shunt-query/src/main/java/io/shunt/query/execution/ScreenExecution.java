@@ -1,5 +1,6 @@
 package io.shunt.query.execution;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
@@ -17,6 +18,7 @@ import io.shunt.query.admission.MemoryBudget;
 import io.shunt.query.admission.PinRounds;
 import io.shunt.query.plan.Plan;
 import io.shunt.query.replan.Trigger;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The stages start with the newest version that this coordinator knows, so they overlap with the query's own pin.
  * Nothing leaves before that pin, and the query is rebased if it has another version.
  */
-public final class ScreenExecution extends QueryExecution implements RowPipeline.Listener {
+public final class ScreenExecution extends QueryExecution {
     private static final long WRITE_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
     private final PipelineFactory pipelines;
@@ -34,10 +36,14 @@ public final class ScreenExecution extends QueryExecution implements RowPipeline
     private final Batcher batcher;
     private final ScanDecoder decoder;
     private final MemoryBudget.Reservation memory;
-    private final PlanHistory history;
     private final long flushNanos;
+    private long pinRound;
     private @Nullable Pin pin;
-    private @Nullable RowPipeline pipeline;
+    /** The pin that the rows started with, which may be an earlier query's. */
+    private @Nullable Pin startPin;
+
+    private @Nullable ScreenGroup group;
+    private List<Row> rows = List.of();
     /** A failure that waits for the pin: without a catalog majority the error must say so, and other scorers may succeed. */
     private @Nullable Failure earlyFailure;
 
@@ -61,13 +67,13 @@ public final class ScreenExecution extends QueryExecution implements RowPipeline
         this.flushNanos = flushNanos;
         this.decoder = new ScanDecoder(request.message().getScreen().getScansList());
         this.memory = pipelines.createReservation(request.key());
-        this.history = tracker.createHistory();
     }
 
     @Override
     void start(long nowNanos) {
         skipTicksUntil(getWriteDueNanos());
         memory.reserve(decoder.estimateHeapBytes());
+        pinRound = pins.getNextRound();
         requestPin(pins, this::onPinned);
         decodeScans();
     }
@@ -78,13 +84,13 @@ public final class ScreenExecution extends QueryExecution implements RowPipeline
         if (!decoded) {
             tracker.getLoop().execute(() -> runStep(this::decodeScans));
         } else if (pin != null) {
-            startRows(pin);
+            startRows(pin, null);
         } else if (newestPin != null
                 && newestPin.ruleVersion() != 0
                 && pins.hasTokenLease()
                 && decoder.hasOnlyStationsOf(newestPin.topology())) {
             // Otherwise the pin may refuse the request, which must then have stored nothing.
-            startRows(newestPin);
+            startRows(newestPin, null);
         }
     }
 
@@ -105,55 +111,93 @@ public final class ScreenExecution extends QueryExecution implements RowPipeline
     private void onPinned(Pin newPin) {
         pin = newPin;
         Plan plan = pipelines.getScreenPlan(newPin);
-        RowPipeline started = pipeline;
-        if (started == null || started.getPlan().getSnapshot().scorerDigest() != newPin.getScorerDigest()) {
-            if (started != null) {
-                started.close();
-                history.addRevision(Trigger.VERSION, "the pin has other scorers", null, 0, nanoTime());
-            }
+        RowPipeline started = findPipeline();
+        if (started == null) {
             if (decoded) {
-                startRows(newPin);
+                startRows(newPin, null);
             }
+        } else if (started.getPlan().getSnapshot().scorerDigest() != newPin.getScorerDigest()) {
+            PlanHistory history = started.getHistory().copy();
+            history.addRevision(Trigger.VERSION, "the pin has other scorers", null, 0, nanoTime());
+            startRows(newPin, history);
         } else if (earlyFailure != null) {
             fail(earlyFailure);
         } else {
-            if (!started.getPlan().getSnapshot().equals(plan.getSnapshot())) {
+            if (!started.getPlan().equals(plan)
+                    && !started.getPlan().getSnapshot().equals(plan.getSnapshot())) {
                 started.rebase(plan, nanoTime());
             }
             onTick(nanoTime());
         }
     }
 
-    private void startRows(Pin startPin) {
+    /** Runs the rows again in a pipeline of their own, because the shared one has failed. */
+    void restartAlone() {
+        if (!isResponding()) {
+            startRows(
+                    requireNonNull(pin != null ? pin : startPin),
+                    requireNonNull(findPipeline()).getHistory().copy());
+        }
+    }
+
+    /** {@code history} is null for the first start, which alone may share a pipeline. */
+    private void startRows(Pin newStartPin, @Nullable PlanHistory history) {
         long nowNanos = nanoTime();
         List<EncodedScan> scans = decoder.getScans();
-        request.checkToken(startPin.topology());
-        decoder.requireStationsOf(startPin.topology());
-        var started = pipelines.createPipeline(pipelines.getScreenPlan(startPin), request, history, this);
-        pipeline = started;
-        started.runStep(nowNanos, () -> {
-            started.admit(scans.size(), nowNanos);
-            started.setBatchDueNanos(flushNanos);
-            if (!writeStarted) {
-                writeStarted = true;
-                batcher.prepareWrite()
-                        .writeWithinRetention(
-                                scans, request.deadlineNanos() - nowNanos + WRITE_TIMEOUT_NANOS, this::onWriteEnded);
-            }
-            for (EncodedScan scan : scans) {
-                started.startRow(started.addRow(scan.key(), scan.payload()), nowNanos);
-            }
-            started.closeInput(nowNanos);
-        });
+        request.checkToken(newStartPin.topology());
+        decoder.requireStationsOf(newStartPin.topology());
+        startPin = newStartPin;
+        ScreenGroup newGroup = selectGroup(pipelines.getScreenPlan(newStartPin), history);
+        if (group != null) {
+            group.removeScreen(this);
+        }
+        group = newGroup;
+        rows = new ArrayList<>(scans.size());
+        earlyFailure = null;
+        newGroup.addScreen(this);
+        RowPipeline pipeline = newGroup.getPipeline();
+        if (writeStarted) {
+            // A refusal would promise that nothing was stored.
+            pipeline.reopenInput();
+        } else if (!pipeline.isShared()) {
+            pipeline.runStep(nowNanos, () -> pipeline.admit(scans.size(), nowNanos));
+        }
+        if (pipeline.isClosed()) {
+            return;
+        }
+        pipeline.setBatchDueNanos(flushNanos);
+        if (!writeStarted) {
+            writeStarted = true;
+            batcher.prepareWrite()
+                    .writeWithinRetention(
+                            scans, request.deadlineNanos() - nowNanos + WRITE_TIMEOUT_NANOS, this::onWriteEnded);
+        }
+        newGroup.addRows(request, scans, rows, nowNanos);
     }
 
-    @Override
-    public void onRowsFinished(long nowNanos) {
-        runTick(nowNanos);
+    private ScreenGroup selectGroup(Plan plan, @Nullable PlanHistory history) {
+        // The trace that a caller asks for must count only that caller's rows.
+        boolean mayShare =
+                history == null && pin == null && !request.message().getScreen().getExplain();
+        ScreenGroup openGroup = pipelines.findOpenGroup();
+        if (mayShare
+                && openGroup != null
+                && openGroup.canAdd(request, decoder.getScans().size(), plan, pinRound)) {
+            return openGroup;
+        }
+        var newGroup = new ScreenGroup(
+                pipelines, plan, request, history == null ? tracker.createHistory() : history, pinRound);
+        if (mayShare) {
+            pipelines.setOpenGroup(newGroup);
+        }
+        return newGroup;
     }
 
-    @Override
-    public void onPipelineFailed(Failure failure) {
+    boolean isMemberOf(ScreenGroup other) {
+        return other.equals(group) && !isEnded();
+    }
+
+    void onPipelineFailed(Failure failure) {
         if (pin == null) {
             earlyFailure = failure;
         } else {
@@ -164,15 +208,18 @@ public final class ScreenExecution extends QueryExecution implements RowPipeline
     /** Responds once the write has ended or is late. The client then holds the verdicts and waits for the write itself. */
     @Override
     void onTick(long nowNanos) {
-        if (pin != null
-                && pipeline != null
-                && pipeline.isFinished()
-                && !isResponding()
-                && (writeEnded || nowNanos >= getWriteDueNanos())) {
+        RowPipeline pipeline = findPipeline();
+        if (pin == null || pipeline == null || isResponding()) {
+            return;
+        }
+        if (pipeline.isShared() && !request.message().getScreen().getListFailedRows()) {
+            pipeline.getScoreFailures().requireNoFailure(rows);
+        }
+        if ((writeEnded || nowNanos >= getWriteDueNanos()) && pipeline.hasFinished(rows)) {
             ResultSummary.Builder summary = ResultSummary.newBuilder().setStored(writeEnded && writeFailure == null);
             respond(
                     writeFailure == null ? summary : summary.setStoreFailure(writeFailure),
-                    tracker.aggregateRows(pipeline));
+                    tracker.aggregateRows(pipeline, rows));
         }
     }
 
@@ -196,13 +243,14 @@ public final class ScreenExecution extends QueryExecution implements RowPipeline
     @Override
     void onEnded(long nowNanos) {
         memory.release();
-        if (pipeline != null) {
-            pipeline.close();
+        if (group != null) {
+            group.removeScreen(this);
         }
     }
 
     @Override
     Failure describeDelay() {
+        RowPipeline pipeline = findPipeline();
         return Failures.create(
                 ErrorCode.DEADLINE_EXCEEDED,
                 pipeline == null
@@ -213,27 +261,31 @@ public final class ScreenExecution extends QueryExecution implements RowPipeline
     @Override
     @Nullable
     Plan findPlan() {
-        return pipeline == null ? null : pipeline.getPlan();
+        return group == null ? null : group.getPipeline().getPlan();
     }
 
     @Override
     @Nullable
     RowPipeline findPipeline() {
-        return pipeline;
+        return group == null ? null : group.getPipeline();
     }
 
     @Override
     void writeHistory(QueryTrace.Builder trace, long nowNanos) {
-        history.writeTo(trace, request.arrivalNanos(), nowNanos);
+        getHistory().writeTo(trace, request.arrivalNanos(), nowNanos);
     }
 
     @Override
     RequestTimeline buildTimeline() {
-        return buildTimeline(history.findAwaitedTask());
+        return buildTimeline(getHistory().findAwaitedTask());
     }
 
     @Override
     public int getReplanCount() {
-        return history.getReplanCount();
+        return getHistory().getReplanCount();
+    }
+
+    private PlanHistory getHistory() {
+        return group == null ? tracker.createHistory() : group.getPipeline().getHistory();
     }
 }
