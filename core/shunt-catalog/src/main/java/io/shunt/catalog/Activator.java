@@ -238,7 +238,11 @@ final class Activator {
                     : cores;
             holderCores += worker.readyVersion >= version ? worker.capacityCores : 0;
         }
-        if (holderCores <= busyCores) {
+        // Each poll briefly raises busyCores, which must not prolong the wait.
+        if (holderCores
+                <= responsiveWorkers.stream()
+                        .mapToDouble(worker -> worker.busyCores)
+                        .sum()) {
             pending.restartGrace(advancedAtTick);
         }
         double spareShare = tickCount < pending.graceEndTick ? 1 : REQUIRED_SPARE_SHARE;

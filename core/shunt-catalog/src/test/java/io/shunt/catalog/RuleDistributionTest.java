@@ -123,13 +123,16 @@ class RuleDistributionTest {
     @ParameterizedTest
     @CsvSource({"true, 0, 10", "false, 150, 220"})
     void waitsBrieflyForFurtherHoldersAfterASlowDistribution(boolean doOthersFollow, long minMillis, long maxMillis) {
-        setWorkerLoads(0.55f, 0, 1);
-        Cancellable stragglerFault = cluster.network.hold(withholdFrom(3));
-        Cancellable fault = cluster.network.hold(withholdFrom(6));
+        setWorkerLoads(0.35f, 0, 1);
+        Cancellable stragglerFault = cluster.network.hold(withholdFrom(4));
+        Cancellable spareWorkerFault = cluster.network.hold(withholdFrom(6));
+        Cancellable necessaryWorkerFault = cluster.network.hold(withholdFrom(8));
         CompletableFuture<CatalogResponse> response = cluster.startCall(createUpsert("first"));
         cluster.scheduler.runFor(Duration.ofSeconds(2));
-        fault.cancel();
-        cluster.scheduler.runFor(Duration.ofMillis(100));
+        necessaryWorkerFault.cancel();
+        cluster.scheduler.runFor(Duration.ofMillis(90));
+        spareWorkerFault.cancel();
+        cluster.scheduler.runFor(Duration.ofMillis(10));
         assertThat(response).isNotDone();
 
         if (doOthersFollow) {
