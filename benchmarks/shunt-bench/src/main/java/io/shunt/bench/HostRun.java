@@ -96,8 +96,9 @@ final class HostRun implements AutoCloseable {
         }
         startNodes();
         if (plan.hosts().get(hostIndex).sendsLoad() && getTimeout.get().compareTo(LOAD_WARM_UP.multipliedBy(3)) > 0) {
-            progress.accept("warmed up the load generator with %d queries"
-                    .formatted(LoadWarmUp.run(directory.getConfig(), LOAD_WARM_UP)));
+            LoadWarmUp.Counts counts = LoadWarmUp.run(directory.getConfig(), LOAD_WARM_UP);
+            progress.accept("warmed up the load generator with %d queries and %d rule changes"
+                    .formatted(counts.queryCount(), counts.changeCount()));
         }
         startClients(getTimeout.get());
         try {

@@ -1,4 +1,6 @@
 package io.shunt.bench;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
 
 import io.shunt.client.ShuntClient;
 import io.shunt.node.config.ClusterConfig;
@@ -29,31 +31,44 @@ final class LoadWarmUp {
             {"name": "warm-up", "seed": 1, "warmup_s": 0, "duration_s": 1, "clients": {"count": 1},
              "cluster": {"intake": 8, "rule": 1, "mixed": 1, "coordinators": 2, "catalog": 1, "racks": 4},
              "scans": {"rate_per_s": 4000, "streams": 160, "stream_zipf": 0.7, "key_zipf": 1.1},
-             "rules": {"count": 1000, "hit_rate": 0.01},
+             "rules": {"count": 1000, "hit_rate": 0.01, "change_every_s": 0.25, "rules_per_change": 20},
              "cost": {"score_us": 0, "join_us": 0, "heavy_row_share": 0.003, "heavy_row_factor": 15},
              "queries": [
                {"class": "belt", "type": "screen", "scans_per_query": [1, 3], "deadline_ms": [150, 300]},
                {"class": "sweep", "type": "sweep", "rate_per_s": 50, "intake_nodes": 4, "window_ms": 50,
                 "lag_ms": 0, "deadline_ms": [300, 500]}]}""";
 
+    record Counts(long queryCount, int changeCount) {}
+
     private LoadWarmUp() {}
 
-    /** Sends load for {@code duration}, and returns the number of queries. */
-    static long run(ClusterConfig config, Duration duration) throws IOException {
+    /**
+     * Sends load for {@code duration}. It changes rules too, because a client's first results take the path of a new
+     * version, whose first use would discard the compiled code for all replies.
+     */
+    static Counts run(ClusterConfig config, Duration duration) throws IOException {
         Workload workload =
                 WorkloadParser.parse(WORKLOAD_JSON, Map.of("duration_s", Double.toString(duration.toMillis() / 1e3)));
+        var changeCount = new AtomicInteger();
         var thread = new ClientThread("load-warm-up");
         try (var _ = LogConfigurator.muteLog();
                 var cluster = new WarmUpCluster(NodeRole.COORDINATOR, /* enablesFaults= */ false);
                 thread) {
             ShuntClient client = thread.connectClient(cluster.start(config));
-            thread.callOnLoop(() -> ControlDriver.publishCatalog(workload, thread.getLoop(), client, PUBLISH_TIMEOUT))
+            long firstVersion = thread.callOnLoop(() -> ControlDriver.publishCatalog(workload, thread.getLoop(), client, PUBLISH_TIMEOUT))
                     .join();
             var generator = new ScanGenerator(workload, Instant.now());
-            Session session = thread.openSession(Path.of("/dev/null"), new RowPredictor(generator), System.nanoTime());
+            var predictor = new RowPredictor(generator);
+            long originNanos = System.nanoTime();
+            Session session = thread.openSession(Path.of("/dev/null"), predictor, originNanos);
+            var control = new ControlDriver(
+                    generator, thread.openSession(Path.of("/dev/null"), predictor, originNanos), client);
+            CompletableFuture<Void> changes =
+                    thread.callOnLoop(() -> control.start(firstVersion, (_, _) -> changeCount.incrementAndGet()));
             thread.callOnLoop(new LoadDriver(generator, 0, session, Caller.of(client))::start)
                     .join();
+            changes.join();
         }
-        return thread.getSentCount();
+        return new Counts(thread.getSentCount(), changeCount.get());
     }
 }

@@ -11,11 +11,14 @@ import org.junit.jupiter.api.Test;
 
 final class LoadWarmUpTest {
     @Test
-    void sendsItsWorkloadToAPrivateCluster() throws Exception {
+    void sendsQueriesAndRuleChangesToAPrivateCluster() throws Exception {
         var nextPort = new AtomicInteger();
         ClusterConfig config =
                 new ClusterSpec().createConfig("", _ -> new Address("localhost", nextPort.incrementAndGet()));
 
-        assertThat(LoadWarmUp.run(config, Duration.ofMillis(200))).isPositive();
+        LoadWarmUp.Counts counts = LoadWarmUp.run(config, Duration.ofSeconds(2));
+
+        assertThat(counts.queryCount()).isPositive();
+        assertThat(counts.changeCount()).isPositive();
     }
 }
