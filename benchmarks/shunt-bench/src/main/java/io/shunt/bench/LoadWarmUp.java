@@ -1,6 +1,4 @@
 package io.shunt.bench;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
 
 import io.shunt.client.ShuntClient;
 import io.shunt.node.config.ClusterConfig;
@@ -20,6 +18,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Runs the load generator against a private cluster in this process, so that the first seconds of a run measure the
@@ -55,7 +55,8 @@ final class LoadWarmUp {
                 var cluster = new WarmUpCluster(NodeRole.COORDINATOR, /* enablesFaults= */ false);
                 thread) {
             ShuntClient client = thread.connectClient(cluster.start(config));
-            long firstVersion = thread.callOnLoop(() -> ControlDriver.publishCatalog(workload, thread.getLoop(), client, PUBLISH_TIMEOUT))
+            long firstVersion = thread.callOnLoop(
+                            () -> ControlDriver.publishCatalog(workload, thread.getLoop(), client, PUBLISH_TIMEOUT))
                     .join();
             var generator = new ScanGenerator(workload, Instant.now());
             var predictor = new RowPredictor(generator);

@@ -147,6 +147,8 @@ public final class NodeCommandLine {
                     "-XX:+UnlockDiagnosticVMOptions",
                     // Recorded profiles would keep the other roles' methods in code that counts its calls.
                     "-XX:-AOTReplayTraining",
+                    // The real node's first queries bring other types, for which speculative code would be discarded.
+                    "-XX:-UseTypeSpeculation",
                     // A method that runs once for each query reaches these thresholds in the warm-up.
                     "-XX:Tier0InvokeNotifyFreqLog=5",
                     "-XX:Tier3InvocationThreshold=60",

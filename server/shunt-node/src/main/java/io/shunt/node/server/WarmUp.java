@@ -177,8 +177,9 @@ final class WarmUp {
                 .build();
     }
 
+    /** A full-width digit takes the matcher's slow path. */
     private String createHsCode() {
-        return (random.nextInt(8) == 0 ? "HS " : "") + createDigits(4) + pick(List.of("", "", ".")) + createDigits(2);
+        return (random.nextInt(8) == 0 ? "８" : "8") + createDigits(3) + pick(List.of("", "", ".")) + createDigits(2);
     }
 
     private String createParty() {
