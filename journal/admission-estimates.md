@@ -58,4 +58,24 @@ Each row compares two successive builds, and those on `near-capacity` also diffe
 
 The batch delay that was kept has the same side effect: sweeps without a lag find about 5% fewer rows near capacity.
 
-**What is left on T3 is capacity.** Nearly all its misses are refusals while the healthy join workers are fully busy, with 8% of their time in the engine.
+## Waste in a full queue
+
+Seeds 30001 to 30400 of `near-capacity` missed 686 queries, and 51 of them had 641. A debug build counted the join work that those sent to busy workers.
+
+| Cause | Change | Run | Before | After |
+| --- | --- | --- | --- | --- |
+| Rows that had waited behind others were allowed a worker that was slower by as much, such as one 200 ms away | Only the time at the head of the queue counts | `SchedulerBehaviorTest`'s distant workers, sweeps missed | 43 | 23 |
+| A coordinator took its own pause for a backlog without throughput, and refused the next sweeps | A long interval is no sample | Seed 30183, with the row above | 15 | Under 5 |
+| Duplicates were 2.7% of the work: a sweep that leaves a full queue has little slack, so each slightly late task was at risk | A busy node's task is duplicated only at up to twice its usual latency | 12 seeds | 243 | 188 |
+| | All three | The 51 seeds, which chance would improve somewhat too | 641 | 441 |
+
+| Attempt, on the 51 seeds unless stated | Result |
+| --- | --- |
+| Batches of up to 30 ms while a backlog lasts | 461 against 423 |
+| A margin of 30 ms instead of 50 | 402 against 423, with more timeouts and late screens |
+| No early refusals below a share of 20%, and none for queries that were shed later | 423 against 439, but `overload`'s goodput fell from 87% to 81% |
+| A coordinator with lossy links keeps reporting a high load | 413 against 423 |
+| A window that grows with a worker's round trip, with the row above | 188 against 160 in 16 seeds: one stalled packet enlarges it |
+| An engine that costs no CPU time, as a bound | 31 against about 115 in ten seeds |
+
+**What is left on T3 and `near-capacity` is capacity.** Nearly all its misses are refusals while the healthy join workers are fully busy, with 8% of their time in the engine.

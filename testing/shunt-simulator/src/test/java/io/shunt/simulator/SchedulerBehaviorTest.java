@@ -46,6 +46,23 @@ class SchedulerBehaviorTest {
     }
 
     @Test
+    void timeInABacklogDoesNotSendRowsToAWorkerThatIsTooDistant() {
+        Report report = simulate(
+                "cost.join_us=1000",
+                "scans.rate_per_s=700",
+                "queries[1].rate_per_s=70",
+"queries[1].window_ms=50",
+                "queries[1].deadline_ms=400",
+                """
+                faults=[{"kind": "delay", "target": {"role": "rule", "rack": 1}, "delay_ms": 200, "at_s": 0, "for_s": 8}]\
+                """);
+
+        Report.ClassSummary sweeps = report.classes().get("sweep");
+        assertThat(sweeps.refused()).isPositive();
+        assertThat(sweeps.timedOut()).isLessThan(sweeps.refused() / 5);
+    }
+
+    @Test
     void coordinatorsWithTheSameViewDoNotAllChooseTheFastestWorker() {
         var run = new ScriptedRun(createWorkload(
                 "cluster.intake=48",

@@ -110,8 +110,9 @@ public final class AdmissionController {
         backlogRowCount = (double) countUnfinishedRows();
         hasBacklog = backlogRowCount * predictRowNanos() > 2 * model.getWorkerShare() * config.maxBatchNanos;
         double elapsedNanos = (double) Math.max(1, nowNanos - sampledAtNanos);
-        double sample =
-                hadBacklog && hasBacklog ? predictRowNanos() * finishedRowCount / elapsedNanos : model.getWorkerShare();
+        // A long interval is a pause of this coordinator, which says nothing about its workers.
+        boolean wasSaturated = hadBacklog && hasBacklog && elapsedNanos < config.memoryNanos / 2.0;
+        double sample = wasSaturated ? predictRowNanos() * finishedRowCount / elapsedNanos : model.getWorkerShare();
         measuredShare += (sample - measuredShare) * elapsedNanos / (elapsedNanos + config.memoryNanos);
         finishedRowCount = 0;
         sampledAtNanos = nowNanos;

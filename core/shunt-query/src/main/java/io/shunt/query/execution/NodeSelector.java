@@ -47,7 +47,7 @@ public final class NodeSelector {
         double maxResponseNanos =
                 Estimates.OUTLIER_RATIO * (pool.getRoundTripNanos() + config.tickNanos + pool.predictRunNanos(work))
                         + Math.min(backlogNanos, (pipeline.getDeadlineNanos() - nowNanos) / 2.0)
-                        + head.getWaitNanos(nowNanos);
+                        + head.getBlockedNanos(nowNanos);
         // If every scorer is broken, rows must still be tried in order to fail with that cause.
         boolean needsScorer =
                 fragment.getScorerCount() > 0 && model.hasWorkingScorer(snapshot.scorerDigest(), nowNanos);

@@ -91,13 +91,13 @@ public final class RowScheduler {
             switch (dispatchBatch(queue, head, work, backlogNanos, nowNanos)) {
                 case SENT -> head = queue.getStages().ceiling(head);
                 case NO_SUITABLE_NODE -> {
+                    if (precedingRowCount == 0) {
+                        head.recordBlocked(nowNanos);
+                    }
                     precedingRowCount += head.getRows().size();
                     head = queue.getStages().higher(head);
                 }
-                case NO_FREE_NODE -> {
-                    return;
-                }
-                case BATCH_NOT_FULL -> {
+                case NO_FREE_NODE, BATCH_NOT_FULL -> {
                     return;
                 }
             }

@@ -13,6 +13,7 @@ final class StageExecution {
     private final CostModel model;
     private final Deque<Row> rows = new ArrayDeque<>(2);
     private long waitingSinceNanos;
+    private long blockedSinceNanos = Long.MAX_VALUE;
 
     StageExecution(RowPipeline pipeline, int stageIndex, int remainingScorerCount, RowQueue queue, CostModel model) {
         this.pipeline = pipeline;
@@ -37,6 +38,17 @@ final class StageExecution {
 
     void recordDispatch(long nowNanos) {
         waitingSinceNanos = nowNanos;
+        blockedSinceNanos = Long.MAX_VALUE;
+    }
+
+    /** Notes that the rows are first in their queue, and that no free worker suits them. */
+    void recordBlocked(long nowNanos) {
+        blockedSinceNanos = Math.min(blockedSinceNanos, nowNanos);
+    }
+
+    /** Unlike {@link #getWaitNanos}, this excludes the time behind other rows, which says nothing about the workers. */
+    long getBlockedNanos(long nowNanos) {
+        return nowNanos - Math.min(blockedSinceNanos, nowNanos);
     }
 
     /** A row that has moved goes first, since it has lost time. */
@@ -44,7 +56,7 @@ final class StageExecution {
         row.scoreWorkNanos = row.costRatio * model.getScoreCosts().estimateCpuNanos(row.streamHash);
         row.joinWorkNanos = row.costRatio * model.getJoinCosts().estimateCpuNanos(row.streamHash);
         if (rows.isEmpty()) {
-            waitingSinceNanos = nowNanos;
+            recordDispatch(nowNanos);
             queue.addStage(this);
         }
         if (row.attempt == null) {

@@ -45,8 +45,10 @@ public final class TimeRule implements ReplanRule {
 
     private boolean isAtRisk(TaskStatus task, long nowNanos) {
         long elapsedNanos = task.getElapsedNanos(nowNanos);
+        // A busy node's tasks are often somewhat late, and their copies would take capacity when it is shortest.
+        double utilization = task.getNode().getLoad().getUtilization();
         // The coordinator of a part replans its tasks itself, and a copy of the part would only join the same queue.
-        return task.isOverdue(nowNanos)
+        return elapsedNanos > (1 + utilization * utilization) * task.getUsualLatencyNanos()
                 && elapsedNanos > 2 * config.getStepNanos(elapsedNanos + task.getSlackNanos(nowNanos))
                 && !task.isPart();
     }

@@ -124,6 +124,16 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void doesNotCountItsOwnPauseAsABacklogWithoutThroughput() {
+        admitQueries(1, 1_000, 60_000);
+        admission.review(nowNanos);
+        nowNanos += 10 * CONFIG.memoryNanos;
+        admission.review(nowNanos);
+
+        assertThat(admitQueries(10, 100, 400)).isEqualTo(10);
+    }
+
+    @Test
     void doesNotExtrapolateABriefDropToADistantDeadline() {
         sampleThroughput(0, true, CONFIG.memoryNanos);
 

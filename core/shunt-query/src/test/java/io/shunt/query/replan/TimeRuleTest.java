@@ -1,10 +1,12 @@
 package io.shunt.query.replan;
+import io.shunt.protocol.wire.WorkerLoad;
 
 import static io.shunt.query.Fixtures.CONFIG;
 import static io.shunt.query.Fixtures.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.shunt.protocol.wire.WorkerLoad;
 import io.shunt.query.cost.Lane;
 import io.shunt.query.plan.Fragment;
 import io.shunt.query.plan.PlanNode;
@@ -37,6 +39,16 @@ class TimeRuleTest {
         assertThat(new FakeTask(State.RUNNING).applyRule(rule, LATE_NANOS)).isEmpty();
         task.usualLatencyNanos = MILLISECOND;
         assertThat(task.applyRule(rule, 2 * MILLISECOND)).isEmpty();
+        assertThat(task.applyRule(rule, LATE_NANOS)).containsExactly(Trigger.TIME);
+    }
+
+    @Test
+    void waitsLongerBeforeItDuplicatesTheTaskOfABusyNode() {
+        FakeTask task = createOverdueTask(Lane.SWEEP);
+        task.getNode().recordLoad(WorkerLoad.newBuilder().setUtilization(1).build(), 0, 0);
+
+        assertThat(task.applyRule(rule, LATE_NANOS)).isEmpty();
+        task.usualLatencyNanos = LATE_NANOS / 2 - 1;
         assertThat(task.applyRule(rule, LATE_NANOS)).containsExactly(Trigger.TIME);
     }
 
