@@ -26,6 +26,8 @@ public final class AdmissionController {
     private final Set<Candidate> queries = new LinkedHashSet<>();
     /** The share of the join workers' capacity that this lane gets while it has a backlog. */
     private double measuredShare = 1;
+    /** The time that a row takes of all the join workers together. One costly row can double their own reports. */
+    private double meanRowNanos;
     // These two fade more slowly than a queue drains, or refusals would cause further ones until it is empty.
     private double recentQueryCount;
     private double recentShedCount;
@@ -108,12 +110,14 @@ public final class AdmissionController {
         // An idle coordinator takes no samples, so the interval may have begun long before these rows arrived.
         boolean hadBacklog = hasBacklog;
         backlogRowCount = (double) countUnfinishedRows();
-        hasBacklog = backlogRowCount * predictRowNanos() > 2 * model.getWorkerShare() * config.maxBatchNanos;
+        hasBacklog = backlogRowCount * getRowNanos() > 2 * model.getWorkerShare() * config.maxBatchNanos;
         double elapsedNanos = (double) Math.max(1, nowNanos - sampledAtNanos);
         // A long interval is a pause of this coordinator, which says nothing about its workers.
         boolean wasSaturated = hadBacklog && hasBacklog && elapsedNanos < config.memoryNanos / 2.0;
-        double sample = wasSaturated ? predictRowNanos() * finishedRowCount / elapsedNanos : model.getWorkerShare();
-        measuredShare += (sample - measuredShare) * elapsedNanos / (elapsedNanos + config.memoryNanos);
+        double sample = wasSaturated ? getRowNanos() * finishedRowCount / elapsedNanos : model.getWorkerShare();
+        double weight = elapsedNanos / (elapsedNanos + config.memoryNanos);
+        measuredShare += (sample - measuredShare) * weight;
+        meanRowNanos = getRowNanos() + (predictRowNanos() - getRowNanos()) * weight;
         finishedRowCount = 0;
         sampledAtNanos = nowNanos;
     }
@@ -167,14 +171,17 @@ public final class AdmissionController {
 
     /** Predicts the time in which this lane finishes {@code rowCount} rows. */
     public double predictDrainNanos(double rowCount) {
-        return rowCount * predictRowNanos() / getShare();
+        return rowCount * getRowNanos() / getShare();
     }
 
     private double getShare() {
         return Math.max(config.minLaneShare, measuredShare);
     }
 
-    /** Predicts the time that a row takes of all the join workers together. */
+    private double getRowNanos() {
+        return meanRowNanos > 0 ? meanRowNanos : predictRowNanos();
+    }
+
     private double predictRowNanos() {
         return model.getJoinPool()
                 .predictDrainNanos(new Work(0, model.getJoinCosts().getMeanCpuNanos()));
