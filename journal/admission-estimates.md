@@ -68,6 +68,7 @@ Seeds 30001 to 30400 of `near-capacity` missed 686 queries, and 51 of them had 6
 | A coordinator took its own pause for a backlog without throughput, and refused the next sweeps | A long interval is no sample | Seed 30183, with the row above | 15 | Under 5 |
 | Duplicates were 2.7% of the work: a sweep that leaves a full queue has little slack, so each slightly late task was at risk | A busy node's task is duplicated only at up to twice its usual latency | 12 seeds | 243 | 188 |
 | | All three | The 51 seeds, which chance would improve somewhat too | 641 | 441 |
+| One costly row halves the speed that its worker reports, so a lone worker's backlog of 1.2 s was predicted at 1.66 s | Admission smooths the time of a row | The 51 seeds; random-fault seeds 9394 and 5002151 | 441; both shed a feasible sweep | 443; both pass |
 
 | Attempt, on the 51 seeds unless stated | Result |
 | --- | --- |
@@ -77,5 +78,7 @@ Seeds 30001 to 30400 of `near-capacity` missed 686 queries, and 51 of them had 6
 | A coordinator with lossy links keeps reporting a high load | 413 against 423 |
 | A window that grows with a worker's round trip, with the row above | 188 against 160 in 16 seeds: one stalled packet enlarges it |
 | An engine that costs no CPU time, as a bound | 31 against about 115 in ten seeds |
+
+Random-fault seeds 5004075 and 5007721 still shed a sweep after their faults. They draw the `static` and `hedge` baselines, which bind rows early.
 
 **What is left on T3 and `near-capacity` is capacity.** Nearly all its misses are refusals while the healthy join workers are fully busy, with 8% of their time in the engine.
