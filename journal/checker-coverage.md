@@ -30,3 +30,9 @@ The required share was 90 to 94%. Both sweep mutations spared the final audit.
 | `ThreadProcessor.burn` returns at once | 0.009 | 1, `work` |
 | Sweeps of the last 450 ms read nothing | 1.014 | 28 |
 | Older sweeps read nothing | 1.037 | 4 of P8, all in lagged sweeps |
+
+## An audit that could not fail
+
+`QueryAudit` compares each query's winning joins with its rows, and threw an exception from inside the engine. The engine logs an exception of a query that has ended
+and carries on, so the audit could fail no run. This showed when cheap screens began to share attempts: it threw 214 times in random-fault seed 1000002, and the seed failed only
+because each exception also skipped the query's cleanup, until leaked tasks filled every window. The audit now throws an `AssertionError`, and the cleanup always runs.

@@ -57,6 +57,16 @@ class ScreenTest {
     }
 
     @Test
+    void releasesAScreenWhoseObserverThrows() {
+        cluster.decisionLogThrows = true;
+
+        assertExactResult(cluster.await(cluster.screen(createScans(3), 150)), createScans(3), 1);
+
+        assertThat(cluster.coordinatorNode.getContext().metrics().takeSnapshot())
+                .containsEntry("buffered_row_bytes", 0.0);
+    }
+
+    @Test
     void pagesALargeResult() {
         List<EncodedScan> scans = createScans(2_500);
 

@@ -110,6 +110,7 @@ final class TestCluster {
 
     boolean catalogAvailable = true;
     boolean confirmsWrites = true;
+    boolean decisionLogThrows;
     long logBacklogBytes;
 
     /** The catalog size that deltas report. With 1, joining again is cheaper than any delta. */
@@ -272,6 +273,9 @@ final class TestCluster {
         return new QueryObserver() {
             @Override
             public void onQueryEnded(EndedQuery query) {
+                if (decisionLogThrows) {
+                    throw new IllegalStateException("injected failure");
+                }
                 Optional.ofNullable(query.findDecisions()).ifPresent(loggedDecisions::add);
             }
 

@@ -4,7 +4,10 @@ import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.query.execution.EndedQuery;
 import io.shunt.query.execution.QueryObserver;
 
-/** Checks the attempts of each ended query, and throws {@link IllegalStateException} at the first violation. */
+/**
+ * Checks the attempts of each ended query. It throws {@link AssertionError} at the first violation, because the engine
+ * only logs an exception of a query that has ended.
+ */
 final class QueryAudit implements QueryObserver {
     /** Above the coordinator's limit on the moves of a row, for each of its stages. */
     private static final int MAX_ATTEMPTS_PER_ROW = 64;
@@ -24,11 +27,11 @@ final class QueryAudit implements QueryObserver {
         }
         int rowCount = query.getJoinedRowCount();
         if (joinedRowCount != rowCount) {
-            throw new IllegalStateException("the winning joins have %d rows, expected row_count=%d: %s"
+            throw new AssertionError("the winning joins have %d rows, expected row_count=%d: %s"
                     .formatted(joinedRowCount, rowCount, trace));
         }
         if (shippedRowCount > (long) MAX_ATTEMPTS_PER_ROW * rowCount) {
-            throw new IllegalStateException("the attempts have %d rows, expected at most %d times row_count=%d: %s"
+            throw new AssertionError("the attempts have %d rows, expected at most %d times row_count=%d: %s"
                     .formatted(shippedRowCount, MAX_ATTEMPTS_PER_ROW, rowCount, trace));
         }
     }

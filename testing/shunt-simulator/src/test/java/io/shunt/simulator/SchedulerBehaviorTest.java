@@ -51,7 +51,7 @@ class SchedulerBehaviorTest {
                 "cost.join_us=1000",
                 "scans.rate_per_s=700",
                 "queries[1].rate_per_s=70",
-"queries[1].window_ms=50",
+                "queries[1].window_ms=50",
                 "queries[1].deadline_ms=400",
                 """
                 faults=[{"kind": "delay", "target": {"role": "rule", "rack": 1}, "delay_ms": 200, "at_s": 0, "for_s": 8}]\

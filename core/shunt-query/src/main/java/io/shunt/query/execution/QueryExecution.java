@@ -281,8 +281,12 @@ public abstract sealed class QueryExecution implements EndedQuery
         if (finalFailure != null) {
             stopResponding();
         }
-        tracker.onEnded(this);
-        onEnded(endNanos);
+        try {
+            tracker.onEnded(this);
+        } finally {
+            // Otherwise a failing observer would leave the query's tasks in their workers' windows.
+            onEnded(endNanos);
+        }
     }
 
     private Failure describeTimeout(long nowNanos) {
@@ -358,6 +362,12 @@ public abstract sealed class QueryExecution implements EndedQuery
 
     @Override
     public final int getJoinedRowCount() {
+        RowPipeline pipeline = findPipeline();
+        if (sender != null && pipeline != null && pipeline.isShared()) {
+            return (int) pipeline.getLedger().getRows().stream()
+                    .filter(row -> row.state == Row.State.JOINED)
+                    .count();
+        }
         return sender == null ? 0 : sender.getAggregation().getJoinedRowCount();
     }
 

@@ -1,5 +1,4 @@
 package io.shunt.query.replan;
-import io.shunt.protocol.wire.WorkerLoad;
 
 import static io.shunt.query.Fixtures.CONFIG;
 import static io.shunt.query.Fixtures.MILLISECOND;
