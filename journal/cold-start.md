@@ -42,7 +42,31 @@ The full fleet's histories were not collected, so **its answers were not checked
 gave up 5,388, 1,093 and 84 sweep requests in the first three seconds, and 3 to 70 in each later one, under the workload's random faults. Load began 31 s after the
 nodes were ready. The hypervisor took about 10 cores of each quarter, and 50 of the full fleet.
 
-The first second still fails, mostly waiting for a pin or refused. The catalog replicas' warm-up is one round, and the cost estimates start empty; that was not traced.
+## The first second
+
+The histories of three runs of the full fleet (72a8a0c), whose load began long after readiness, have two kinds of failure:
+
+| Run | In the first second of load | Bursts on one load host | Others in the first 22 s |
+| --- | --- | --- | --- |
+| 60,000 scans/s | 107 | | 5 |
+| The same, another seed | 52 | 1,570, from 5 to 10 s | 2 |
+| `larkspur-surge` | 1,303 | 676, from 15 to 19 s | 0 |
+
+The bursts are not a cold start. They follow seconds without a failure and hit most clients of one host, whose sends were up to 76 ms late, while the other three hosts failed
+one query. That suggests the hypervisor, which other load hosts have lost up to 3 cores to; progress lines now show steal.
+
+The simulator has no compiler. With [costs like the real ones](surge.md#options) it misses nothing in a cold start at 60,000 scans/s. Logs of the compilers in small local runs, one for each step, showed what the first queries pay for:
+
+| Cause | Change | Result |
+| --- | --- | --- |
+| The bench sent the nodes their fault settings as the load began | It sends them before | 10 to 17 ms of CPU, and two thirds of the methods that C1 compiled, left the first second |
+| A client's first results take the path of a new version, which the load generator had never run | Its warm-up changes rules | No deoptimization, instead of three methods on the path of every reply |
+| Type speculation, and the first HS code that is not ASCII | `-XX:-UseTypeSpeculation`, and such codes in the warm-up | A rule worker's compilers take 19 ms instead of 42, and an intake node's 12 instead of 47. A coordinator's still take 80 to 100 |
+
+With the first change only, a tenth of the fleet on real machines failed 1 query in the warm-up at 6,000 scans/s, and 245 in the first 3 s of `larkspur-surge`, while its load host lost 2.4 cores to steal.
+
+Sweeps are scored on the join workers until those report a rising utilization, which takes 300 ms. Neither a memory of 100 ms for it, nor pricing by the median speed, changed a simulated cold start.
+The prefix `HS ` in the warm-up did not reach the matcher's slow path either.
 
 ## Each step by itself
 
