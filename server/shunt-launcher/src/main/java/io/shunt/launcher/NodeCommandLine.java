@@ -165,6 +165,16 @@ public final class NodeCommandLine {
                     "-XX:FreqInlineSize=80",
                     "-XX:MaxInlineLevel=6",
                     "-XX:InlineSmallCode=800"));
+        } else {
+            // With the defaults, C2 is still compiling the code that runs once for each packet after a minute of traffic.
+            // See journal/engine-overhead.md.
+            flags.addAll(List.of(
+                    "-XX:Tier4InvocationThreshold=1000",
+                    "-XX:Tier4MinInvocationThreshold=200",
+                    "-XX:Tier4CompileThreshold=4000",
+                    "-XX:FreqInlineSize=100",
+                    "-XX:MaxInlineLevel=9",
+                    "-XX:InlineSmallCode=1000"));
         }
         return flags;
     }
