@@ -74,7 +74,7 @@ final class RowAggregation implements Aggregation {
             }
         }
         summary.setRowCount(comparison == null ? nextRowIndex : comparison.getReadRowCount());
-        if (isFinished()) {
+        if (isFinished() && !rowCountByRuleId.isEmpty()) {
             rowCountByRuleId.forEach((ruleId, rowCount) -> summary.putRuleCounts(ruleId, rowCount[0]));
         }
         return page;

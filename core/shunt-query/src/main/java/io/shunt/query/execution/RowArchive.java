@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * thread may read the rows that were joined before. See journal/large-queries.md.
  */
 final class RowArchive extends AbstractList<Row> implements RandomAccess {
-    /** The leading rows stay on the heap, so a small sweep needs no native memory. */
+    /** Rows stay on the heap while there are at most this many, so a small sweep needs no native memory. */
     static final int HEAP_ROW_COUNT = 4_096;
 
     private static final int BLOCK_ROW_COUNT = 256;
@@ -79,7 +79,7 @@ final class RowArchive extends AbstractList<Row> implements RandomAccess {
 
     /** Replaces a joined row, or the previous record of one, by a record of its present state. */
     void archiveRow(Row row) {
-        if (row.index < HEAP_ROW_COUNT) {
+        if (size <= HEAP_ROW_COUNT) {
             return;
         }
         Block block = blocks[row.index / BLOCK_ROW_COUNT];

@@ -18,13 +18,14 @@ final class RowResults {
 
     private final TaskOutput output;
     private final int scorerCount;
-    private final Map<Integer, ByteString> matchByIndex = new HashMap<>();
+    private final @Nullable ByteString[] matchByIndex;
     private final Map<Integer, ScoreFailure> failureByIndex = new HashMap<>();
 
     RowResults(TaskOutput output, int scorerCount) {
         this.output = output;
         this.scorerCount = scorerCount;
-        output.getMatchesList().forEach(match -> matchByIndex.put(match.getRowIndex(), match.getMatch()));
+        matchByIndex = new ByteString[output.getJoinedRowCount()];
+        output.getMatchesList().forEach(match -> matchByIndex[match.getRowIndex()] = match.getMatch());
         output.getScoreFailuresList()
                 .forEach(failure -> failureByIndex.put(failure.getRowIndex(), failure.getFailure()));
     }
@@ -90,10 +91,10 @@ final class RowResults {
         return output.getScores(rowIndex * scorerCount + scorerOffset);
     }
 
-    /** Returns the row's encoded {@link TaskOutput.Match}, or null if it is clear. */
+    /** Returns a joined row's encoded {@link TaskOutput.Match}, or null if it is clear. */
     @Nullable
     ByteString findMatch(int rowIndex) {
-        return matchByIndex.isEmpty() ? null : matchByIndex.get(rowIndex);
+        return matchByIndex[rowIndex];
     }
 
     long getScoreCpuNanos(int rowIndex) {

@@ -24,7 +24,7 @@ class RowArchiveTest {
 
         for (Row row : rows) {
             Row copy = archive.get(row.index);
-            assertThat(copy.equals(row)).isEqualTo(row.index < RowArchive.HEAP_ROW_COUNT);
+            assertThat(copy).isNotSameAs(row);
             assertThat(describeRow(copy)).isEqualTo(describeRow(row));
         }
         archive.freeNativeMemory();
