@@ -35,6 +35,7 @@ final class LoadGenerator implements AutoCloseable {
     private static final double CLIENTS_PER_THREAD = 100;
 
     private final RunPlan plan;
+    private final double peakScansPerSecond;
     private final List<ClientThread> threads = new ArrayList<>();
     private final List<Client> clients = new ArrayList<>();
     private final List<Gateway> gateways = new ArrayList<>();
@@ -55,7 +56,11 @@ final class LoadGenerator implements AutoCloseable {
         this.plan = plan;
         Workload workload = plan.parseWorkload();
         List<Integer> clientHosts = plan.assignClients();
-        int threadCount = chooseThreadCount(workload, Collections.frequency(clientHosts, hostIndex));
+        int clientCount = Collections.frequency(clientHosts, hostIndex);
+        peakScansPerSecond = new StreamRates(workload).getPeakRate()
+                * clientCount
+                / workload.clients().count();
+        int threadCount = chooseThreadCount(peakScansPerSecond, clientCount);
         for (int index = 0; index < threadCount; index++) {
             threads.add(new ClientThread("load-" + index));
         }
@@ -69,10 +74,7 @@ final class LoadGenerator implements AutoCloseable {
         controlClient = clientHosts.getFirst() == hostIndex ? controlThread.connectClient(stack, directory) : null;
     }
 
-    private static int chooseThreadCount(Workload workload, int clientCount) {
-        double peakRate = new StreamRates(workload).getPeakRate()
-                * clientCount
-                / workload.clients().count();
+    private static int chooseThreadCount(double peakRate, int clientCount) {
         int requiredCount = (int) Math.ceil(peakRate / SCANS_PER_SECOND_PER_THREAD + clientCount / CLIENTS_PER_THREAD);
         return Math.min(clientCount, Math.max(2, requiredCount));
     }
@@ -98,12 +100,21 @@ final class LoadGenerator implements AutoCloseable {
      * Returns false if they keep their ordinary priority. See journal/load-generator.md.
      */
     boolean raisePriority() {
-        return threads.size() * MIN_PROCESSORS_PER_REAL_TIME_THREAD
-                        <= Runtime.getRuntime().availableProcessors()
+        return allowsRealTimePriority(
+                        threads.size(), peakScansPerSecond, Runtime.getRuntime().availableProcessors())
                 && threads.stream()
                         .allMatch(thread -> CompletableFuture.supplyAsync(
                                         OperatingSystem::requestRealTimePriority, thread.getLoop()::execute)
                                 .join());
+    }
+
+    /**
+     * Linux leaves a node's thread waiting behind a real-time one, even while other processors are idle. So threads that
+     * are busy most of the time keep their ordinary priority. See journal/engine-overhead.md.
+     */
+    static boolean allowsRealTimePriority(int threadCount, double scansPerSecond, int processorCount) {
+        return threadCount * MIN_PROCESSORS_PER_REAL_TIME_THREAD <= processorCount
+                && scansPerSecond <= threadCount * SCANS_PER_SECOND_PER_THREAD;
     }
 
     void publishCatalog(Workload workload, Duration timeout) {
