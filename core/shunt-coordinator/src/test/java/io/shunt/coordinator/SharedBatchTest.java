@@ -3,6 +3,7 @@ package io.shunt.coordinator;
 import static io.shunt.coordinator.TestCluster.assertExactResult;
 import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Scan;
@@ -199,6 +200,17 @@ class SharedBatchTest {
                 .isOne();
         assertThat(cluster.coordinatorNode.getContext().metrics().takeSnapshot())
                 .containsEntry("replans_total{trigger=\"version\"}", 1.0);
+    }
+
+    @Test
+    void tracesOnlyTheRowsOfEachRequest() {
+        screen(FIRST_SCANS, 150);
+        cluster.await(screen(SECOND_SCANS, 300));
+
+        assertThat(cluster.endedQueries.reversed().subList(0, 2))
+                .flatMap(query -> query.buildTrace().getAttemptsList())
+                .extracting(QueryTrace.Attempt::getRowCount, QueryTrace.Attempt::getCommittedRowCount)
+                .containsExactlyInAnyOrder(tuple(2, 2), tuple(3, 3));
     }
 
     @Test

@@ -101,6 +101,7 @@ final class TestCluster {
     final List<ClientMessage> clientMessages = new ArrayList<>();
     final List<EncodedScan> writtenScans = new ArrayList<>();
     final List<Consumer<Failure>> unconfirmedWrites = new ArrayList<>();
+    final List<EndedQuery> endedQueries = new ArrayList<>();
     final List<Decisions> loggedDecisions = new ArrayList<>();
     final SimulatedNode coordinatorNode;
     long activeVersion = 1;
@@ -276,6 +277,7 @@ final class TestCluster {
                 if (decisionLogThrows) {
                     throw new IllegalStateException("injected failure");
                 }
+                endedQueries.add(query);
                 Optional.ofNullable(query.findDecisions()).ifPresent(loggedDecisions::add);
             }
 

@@ -166,7 +166,8 @@ public final class NodeCommandLine {
                     "-XX:MaxInlineLevel=6",
                     "-XX:InlineSmallCode=800"));
         } else {
-            // With the defaults, C2 is still compiling the code that runs once for each packet after a minute of traffic.
+            // With the defaults, C2 is still compiling the code that runs once for each packet after a minute of
+            // traffic.
             // See journal/engine-overhead.md.
             flags.addAll(List.of(
                     "-XX:Tier4InvocationThreshold=1000",

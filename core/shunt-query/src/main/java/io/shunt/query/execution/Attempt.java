@@ -28,6 +28,9 @@ final class Attempt {
                 + (task.getFragment().hasJoin() ? 1 : 0);
         this.moveCount = replacedAttempt == null ? 0 : replacedAttempt.moveCount + 1;
         this.history = pipeline.getHistory().addEntry(task, replacedAttempt == null ? null : replacedAttempt.history);
+        if (pipeline.isShared()) {
+            history.trackRowIndexes();
+        }
     }
 
     /** Returns the index of the first stage that this attempt does not run. */
@@ -38,7 +41,7 @@ final class Attempt {
     void takeRow(Row row, double workNanos) {
         pipeline.getLedger().assignRow(row, this);
         rows.add(row);
-        history.rowCount++;
+        history.addRow(row);
         history.estimatedCpuNanos += (long) workNanos;
     }
 

@@ -26,7 +26,7 @@ public interface EndedQuery {
 
     int getReplanCount();
 
-    /** Returns the number of verdicts that the traced attempts computed, also for screens that share them, or 0 after a failure. */
+    /** Returns the number of verdicts that this coordinator computed for the result, which is 0 after a failure. */
     int getJoinedRowCount();
 
     /** Returns null if no caller was sent a verdict to log, as after a failure or for a part. */

@@ -4,6 +4,7 @@ import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.query.replan.Trigger;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -30,11 +31,41 @@ final class PlanHistory {
         private final @Nullable Entry replacedEntry;
         /** The revision that replaced this entry, or 0. */
         private int replacingRevisionIndex;
+        // The rows that the two counts stand for, if the pipeline is shared.
+        private @Nullable BitSet rowIndexes;
+        private @Nullable BitSet committedIndexes;
 
         private Entry(RemoteTask task, int index, @Nullable Entry replacedEntry) {
             this.task = task;
             this.index = index;
             this.replacedEntry = replacedEntry;
+        }
+
+        /** Lets {@link #selectRows} tell the rows of several screens apart. */
+        void trackRowIndexes() {
+            rowIndexes = new BitSet();
+            committedIndexes = new BitSet();
+        }
+
+        void addRow(Row row) {
+            rowCount++;
+            if (rowIndexes != null) {
+                rowIndexes.set(row.index);
+            }
+        }
+
+        void commitRow(Row row) {
+            committedRowCount++;
+            if (committedIndexes != null) {
+                committedIndexes.set(row.index);
+            }
+        }
+
+        private void discardCommits() {
+            committedRowCount = 0;
+            if (committedIndexes != null) {
+                committedIndexes.clear();
+            }
         }
 
         int getRevisionIndex() {
@@ -53,12 +84,35 @@ final class PlanHistory {
         this.metrics = metrics;
     }
 
-    /** Returns a history that continues apart from this one. */
-    PlanHistory copy() {
+    /** Returns a copy that counts only {@code rows}, which are all the rows of one screen. */
+    PlanHistory selectRows(List<Row> rows) {
         var copy = new PlanHistory(metrics);
-        copy.entries.addAll(entries);
-        copy.revisions.addAll(revisions);
+        for (Entry entry : entries) {
+            Entry selected = copy.addEntry(entry.task, copy.findCopyOf(entry.replacedEntry));
+            selected.replacingRevisionIndex = entry.replacingRevisionIndex;
+            selected.rowCount = entry.rowIndexes == null ? entry.rowCount : countRows(entry.rowIndexes, rows);
+            selected.committedRowCount =
+                    entry.committedIndexes == null ? entry.committedRowCount : countRows(entry.committedIndexes, rows);
+            selected.estimatedCpuNanos = entry.estimatedCpuNanos * selected.rowCount / Math.max(1, entry.rowCount);
+            selected.actualCpuNanos = entry.actualCpuNanos * selected.rowCount / Math.max(1, entry.rowCount);
+        }
+        for (Revision revision : revisions) {
+            copy.revisions.add(new Revision(
+                    revision.atNanos(),
+                    revision.trigger(),
+                    revision.reason(),
+                    copy.findCopyOf(revision.replacedEntry()),
+                    Math.min(revision.keptRowCount(), rows.size())));
+        }
         return copy;
+    }
+
+    private @Nullable Entry findCopyOf(@Nullable Entry entry) {
+        return entry == null ? null : entries.get(entry.index);
+    }
+
+    private static int countRows(BitSet indexes, List<Row> rows) {
+        return (int) rows.stream().filter(row -> indexes.get(row.index)).count();
     }
 
     boolean hasTasks() {
@@ -80,9 +134,7 @@ final class PlanHistory {
 
     /** Notes that a rebase has discarded what the joins so far have committed. */
     void discardVerdicts() {
-        entries.stream()
-                .filter(entry -> entry.task.getFragment().hasJoin())
-                .forEach(entry -> entry.committedRowCount = 0);
+        entries.stream().filter(entry -> entry.task.getFragment().hasJoin()).forEach(Entry::discardCommits);
     }
 
     /** Returns the size of the results that the tasks for parts hold, including those that have lost. */

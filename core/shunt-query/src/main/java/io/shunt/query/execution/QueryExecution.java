@@ -362,12 +362,6 @@ public abstract sealed class QueryExecution implements EndedQuery
 
     @Override
     public final int getJoinedRowCount() {
-        RowPipeline pipeline = findPipeline();
-        if (sender != null && pipeline != null && pipeline.isShared()) {
-            return (int) pipeline.getLedger().getRows().stream()
-                    .filter(row -> row.state == Row.State.JOINED)
-                    .count();
-        }
         return sender == null ? 0 : sender.getAggregation().getJoinedRowCount();
     }
 

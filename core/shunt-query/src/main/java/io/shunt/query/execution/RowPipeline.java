@@ -219,11 +219,13 @@ final class RowPipeline implements AdmissionController.Candidate {
             ledger.finishRow(row, requireNonNull(row.match));
             rebaser.addRow(row, attempt.snapshot.ruleVersion());
             scheduler.getAdmission().recordFinishedRow();
-            attempt.history.committedRowCount++;
+            attempt.history.commitRow(row);
         } else if (scoredStageIndex > row.stageIndex) {
             ledger.advanceRow(row, scoredStageIndex, nowNanos);
             lastScoredNanos = nowNanos;
-            attempt.history.committedRowCount += attempt.task.getFragment().hasJoin() ? 0 : 1;
+            if (!attempt.task.getFragment().hasJoin()) {
+                attempt.history.commitRow(row);
+            }
         }
     }
 

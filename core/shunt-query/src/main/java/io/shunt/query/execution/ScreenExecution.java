@@ -117,7 +117,7 @@ public final class ScreenExecution extends QueryExecution {
                 startRows(newPin, null);
             }
         } else if (started.getPlan().getSnapshot().scorerDigest() != newPin.getScorerDigest()) {
-            PlanHistory history = started.getHistory().copy();
+            PlanHistory history = continueHistory();
             history.addRevision(Trigger.VERSION, "the pin has other scorers", null, 0, nanoTime());
             startRows(newPin, history);
         } else if (earlyFailure != null) {
@@ -134,10 +134,15 @@ public final class ScreenExecution extends QueryExecution {
     /** Runs the rows again in a pipeline of their own, because the shared one has failed. */
     void restartAlone() {
         if (!isResponding()) {
-            startRows(
-                    requireNonNull(pin != null ? pin : startPin),
-                    requireNonNull(findPipeline()).getHistory().copy());
+            startRows(requireNonNull(pin != null ? pin : startPin), continueHistory());
         }
+    }
+
+    /** Returns the history for a new pipeline, which joins every row again. */
+    private PlanHistory continueHistory() {
+        PlanHistory history = getHistory().selectRows(rows);
+        history.discardVerdicts();
+        return history;
     }
 
     /** {@code history} is null for the first start, which alone may share a pipeline. */
@@ -272,7 +277,7 @@ public final class ScreenExecution extends QueryExecution {
 
     @Override
     void writeHistory(QueryTrace.Builder trace, long nowNanos) {
-        getHistory().writeTo(trace, request.arrivalNanos(), nowNanos);
+        getHistory().selectRows(rows).writeTo(trace, request.arrivalNanos(), nowNanos);
     }
 
     @Override
