@@ -1,24 +1,67 @@
 # CPU time for each scan, with the second engine
 
-**Problem.** `engine-overhead` may take 25 µs for each scan, and half of what the gRPC stack takes. The rebuilt engine had not been measured.
-**Neither is met, and the engine costs more than the release.**
+**Problem.** `engine-overhead` may take 25 µs for each scan, and half of what the gRPC stack takes. At 160,000 scans/s, 686e210 took 32 to 36 µs where the
+release d38593a took 24.4 to 24.9, and it failed about 0.7% of the queries in two of three runs.
 
-## Figures
+## The failures
 
-An idle virtual machine with 32 vCPUs ran them alternately at 160,000 scans/s, for 15 s after 30 s of warm-up (the gRPC stack: 20 s, with
-[its cheapest settings](peer-stack.md#choice)). A time limit ended most runs while their answers were being checked. The figures marked * are
-therefore from the progress lines of the last 10 s, and those runs are unchecked.
+**The load generator's real-time threads starved the coordinators.** At this rate its eight threads are busy most of the time. Linux left a coordinator's event loop
+waiting behind one of them, although most processors were idle. In a profile of one burst, two loops ran for 8 to 20 ms of every 100 ms while requests waited for them.
+Clients then hedged 15% of that run's screens, and the hedges filled the other coordinators.
 
-| | Cluster, µs for each scan | Load generator with its clients | Queries that failed in the last 5 s, of 400,000 |
-| --- | --- | --- | --- |
-| d38593a | 24.4*, 24.7, 24.9 | 33*, 32.5, 33.6 | 0, 0, 0 |
-| 686e210 | 36* (the host delayed its vCPUs), 32.5*, 31.9* | 34*, 34*, 33* | 1, 2,648, 3,164 |
-| gRPC stack | 49*, 52*, 53.0 | 31*, 32*, 30.8 | 4, 0, at most 1 |
+The runs below had one virtual machine with 32 vCPUs to themselves: 25 s of warm-up and 14 s of measurement, with unchecked answers. Waits are from `schedstat`.
 
-That is 1.6 times the gRPC stack. The same release had measured 31 µs on other machines, so compare only within this table.
-The failures at this rate were not traced. On a busy machine, most misses were in the coordinators' queues.
+| The generator's threads | Longest wait of a loop for a processor within 100 ms | Queries that failed in the first 10 s, of 800,000 |
+| --- | --- | --- |
+| Real-time priority, two runs | 81 and 94 ms | 21,663 and 14,712 |
+| **Ordinary priority** | 14 ms | 0 |
+| Ordinary priority, on 16 processors apart from the nodes, two runs | 15 and 20 ms | 1,201 and 0 |
 
-## Changes
+A thread that sends over 12,000 scans/s now keeps its ordinary priority. The host delayed the vCPUs during all these runs, which may explain the 1,201.
+
+Two things prolong such a backlog. The benchmark's log of slow requests made a hand-off and three system calls for each, and now writes batches.
+And a young collection copies about 45 objects for each running screen, so its pause of 15 to 25 ms grows with the backlog.
+
+Wrong guesses: that the rule change at 10 s was the cause, and that the collections were. The largest burst had neither.
+
+## Changes, each by itself
+
+Runs of one build differ by about 3 µs, so gains are taken from the threads that a change affects. Each figure is one unchecked run, with real-time load threads.
+
+| Change | Gain by itself, in µs for each scan |
+| --- | --- |
+| [Cheap screens share a pipeline](#shared-pipelines), and a tick reads an array of due times | Coordinator loops: 14.6 to 13.6 on the idle machine, and 15.5 to 13.3 on a busy one. The ticks were 5% of the loop's samples, and are 2% |
+| Slow requests are logged in batches | That thread: 0.9 to 0.3. It had taken 6.6 in an overloaded run |
+| Less inlining in C2, on nodes with several cores | Compilers: 3.3 to 1.5. The other threads took 7% longer in that run, which had the most misses |
+| C2's thresholds at a fifth, by themselves | None: the compilers took 3.7 |
+| Both flags, which are kept | Compilers: 3.3 to 1.8, and the other threads took no longer. The cost of less inlining after hours of traffic was not measured |
+| A large part archives its first 4,096 rows too | Not measurable in CPU time or in surviving bytes. Live heaps have no rows of finished parts, which stay until their deadline |
+
+Not kept:
+
+- **C2's default trap limits.** The coordinator loops fell from 13.6 to 12.2 µs, and the compilers rose from 3.3 to 5.5.
+- **A branch-free check for surrogates in `Scan`.** It stayed at 18% of the scorer threads' samples.
+- **Separate processors for the generator** did not lower the cluster's CPU time.
+
+## Shared pipelines
+
+Screens that wait for the same pin round share a `RowPipeline` while all their rows cost less than one exchange with a worker. That limit needs no constant of its own, and
+leaves screens with costly rows alone. A screen joins only a group whose first deadline is no later than its own, so the queue's order stays valid.
+
+| Concern | In a group |
+| --- | --- |
+| Deadline | Each screen times out by itself. Tasks run until the latest deadline, and replanning uses the earliest one that still waits |
+| A poison row | It is recovered within its own screen's deadline, and fails or is listed by that screen's option. The other screens answer without it |
+| Any other failure | Each screen runs again alone |
+| A newer pin | The group joins its rows again, once |
+| Traces | They count the screen's own rows. A screen with `explain` runs alone |
+
+**Wrong guess: that this would save the 6 µs that it saved [in the first engine](roofline.md#shared-screens).** Here rows of different screens already shared tasks.
+
+The first version traced a screen with its group's rows. The simulator's audit threw, the coordinator [only logged that](checker-coverage.md#an-audit-that-could-not-fail), and the skipped
+cleanup failed 6 of 2,000 random-fault seeds. The 200 seeds before them had passed.
+
+## Earlier changes
 
 All were found on a machine with a load average of 25 to 60, where whole runs differ by 10%, so most gains are shares of profiles.
 
@@ -31,20 +74,6 @@ All were found on a machine with a load average of 25 to 60, where whole runs di
 `-XX:PerMethodTrapLimit=0` also disables C2's intrinsics for allocation, so each capturing lambda and each growth of an object array calls into
 the JVM. Such calls were a tenth of the loop's samples. With the default limits the loop took 12.6 µs instead of 14.4 in one noisy pair, and the compilers
 4.1 instead of 3.0. The flag stays, for [its effect on rule changes](jvm-warm-up.md).
-
-## What is left
-
-| Thread | µs for each scan, on the busy machine |
-| --- | --- |
-| Coordinator loops | 12.5 to 14 |
-| Intake nodes | 6.5 to 8.5 |
-| Rule workers | 5 to 6 |
-| Compilers | 3 to 3.6 |
-| Catalog, decision log, the coordinators' collections | 2.3 |
-
-The loop's profile is flat, and led by the first touch of a screen's objects at each of its events. The coordinator allocated about 10 KB for each scan before these changes.
-The first engine gave [the screens of a batch one plan and task](roofline.md#shared-screens), which saved 6 µs. One `RowPipeline` for the
-screens of a flush would be the same step here. It was not built.
 
 ## The rule index
 
