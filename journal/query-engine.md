@@ -13,10 +13,43 @@ The first engine assigned rows to workers when a query started, and each client 
 - **A thin client.** It routes by the load that coordinators report on every reply, and a repeated sweep attaches to its running parts.
 - [Rebase](version-rebase.md) instead of the handover.
 
-Late binding and the thin client were built together, in one rewrite, so **their gains on real processes are not separated.** The runs with two clients
-come closest to late binding alone. Two parts of the design were not built: a health digest on pin replies, and one admission decision for a sweep. Each part admits itself.
+Two parts of the design ended otherwise. A [health digest](shared-health.md) was built, measured and removed. A sweep has [one admission decision](admission-estimates.md)
+in that the first shard to shed a part ends it.
 
 ## Old against new, on real processes
+
+Seeds 9401 to 9403, which no tuning had used, ran alternately on groups of nine eight-core machines with TLS and `cgroup` limits. The hypervisor took 1 to 4 cores of each group.
+No run had a violation. Cells are the missed screens, and then the missed sweeps, of each seed.
+
+| Workload | Of about | 104ecf8 | 72a8a0c |
+| --- | --- | --- | --- |
+| `rack-stampede`, 320 clients | 390,000; 6,080 | 24, 18, 13; 148, 106, 87 | 3, 9, 3; 2, 3, 0 |
+| The same, 2 clients | The same | 13, 11, 9; 24, 3, 6 | 9, 1, 1; 1, 0, 0 |
+| `real-scorers`, without poison rows | 300,000; 6,070 | 2, 1, 8; 4, 2, 2 | None |
+| `overload` | 330,000; 3,560 | 0, 13, 3; 822, 881, 809 | 1, 1, 32; 653, 643, 629 |
+| Its burst's goodput; its sweeps' floor | | 77, 68, 72% | 90, 89, 88%; 559, 531, 520 |
+
+**Each mechanism by itself.** With `window_batches=1000000`, 72a8a0c binds rows early, and missed 0, 12, 12 screens and 16, 19, 1 sweeps with 320 clients. So late binding
+takes the missed sweeps from 36 to 5. The first engine missed 341 with 320 clients and 33 with two, and the new one 5 and 1: the thin client and the shards remove most of what the callers cost.
+
+Single runs of 72a8a0c on the same machines:
+
+| Run | Screens missed | Sweeps missed | Other figures |
+| --- | --- | --- | --- |
+| `fanout-tail`, 120 s on 27 machines | 11 of 179,274, all without a catalog majority | 0 of 8,454 | Sweep p99 92 ms; work ratio 1.048 |
+| T3 for 100 s, two seeds | 2 of 715,714 | 15 of 10,169 | 12 were refusals |
+| `version-skew` | 8 of 225,300 | 0 of 2,788 | |
+| `crash-recovery` | 7,792 of 262,686 | 84 of 3,374 | All in the planned outage of the catalog majority |
+| `rack-stampede` through gateways; over HTTP | 4; 120 | 0; 2 | 83 of the 120 waited for a stalled node |
+| `rack-stampede`: `static`; `hedge`; `hedge` at the 90th percentile | 498; 1; 19 | 484; 48; 24 | `adaptive` on their seeds: 3 and 2; 9 and 3; 3 and 0 |
+| `hot-spots`: `adaptive`; `static`; `hedge` | 1; 2; 2 | 9; 1,330; 187 | Work ratios 1.10; 0.96; 1.26 |
+| `real-scorers`: `adaptive`; `static`; `hedge` | 0; 29; 1 | 0; 370; 5 | |
+| `rack-stampede-hard`: `adaptive`; `greedy` | 98; 157 | 148; 345 | The floor is 3 sweeps |
+
+In all classes together, `adaptive` has 5% of the best baseline's misses on `hot-spots`, and 49% of `greedy`'s. On `rack-stampede` it has 7% and 24% of those of the two `hedge` runs.
+The gRPC stack runs on one machine only, and was last compared [with the first engine](site-baseline.md).
+
+### The first comparison
 
 Seeds 9201 to 9203, old and new alternately on the same nine eight-core machines, with TLS and `cgroup` limits. Cells are the missed screens and sweeps of each run.
 The last column ran later, on other machines.

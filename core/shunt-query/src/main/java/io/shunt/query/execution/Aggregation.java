@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link PlanNode.Aggregate} in steps, so that a large result does not delay other queries. */
 sealed interface Aggregation permits RowAggregation, PartAggregation {
+    int TARGET_PAGE_BYTES = 128 << 10;
+
     boolean isFinished();
 
     /** Adds the next rows to the counts of {@code summary}, and returns those that the result lists, encoded. */

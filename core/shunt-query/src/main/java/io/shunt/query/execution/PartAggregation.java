@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges the results of a sweep's parts, whose rows are disjoint. It passes their pages on without decoding a row. */
 final class PartAggregation implements Aggregation {
-    private static final int MIN_PAGE_BYTES = 128 << 10;
 
     private final List<ResultSummary> summaries = new ArrayList<>();
     private final Deque<List<ByteString>> pages = new ArrayDeque<>();
@@ -75,7 +74,7 @@ final class PartAggregation implements Aggregation {
     @Override
     public List<ByteString> takePage(ResultSummary.Builder summary) {
         List<ByteString> page = new ArrayList<>();
-        for (long pageBytes = 0; pageBytes < MIN_PAGE_BYTES && !pages.isEmpty(); ) {
+        for (long pageBytes = 0; pageBytes < TARGET_PAGE_BYTES && !pages.isEmpty(); ) {
             for (ByteString row : pages.removeFirst()) {
                 page.add(row);
                 pageBytes += row.size();

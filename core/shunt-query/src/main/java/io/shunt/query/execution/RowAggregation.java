@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** Aggregates the finished rows of one query. */
 final class RowAggregation implements Aggregation {
     private static final int PAGE_ROW_COUNT = 1_024;
-    private static final int TARGET_PAGE_BYTES = 128 << 10;
     private static final int MAX_VISITED_ROW_COUNT = 2 * PAGE_ROW_COUNT;
 
     private final List<Row> rows;
