@@ -36,3 +36,7 @@ The required share was 90 to 94%. Both sweep mutations spared the final audit.
 `QueryAudit` compares each query's winning joins with its rows, and threw an exception from inside the engine. The engine logs an exception of a query that has ended
 and carries on, so the audit could fail no run. This showed when cheap screens began to share attempts: it threw 214 times in random-fault seed 1000002, and the seed failed only
 because each exception also skipped the query's cleanup, until leaked tasks filled every window. The audit now throws an `AssertionError`, and the cleanup always runs.
+
+Sharing hid a second kind of failure: after an exception in a shared pipeline its screens run again alone, so no response shows it. With a mutation that throws at
+every commit of a shared pipeline, seed 1000002 logged 113 exceptions and passed. `InternalErrorFilter` now fails the run at the first one that the engine logs,
+and `InvariantMonitor`, which runs inside the sender's call, throws an `AssertionError` too. A mutation that counts one row's commit twice fails `QueryAudit` in that seed.

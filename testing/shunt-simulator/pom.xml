@@ -29,6 +29,10 @@
       <groupId>io.shunt</groupId>
       <artifactId>shunt-testkit</artifactId>
     </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

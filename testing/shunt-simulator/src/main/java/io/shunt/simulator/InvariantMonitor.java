@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 
 /**
  * Checks the safety conditions of replanning on every message as it is sent, including the output of attempts that lose.
- * It throws {@link IllegalStateException} at the first violation.
+ * It throws {@link AssertionError} at the first violation, because a sender may catch an exception.
  */
 final class InvariantMonitor implements MessageObserver {
     private final Map<TaskKey, Task> tasks = new HashMap<>();
@@ -86,7 +86,7 @@ final class InvariantMonitor implements MessageObserver {
     private void checkOutput(TaskKey key, TaskOutput output) {
         Task task = tasks.get(key);
         if (task == null) {
-            throw new IllegalStateException("an output names the unknown " + key);
+            throw new AssertionError("an output names the unknown " + key);
         }
         if (output.hasPage()) {
             checkPage(key, task.getRange(), output);
@@ -168,7 +168,7 @@ final class InvariantMonitor implements MessageObserver {
 
     private static void check(boolean condition, Supplier<String> message) {
         if (!condition) {
-            throw new IllegalStateException(message.get());
+            throw new AssertionError(message.get());
         }
     }
 

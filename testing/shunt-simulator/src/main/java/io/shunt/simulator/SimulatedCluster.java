@@ -65,6 +65,7 @@ final class SimulatedCluster implements FaultTarget {
         network.observe(this::traceMessage);
         if (scenario.checksInvariants()) {
             network.observe(new InvariantMonitor());
+            InternalErrorFilter.installFilter();
         }
         network.drop((senderId, receiverId, _) -> isPartitioned(senderId, receiverId));
         consensus = new SimulatedConsensus(

@@ -31,7 +31,7 @@ class InvariantMonitorTest {
 
     @Test
     void rejectsReusedTaskId() {
-        assertThatThrownBy(() -> send(startTask(1))).hasMessageContaining("used before");
+        assertThatThrownBy(() -> send(startTask(1))).isInstanceOf(AssertionError.class).hasMessageContaining("used before");
     }
 
     @Test
