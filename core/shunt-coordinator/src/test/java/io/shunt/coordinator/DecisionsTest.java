@@ -12,8 +12,10 @@ import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
 import io.shunt.query.execution.Decisions;
 import io.shunt.worker.StandInScorer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +63,25 @@ class DecisionsTest {
 
         cluster.logBacklogBytes = 0;
         assertExactResult(cluster.await(cluster.sweep(1_000)), scans, 1);
+    }
+
+    @Test
+    void refusesAScreenForMemoryOnlyBeforeItsWrite() {
+        List<EncodedScan> scans = createScans(10_000);
+        Set<String> codes = new HashSet<>();
+        for (long freeBytes = 5 << 20; freeBytes <= 11 << 20; freeBytes += 1 << 20) {
+            cluster.logBacklogBytes = TestCluster.MAX_HEAP_BYTES / 2 - freeBytes;
+            cluster.writtenScans.clear();
+
+            String code =
+                    cluster.await(cluster.screen(scans, 30_000)).getFailure().getCode();
+
+            assertThat(cluster.writtenScans.size())
+                    .as("the writes of a screen with code=%s", code)
+                    .isEqualTo(code.equals("OVERLOADED") ? 0 : scans.size());
+            codes.add(code);
+        }
+        assertThat(codes).containsExactlyInAnyOrder("OVERLOADED", "DEADLINE_EXCEEDED", "");
     }
 
     private static Decisions.Decision computeDecision(EncodedScan encoded) {

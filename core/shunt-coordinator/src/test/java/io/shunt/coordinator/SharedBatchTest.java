@@ -126,6 +126,7 @@ class SharedBatchTest {
         long laterId = screen(SECOND_SCANS, 1_000);
 
         assertThat(cluster.await(urgentId).getFailure().getCode()).isEqualTo("DEADLINE_EXCEEDED");
+        assertThat(cluster.await(urgentId).getFailure().getMessage()).contains("joined_rows=0 of 2,");
         outage.cancel();
 
         assertExactResult(cluster.await(laterId), SECOND_SCANS, 1);

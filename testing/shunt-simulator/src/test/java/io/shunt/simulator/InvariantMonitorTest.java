@@ -31,7 +31,9 @@ class InvariantMonitorTest {
 
     @Test
     void rejectsReusedTaskId() {
-        assertThatThrownBy(() -> send(startTask(1))).isInstanceOf(AssertionError.class).hasMessageContaining("used before");
+        assertThatThrownBy(() -> send(startTask(1)))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("used before");
     }
 
     @Test

@@ -352,6 +352,17 @@ final class RowPipeline implements AdmissionController.Candidate {
 
     /** Names what the query is waiting for. */
     String describeDelay() {
+        return describeDelay(
+                ledger.getRows().size() - ledger.getUnfinishedCount(),
+                ledger.getRows().size());
+    }
+
+    /** Like {@link #describeDelay()}, but it counts only {@code queryRows}, which are all the rows of one screen. */
+    String describeDelay(List<Row> queryRows) {
+        return describeDelay(queryRows.stream().filter(Row::isFinished).count(), queryRows.size());
+    }
+
+    private String describeDelay(long finishedRowCount, int rowCount) {
         RemoteTask task = history.findAwaitedTask();
         String cause = task == null && !rebaser.isCurrent()
                 ? "cause=version: the verdicts were being rebased to rule_version="
@@ -360,11 +371,7 @@ final class RowPipeline implements AdmissionController.Candidate {
                         ? "cause=capacity: no suitable worker was free" + history.describeLastOutcome()
                         : "cause=" + (task.getNode().isSuspect() ? "silence" : "queue") + ": waiting for " + task;
         return "%s; joined_rows=%d of %d, replan_count=%d"
-                .formatted(
-                        cause,
-                        ledger.getRows().size() - ledger.getUnfinishedCount(),
-                        ledger.getRows().size(),
-                        history.getReplanCount());
+                .formatted(cause, finishedRowCount, rowCount, history.getReplanCount());
     }
 
     long getInputKnownNanos() {
@@ -489,9 +496,8 @@ final class RowPipeline implements AdmissionController.Candidate {
         return 2 * ledger.getUnfinishedCount() < ledger.getRows().size();
     }
 
-    /** {@code OVERLOADED} promises that nothing was stored, but an admitted screen has started its write. */
     @Override
     public void shed(String reason) {
-        fail(Failures.create(getLane() == Lane.SWEEP ? ErrorCode.OVERLOADED : ErrorCode.DEADLINE_EXCEEDED, reason));
+        fail(Failures.create(ErrorCode.OVERLOADED, reason));
     }
 }

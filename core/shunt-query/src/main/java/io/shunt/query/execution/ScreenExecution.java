@@ -202,7 +202,11 @@ public final class ScreenExecution extends QueryExecution {
         return other.equals(group) && !isEnded();
     }
 
-    void onPipelineFailed(Failure failure) {
+    /** {@code OVERLOADED} promises that nothing was stored, but shedding and a lack of memory can follow the write. */
+    void onPipelineFailed(Failure cause) {
+        Failure failure = writeStarted && cause.getCode().equals(ErrorCode.OVERLOADED.name())
+                ? Failures.create(ErrorCode.DEADLINE_EXCEEDED, cause.getMessage())
+                : cause;
         if (pin == null) {
             earlyFailure = failure;
         } else {
@@ -260,7 +264,7 @@ public final class ScreenExecution extends QueryExecution {
                 ErrorCode.DEADLINE_EXCEEDED,
                 pipeline == null
                         ? "cause=coordinator: the scans were still being validated"
-                        : pipeline.describeDelay());
+                        : pipeline.describeDelay(rows));
     }
 
     @Override
