@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** One side of the exchange that authenticates a connection. The side that connected speaks first. */
 interface Handshake {
     /** Raised with each change that an older node or client cannot ignore. */
-    int PROTOCOL_VERSION = 3;
+    int PROTOCOL_VERSION = 4;
 
     /** Returns the id of the other side, which is unverified until the connection is established. */
     String getPeerId();
