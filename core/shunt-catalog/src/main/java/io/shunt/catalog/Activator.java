@@ -145,12 +145,12 @@ final class Activator {
         if (state.getPublishedVersion() > state.activeVersion()) {
             announceUntilNanos = now + FOLLOW_UP_NANOS;
         }
-        boolean isLeader = replica.isLeader() && replica.isCurrent();
+        boolean isLeader = replica.canPropose();
         // A replica that leads from its start is busy with the workers' subscriptions.
         if (isLeader && wasFollower) {
             connectToWorkers(state);
         }
-        wasFollower = !isLeader && replica.isCurrent();
+        wasFollower = !isLeader && (wasFollower || !replica.isLeader()) && replica.isCurrent();
         if (!isLeader || now >= announceUntilNanos) {
             pendingByVersion.clear();
             return;
@@ -262,6 +262,7 @@ final class Activator {
     private void activate(long version) {
         isActivating = true;
         ByteString command = CatalogState.createCommand()
+                .setBaseState(replica.getState().getId())
                 .setActivatedVersion(version)
                 .build()
                 .toByteString();

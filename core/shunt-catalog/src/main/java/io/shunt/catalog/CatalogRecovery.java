@@ -158,7 +158,12 @@ final class CatalogRecovery {
 
     private void commit(CatalogState state, CatalogCommand.Builder command) {
         isCommitting = true;
-        log.append(command.setBaseEpoch(state.topology().getEpoch()).build().toByteString(), _ -> endCommit());
+        log.append(
+                command.setBaseEpoch(state.topology().getEpoch())
+                        .setBaseState(state.getId())
+                        .build()
+                        .toByteString(),
+                _ -> endCommit());
     }
 
     private void reportToLeader(WitnessRecord summary) {

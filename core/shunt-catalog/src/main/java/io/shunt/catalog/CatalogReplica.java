@@ -67,7 +67,8 @@ public final class CatalogReplica implements Component {
                 background,
                 new RuleTable(),
                 new BlobTransfers(context.loop()),
-                new CatalogRecovery(context, log, stateMachine, this::update));
+                new CatalogRecovery(context, log, stateMachine, this::update),
+                new DivergenceDetector(context, log, stateMachine, this::update));
         requestServer = new RequestServer(replica);
         versionServer = new VersionServer(replica);
         activator = new Activator(replica);
@@ -106,17 +107,25 @@ public final class CatalogReplica implements Component {
                         known.topology(), replica.node().nodeId())
                 .hashCode();
         subscription.start();
+        replica.divergence().start(CatalogMessages.getReplicaIds(known.topology()));
         log.start();
     }
 
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
+        if (replica.divergence().hasDiverged()) {
+            return;
+        }
         CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
         switch (message.getKindCase()) {
             case PIN_REQUEST -> answerPin(sender, message.getPinRequest());
 
             case FORWARDED_REQUEST -> requestServer.onRequest(sender, message.getForwardedRequest());
             case FETCH_VERSION -> versionServer.onFetch(sender, message.getFetchVersion());
+            case STATE_COMPARISON_REQUEST ->
+                replica.divergence().onRequest(sender, message.getStateComparisonRequest());
+            case STATE_COMPARISON_REPLY ->
+                replica.divergence().onReply(sender.getId(), message.getStateComparisonReply());
             case READINESS -> activator.onReadiness(sender.getId(), message.getReadiness());
             case ANNOUNCEMENT -> subscription.onMessage(sender, envelope, delayNanos);
             case SUBSCRIBE -> {
@@ -151,10 +160,17 @@ public final class CatalogReplica implements Component {
 
     @Override
     public @Nullable String getUnreadyReason() {
-        return isCurrent
-                ? null
-                : Objects.requireNonNullElse(
-                        log.getUnreadyReason(), replica.recovery().describeProgress());
+        if (isCurrent) {
+            return null;
+        }
+        if (replica.divergence().hasDiverged()) {
+            return DivergenceDetector.DIVERGED_REASON;
+        }
+        return Objects.requireNonNullElse(
+                log.getUnreadyReason(),
+                replica.recovery().isFinished()
+                        ? "waiting for a majority of catalog replicas to confirm this replica's state"
+                        : replica.recovery().describeProgress());
     }
 
     /** Runs {@code onIdle} when the node can stop without an election. */
@@ -196,6 +212,7 @@ public final class CatalogReplica implements Component {
     }
 
     private void update() {
+        replica.divergence().update();
         replica.recovery().update(known.topology().getState());
         // Readiness is read before the state, so that a current replica has merged everything that made it current.
         boolean wasCurrent = isCurrent;

@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.Sha256;
 import io.shunt.protocol.wire.Announcement;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogPosition;
+import io.shunt.protocol.wire.CatalogStateId;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.StateRelation;
 import io.shunt.protocol.wire.StoredVersion;
+import io.shunt.protocol.wire.VersionId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param headVersion the newest committed version, which may not be active yet
  * @param restoring whether the versions are the first pages of a backup, which must not be served
  * @param recentChanges the newest requested changes of the topology
+ * @param rejectedCommandCount the commands whose base state was no ancestor of this one
  */
 record CatalogState(
         History history,
@@ -32,9 +37,14 @@ record CatalogState(
         long activeVersion,
         boolean restoring,
         ClusterState topology,
-        RecentTopologyChanges recentChanges) {
-    /** Format 2 adds gaps between versions and between epochs. Data in format 1 is valid in it. */
-    static final int FORMAT_VERSION = 2;
+        ByteString topologyHash,
+        RecentTopologyChanges recentChanges,
+        long rejectedCommandCount) {
+    /**
+     * Format 2 adds gaps between versions and between epochs, and format 3 the base state of a command. Data in an
+     * earlier format is valid in each later one.
+     */
+    static final int FORMAT_VERSION = 3;
 
     /** Every version, by number and by request key. Thread-safe. */
     static final class History {
@@ -67,7 +77,14 @@ record CatalogState(
 
     static CatalogState createEmpty() {
         return new CatalogState(
-                new History(), 0, 0, false, ClusterState.getDefaultInstance(), new RecentTopologyChanges(List.of()));
+                new History(),
+                0,
+                0,
+                false,
+                ClusterState.getDefaultInstance(),
+                Sha256.hash(ByteString.EMPTY),
+                new RecentTopologyChanges(List.of()),
+                0);
     }
 
     static CatalogCommand.Builder createCommand() {
@@ -79,6 +96,31 @@ record CatalogState(
             throw ShuntException.invalidArgument(
                     "catalog format_version=%d, expected 1 to %d".formatted(formatVersion, FORMAT_VERSION));
         }
+    }
+
+    /** Returns the base state of a command that depends on the topology alone. */
+    static CatalogStateId identifyTopology(ClusterState topology) {
+        return CatalogStateId.newBuilder()
+                .setCatalogId(topology.getCatalogId())
+                .setEpoch(topology.getEpoch())
+                .setTopologyHash(Sha256.hash(topology.toByteString()))
+                .build();
+    }
+
+    CatalogStateId getId() {
+        return CatalogStateId.newBuilder()
+                .setCatalogId(topology.getCatalogId())
+                .setEpoch(topology.getEpoch())
+                .setTopologyHash(topologyHash)
+                .setHead(VersionId.newBuilder().setVersion(headVersion).setContentHash(getContentHash(headVersion)))
+                .setActiveVersion(activeVersion)
+                .setRejectedCommandCount(rejectedCommandCount)
+                .build();
+    }
+
+    /** Returns whether this state has that number with that content. */
+    boolean hasVersion(VersionId id) {
+        return hasVersion(id.getVersion()) && getContentHash(id.getVersion()).equals(id.getContentHash());
     }
 
     boolean hasVersion(long version) {
@@ -138,9 +180,49 @@ record CatalogState(
                 .setSourceId(sourceId);
     }
 
+    /** Returns what {@code other} is to this state. The active version is not compared. */
+    StateRelation compareState(CatalogStateId other) {
+        long epoch = topology.getEpoch();
+        int order = other.getEpoch() == epoch
+                ? Long.compare(other.getHead().getVersion(), headVersion)
+                : Long.compare(other.getEpoch(), epoch);
+        int rejectionOrder = Long.compare(other.getRejectedCommandCount(), rejectedCommandCount);
+        boolean hasHead = hasVersion(other.getHead());
+        if (contradictsTopology(other)
+                || (!hasHead && hasVersion(other.getHead().getVersion()))
+                || order * rejectionOrder < 0) {
+            return StateRelation.STATE_RELATION_DIVERGED;
+        }
+        if (other.getEpoch() != epoch || rejectionOrder != 0 || !hasHead) {
+            return StateRelation.STATE_RELATION_UNKNOWN;
+        }
+        return order == 0 ? StateRelation.STATE_RELATION_EQUAL : StateRelation.STATE_RELATION_ANCESTOR;
+    }
+
+    private boolean contradictsTopology(CatalogStateId other) {
+        return other.getEpoch() == topology.getEpoch()
+                ? !other.getTopologyHash().equals(topologyHash)
+                : other.getEpoch() > 0 && topology.getEpoch() > 0 && other.getCatalogId() != topology.getCatalogId();
+    }
+
     /** Returns this state if the command was planned against an older one. Only the newest state may be extended. */
     CatalogState apply(CatalogCommand command) {
         checkFormatVersion(command.getFormatVersion());
+        CatalogStateId base = command.getBaseState();
+        if (command.hasBaseState()
+                && (base.getEpoch() > topology.getEpoch()
+                        || contradictsTopology(base)
+                        || !hasVersion(base.getHead()))) {
+            return new CatalogState(
+                    history,
+                    headVersion,
+                    activeVersion,
+                    restoring,
+                    topology,
+                    topologyHash,
+                    recentChanges,
+                    rejectedCommandCount + 1);
+        }
         boolean hasVersions = command.getVersionsCount() > 0;
         boolean followsEpoch = command.hasBaseEpoch()
                 ? command.getBaseEpoch() == topology.getEpoch()
@@ -159,6 +241,8 @@ record CatalogState(
                 Math.max(activeVersion, command.getActivatedVersion()),
                 hasVersions ? command.getRestoring() : restoring,
                 command.hasTopology() ? command.getTopology() : topology,
-                command.hasTopologyChange() ? recentChanges.append(command.getTopologyChange()) : recentChanges);
+                command.hasTopology() ? identifyTopology(command.getTopology()).getTopologyHash() : topologyHash,
+                command.hasTopologyChange() ? recentChanges.append(command.getTopologyChange()) : recentChanges,
+                rejectedCommandCount);
     }
 }

@@ -55,6 +55,7 @@ final class CatalogStateMachine implements ReplicatedLog.StateMachine {
                 .setTopology(snapshot.topology())
                 .setActiveVersion(snapshot.activeVersion())
                 .setRestoring(snapshot.restoring())
+                .setRejectedCommandCount(snapshot.rejectedCommandCount())
                 .addAllRecentTopologyChanges(snapshot.recentChanges().records())
                 .build()
                 .toByteString();
@@ -94,7 +95,9 @@ final class CatalogStateMachine implements ReplicatedLog.StateMachine {
                 header.getActiveVersion(),
                 header.getRestoring(),
                 header.getTopology(),
-                new RecentTopologyChanges(header.getRecentTopologyChangesList())));
+                CatalogState.identifyTopology(header.getTopology()).getTopologyHash(),
+                new RecentTopologyChanges(header.getRecentTopologyChangesList()),
+                header.getRejectedCommandCount()));
     }
 
     private void publish(CatalogState newState) {

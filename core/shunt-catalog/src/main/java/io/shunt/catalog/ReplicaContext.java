@@ -13,7 +13,8 @@ record ReplicaContext(
         RuleTable table,
         BlobTransfers blobs,
 
-        CatalogRecovery recovery) {
+        CatalogRecovery recovery,
+        DivergenceDetector divergence) {
     EventLoop getLoop() {
         return node.loop();
     }
@@ -24,7 +25,12 @@ record ReplicaContext(
 
     /** Returns whether the state has every change that was committed before this process started. */
     boolean isCurrent() {
-        return log.getUnreadyReason() == null && recovery.isFinished();
+        return log.getUnreadyReason() == null && recovery.isFinished() && divergence.isVerified();
+    }
+
+    /** Returns whether this replica leads, and a majority has had its state since the election. */
+    boolean canPropose() {
+        return isLeader() && isCurrent() && divergence.isVerifiedAsLeader();
     }
 
     boolean isLeader() {

@@ -38,6 +38,9 @@ public interface ReplicatedLog extends Component {
         onFinished.run();
     }
 
+    /** Ends this replica's part in the log until the process restarts, so that it passes its state to no other. */
+    default void halt(String reason) {}
+
     /** The deterministic state of a replica. The log calls it from any one thread at a time. */
     interface StateMachine {
         /** Applies the next committed command. An empty command has no effect. */

@@ -176,7 +176,9 @@ final class RequestEvaluator {
     /** The base epoch voids the command if a revocation precedes it in the log. */
     private static Decision append(CatalogState state, Request request, CatalogCommand.Builder command) {
         Tokens.requireGrant(new Topology(state.topology()), request.getTokenHash());
-        return new Decision.Append(
-                command.setBaseEpoch(state.topology().getEpoch()).build().toByteString());
+        return new Decision.Append(command.setBaseEpoch(state.topology().getEpoch())
+                .setBaseState(state.getId())
+                .build()
+                .toByteString());
     }
 }

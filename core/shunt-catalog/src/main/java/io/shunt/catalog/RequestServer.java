@@ -99,12 +99,14 @@ final class RequestServer {
         for (Call call : List.copyOf(unfinishedCallById.values())) {
             if (call.heldResponse != null && call.awaitedVersion <= activeVersion) {
                 finish(call, call.heldResponse);
-            } else if (CatalogCodec.isWrite(call.forwarded.getRequest()) && !replica.isLeader()) {
+            } else if (CatalogCodec.isWrite(call.forwarded.getRequest())
+                    && !(replica.isLeader() && replica.isCurrent())) {
                 forget(call);
             }
         }
         writeQueue.removeIf(write -> !isUnfinished(write.call()));
         if (!isWriting
+                && replica.canPropose()
                 && !writeQueue.isEmpty()
                 && replica.getState().getPublishedVersion() - activeVersion < MAX_PENDING_VERSION_COUNT) {
             isWriting = true;

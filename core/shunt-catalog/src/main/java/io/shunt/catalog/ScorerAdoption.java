@@ -70,6 +70,7 @@ public final class ScorerAdoption implements Component {
             // The command has no effect if another has taken its epoch. The workers then report again.
             log.append(
                     CatalogState.createCommand()
+                            .setBaseState(CatalogState.identifyTopology(topology))
                             .setTopology(topology.toBuilder()
                                     .setEpoch(topology.getEpoch() + 1)
                                     .setScorerDigest(commonest.getKey()))

@@ -35,6 +35,7 @@ public final class TopologySubscription implements Component {
     private int replicaIndex;
     private Cancellable timer = () -> {};
     private boolean isReplicaCurrent;
+    private boolean isDisconnected;
     private boolean hasCaughtUp;
 
     public TopologySubscription(NodeContext context, Consumer<Topology> onNewTopology) {
@@ -91,7 +92,9 @@ public final class TopologySubscription implements Component {
 
     @Override
     public void onDisconnect(Peer peer) {
-        if (isSubscribedTo(peer)) {
+        // Other senders' attempts to reach a dead replica must not postpone the move to the next one.
+        if (isSubscribedTo(peer) && !isDisconnected) {
+            isDisconnected = true;
             isReplicaCurrent = false;
             scheduleSubscription(MAX_JITTER_NANOS);
         }
@@ -115,6 +118,7 @@ public final class TopologySubscription implements Component {
             replicaIndex = (replicaIndex + 1) % replicaIds.size();
         }
         isReplicaCurrent = false;
+        isDisconnected = false;
         scheduleSubscription(ANSWER_TIMEOUT_NANOS);
         CatalogMessages.send(getReplica(), CatalogMessage.newBuilder().setSubscribe(topology.getEpoch()));
     }

@@ -28,12 +28,16 @@ final class ScriptedLog implements ReplicatedLog {
     String staleLeaderId;
 
     int stepDownCount;
+    String haltReason;
 
     static final class Shared {
         final List<ByteString> commands = new ArrayList<>();
         final Map<String, ScriptedLog> logById = new TreeMap<>();
         String leaderId = "catalog-0";
         List<String> trustedIds = List.of();
+
+        /** If set, it receives the leader's commands, which are then not committed. */
+        Consumer<ByteString> onUncommitted;
 
         void setLeader(String nodeId) {
             leaderId = nodeId;
@@ -88,9 +92,19 @@ final class ScriptedLog implements ReplicatedLog {
             context.loop().schedule(DELAY_NANOS, () -> onFinished.accept(false));
             return;
         }
+        if (shared.onUncommitted != null) {
+            shared.onUncommitted.accept(command);
+            context.loop().schedule(DELAY_NANOS, () -> onFinished.accept(false));
+            return;
+        }
         callbackByIndex.put(shared.commands.size(), onFinished);
         shared.commands.add(command);
         shared.logById.values().forEach(ScriptedLog::scheduleApply);
+    }
+
+    @Override
+    public void halt(String reason) {
+        haltReason = reason;
     }
 
     @Override

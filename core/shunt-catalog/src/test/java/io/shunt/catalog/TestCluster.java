@@ -59,6 +59,7 @@ final class TestCluster {
     final Map<String, Topology> topologyById = new TreeMap<>();
     final Map<String, RuleSubscription> workerById = new TreeMap<>();
     final Map<String, CatalogClient> clientById = new TreeMap<>();
+    final Map<String, CatalogReplica> replicaById = new TreeMap<>();
     final Map<String, WitnessStore> witnessStoreById = new TreeMap<>();
     final ClusterState.Builder clusterFile =
             ClusterState.newBuilder().addScorerNames("risk").addTokens(ADMIN);
@@ -150,7 +151,8 @@ final class TestCluster {
         switch (role) {
             case CATALOG -> {
                 var replicaLog = new ScriptedLog(log, context);
-                components.add(new CatalogReplica(context, replicaLog, background, onTopology));
+                replicaById.put(nodeId, new CatalogReplica(context, replicaLog, background, onTopology));
+                components.add(replicaById.get(nodeId));
                 components.add(new ScorerAdoption(context, replicaLog));
             }
             case COORDINATOR -> {
@@ -242,6 +244,18 @@ final class TestCluster {
         assertThat(failure.getCode()).isEqualTo(code.name());
         assertThat(failure.getMessage()).contains(messagePart);
         assertThat(log.commands.subList(commandCount, log.commands.size())).allMatch(ByteString::isEmpty);
+    }
+
+    /** Returns the leader's command for {@code request}, which is not committed. Its coordinator restarts. */
+    ByteString proposeWithoutCommit(CatalogRequest request) {
+        CompletableFuture<ByteString> command = new CompletableFuture<>();
+        log.onUncommitted = command::complete;
+        var _ = startCall(request);
+        await(command);
+        restart("coordinator-0");
+        scheduler.runFor(Duration.ofSeconds(1));
+        log.onUncommitted = null;
+        return command.join();
     }
 
     long upsert(String ruleId) {
