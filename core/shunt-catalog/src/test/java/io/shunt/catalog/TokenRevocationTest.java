@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.TokenLease;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
+import io.shunt.testkit.SimulatedEventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +37,19 @@ class TokenRevocationTest {
     void acknowledgesNewTokenWhenEveryCoordinatorKnowsIt() {
         assertThat(getLease().isTokenKnown(ALICE.getTokenHash())).isTrue();
         assertThat(getLease().isTokenKnown(BOB.getTokenHash())).isFalse();
+    }
+
+    @Test
+    void leaseOnASlowClockEndsBeforeTheWaitOnAFastClock() {
+        Topology topology = cluster.pin("coordinator-1").topology();
+        var clock = new SimulatedEventLoop(cluster.scheduler);
+        var lease = new TokenLease(clock);
+        lease.renew(topology, clock.nanoTime());
+
+        // Linux slews each of the two clocks by up to 10%.
+        cluster.scheduler.runFor(Duration.ofNanos(TokenLease.EXPIRY_WAIT_NANOS * 9 / 11));
+
+        assertThat(lease.isValid()).isFalse();
     }
 
     @Test

@@ -16,8 +16,8 @@ public final class TokenLease {
     /** An idle coordinator pins at least once a second. */
     private static final long DURATION_NANOS = MILLISECONDS.toNanos(1_200);
 
-    /** The time after which every lease has expired, even on a clock that runs a few percent slow. */
-    public static final long EXPIRY_WAIT_NANOS = DURATION_NANOS * 21 / 20;
+    /** The time after which every lease has expired, even while Linux slews the two clocks by 10% in opposite directions. */
+    public static final long EXPIRY_WAIT_NANOS = DURATION_NANOS * 5 / 4;
 
     private final EventLoop clock;
     private volatile @Nullable Term term;

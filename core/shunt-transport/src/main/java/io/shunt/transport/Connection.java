@@ -17,6 +17,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Peer;
+import io.shunt.protocol.wire.ClockSample;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.HandshakeMessage;
@@ -108,15 +109,20 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     }
 
     @Override
-    public void send(Envelope envelope) {
+    public void send(Envelope message) {
         if (closed) {
             return;
         }
+        long nowNanos = network.loop().nanoTime();
+        ClockSample sample = delayEstimator.takeSample(nowNanos);
+        Envelope envelope = sample == null
+                ? message
+                : message.toBuilder().setClockSample(sample).build();
         if (envelope.getSerializedSize() > Frame.MAX_PAYLOAD_BYTES) {
             throw new IllegalArgumentException("envelope has size=%d, expected at most %d"
                     .formatted(envelope.getSerializedSize(), Frame.MAX_PAYLOAD_BYTES));
         }
-        if (sendBuffer.add(new Frame(network.loop().nanoTime(), envelope))) {
+        if (sendBuffer.add(new Frame(nowNanos, envelope))) {
             scheduleFlush();
         } else {
             network.droppedFrameCount().increment();
@@ -168,16 +174,29 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         }
         readFrameCount++;
         Frame frame = (Frame) message;
-        long delayNanos = delayEstimator.estimateDelayNanos(
-                frame.sentNanos(), network.loop().nanoTime());
+        long nowNanos = network.loop().nanoTime();
+        if (frame.payload() instanceof Envelope envelope && envelope.hasClockSample()) {
+            delayEstimator.recordSample(envelope.getClockSample(), nowNanos);
+        }
+        long delayNanos = delayEstimator.estimateDelayNanos(frame.sentNanos(), nowNanos);
         if (frame.payload() instanceof Envelope envelope) {
-            if (getTokenHash() != null && !envelope.hasClient()) {
-                throw new GeneralSecurityException(
-                        "a client sent kind=" + envelope.getKindCase() + ", expected CLIENT");
+            if (!envelope.hasClockSample()) {
+                dispatchEnvelope(envelope, delayNanos);
+            } else if (envelope.getKindCase() != Envelope.KindCase.KIND_NOT_SET) {
+                dispatchEnvelope(envelope.toBuilder().clearClockSample().build(), delayNanos);
             }
-            network.dispatchMessage(owner.getPeer(this), envelope, delayNanos);
         } else if (!established) {
             handshake.onMessage(this, (HandshakeMessage) frame.payload());
+        }
+    }
+
+    private void dispatchEnvelope(Envelope envelope, long delayNanos) throws GeneralSecurityException {
+        if (getTokenHash() != null && !envelope.hasClient()) {
+            throw new GeneralSecurityException("a client sent kind=" + envelope.getKindCase() + ", expected CLIENT");
+        }
+        network.dispatchMessage(owner.getPeer(this), envelope, delayNanos);
+        if (delayEstimator.isSampleUrgent()) {
+            send(Envelope.getDefaultInstance());
         }
     }
 
