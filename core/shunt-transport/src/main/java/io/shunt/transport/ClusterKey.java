@@ -9,7 +9,7 @@ import java.security.SecureRandom;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
-/** Signs handshake messages with the cluster secret. Not thread-safe. */
+/** Signs handshake messages with the cluster secret. Thread-safe, because event loops share it. */
 final class ClusterKey {
     private static final String ALGORITHM = "HmacSHA256";
     private static final int NONCE_BYTES = 16;
@@ -33,7 +33,7 @@ final class ClusterKey {
     }
 
     /** Returns a code that covers the message's fields and, through {@code previousProof}, all earlier messages. */
-    ByteString computeProof(ByteString previousProof, HandshakeMessage.Builder message) {
+    synchronized ByteString computeProof(ByteString previousProof, HandshakeMessage.Builder message) {
         return ByteString.copyFrom(mac.doFinal(HandshakeMessage.newBuilder()
                 .setProtocolVersion(message.getProtocolVersion())
                 .setSenderId(message.getSenderId())

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The certificates that a node or client refuses. They are compared by key, because one ECDSA signature has several
- * encodings. A handshake reads the file again if its size has changed. Not thread-safe.
+ * encodings. A handshake reads the file again if its size has changed. Thread-safe, because event loops share it.
  */
 final class RevokedCertificates {
     private final @Nullable Path file;
@@ -35,7 +35,7 @@ final class RevokedCertificates {
         return new RevokedCertificates(node.tls() == null ? null : node.tls().caCertificate());
     }
 
-    void verifyPeer(SSLSession session) throws SSLPeerUnverifiedException {
+    synchronized void verifyPeer(SSLSession session) throws SSLPeerUnverifiedException {
         readIfChanged();
         if (keys.contains(session.getPeerCertificates()[0].getPublicKey())) {
             throw new SSLPeerUnverifiedException("the certificate of " + session.getPeerPrincipal() + " is revoked");
