@@ -106,6 +106,25 @@ class ScreenTest {
     }
 
     @Test
+    void answersTheFirstScreenOfATokenThatIsNewerThanTheLastPin() {
+        Topology withToken = cluster.topology;
+        cluster.topology = new Topology(withToken.getState().toBuilder()
+                .setEpoch(withToken.getEpoch() + 1)
+                .clearTokens()
+                .build());
+        cluster.await(cluster.screen(createScans(1), 150));
+        cluster.topology = new Topology(withToken.getState().toBuilder()
+                .setEpoch(withToken.getEpoch() + 2)
+                .build());
+        // An idle coordinator learns a topology without a pin of its query engine.
+        cluster.coordinator.onTopology(cluster.topology);
+
+        Response response = cluster.await(cluster.screen(createScans(2), 150));
+
+        assertThat(response.hasResult()).as("%s", response.getFailure()).isTrue();
+    }
+
+    @Test
     void storesNothingWhenOneStationIsUnknown() {
         EncodedScan invalidScan = EncodedScan.of(
                 Scan.builder("intake-9", "1", TestCluster.NOW, "parcel").build());

@@ -35,6 +35,10 @@ public record ClientRequest(
         return deadlineNanos - getTimeoutNanos();
     }
 
+    boolean hasGrantIn(Topology topology) {
+        return topology.findGrant(requireNonNull(key.client().getTokenHash())) != null;
+    }
+
     /** Throws {@code UNAUTHENTICATED} if {@code topology} lacks the client's token. */
     void checkToken(Topology topology) {
         Tokens.requireGrant(topology, requireNonNull(key.client().getTokenHash()));

@@ -88,6 +88,8 @@ public final class ScreenExecution extends QueryExecution {
         } else if (newestPin != null
                 && newestPin.ruleVersion() != 0
                 && pins.hasTokenLease()
+                // The lease can be newer than that pin, which then cannot refuse a token.
+                && request.hasGrantIn(newestPin.topology())
                 && decoder.hasOnlyStationsOf(newestPin.topology())) {
             // Otherwise the pin may refuse the request, which must then have stored nothing.
             startRows(newestPin, null);
