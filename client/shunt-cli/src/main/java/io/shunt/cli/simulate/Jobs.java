@@ -8,6 +8,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /** Runs simulations in parallel. */
@@ -22,6 +23,8 @@ final class Jobs {
         if (jobCount < 1) {
             throw new IllegalArgumentException("jobs=" + jobCount + ", expected at least 1");
         }
+        // While one thread initializes SLF4J, the others get a substitute that accepts no filter.
+        var _ = LoggerFactory.getILoggerFactory();
         try (ExecutorService pool = Executors.newFixedThreadPool(jobCount)) {
             Deque<CompletableFuture<O>> pending = new ArrayDeque<>();
             inputs.forEachOrdered(input -> {
