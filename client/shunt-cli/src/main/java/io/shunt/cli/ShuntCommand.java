@@ -71,6 +71,18 @@ public final class ShuntCommand {
         CommandLine commandLine = createCommandLine(arguments)
                 .setOut(new PrintWriter(System.out, true, UTF_8))
                 .setErr(new PrintWriter(System.err, true, UTF_8));
+        for (int index = 0; index < arguments.length; index++) {
+            // The JVM puts this character for each byte that it cannot decode. A search for the result would find
+            // nothing.
+            if (arguments[index].contains("\uFFFD")) {
+                commandLine
+                        .getErr()
+                        .printf(
+                                "shunt: argument %d is not valid %s; set LC_ALL to an installed locale with your terminal's encoding%n",
+                                index + 1, System.getProperty("native.encoding"));
+                System.exit(CommandLine.ExitCode.USAGE);
+            }
+        }
         int exitCode = commandLine.execute(arguments);
         if (commandLine.getOut().checkError() && exitCode == 0) {
             commandLine.getErr().println("shunt: cannot write to standard output; the output is incomplete");
