@@ -65,6 +65,8 @@ final class DiffPrinter {
     }
 
     private static String formatValues(List<String> values) {
-        return values.isEmpty() ? "(none)" : String.join("|", values);
+        return values.isEmpty()
+                ? "(none)"
+                : values.stream().map(value -> value.replace("|", "\\|")).collect(Collectors.joining("|"));
     }
 }

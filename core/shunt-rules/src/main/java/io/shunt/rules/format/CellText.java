@@ -11,6 +11,9 @@ final class CellText {
     private static final String FORMULA_PREFIXES = "=+-@＝＋－＠";
     private static final Pattern ESCAPED = Pattern.compile("'+[\\Q" + FORMULA_PREFIXES + "\\E0-9]");
 
+    /** If a spreadsheet drops its zero, the odd length is an error. */
+    private static final Pattern HS_PREFIX_WITH_LEADING_ZERO = Pattern.compile("0[1-9]\\d*");
+
     /** The formula with which some programs keep a leading zero. */
     private static final Pattern STRING_FORMULA = Pattern.compile("=\"([^\"]*)\"");
 
@@ -34,23 +37,31 @@ final class CellText {
         if (values.isEmpty()) {
             return "";
         }
-        if (values.size() == 1 && isDamagedHsPrefix(field, RuleField.strip(values.getFirst()))) {
-            return "'" + RuleField.strip(values.getFirst());
+        String text = field.getType() == RuleField.Type.LIST
+                ? ListCell.format(field, values)
+                : RuleField.strip(values.getFirst());
+        if (field == RuleField.HS_PREFIX
+                && HS_PREFIX_WITH_LEADING_ZERO.matcher(text).matches()) {
+            return text;
         }
-        return switch (field.getType()) {
-            case INTEGER -> values.getFirst();
-            case TEXT -> escapeFormula(RuleField.strip(values.getFirst()));
-            case LIST -> escapeFormula(ListCell.format(field, values));
-        };
-    }
-
-    private static String escapeFormula(String text) {
-        boolean isFormula = !text.isEmpty() && FORMULA_PREFIXES.indexOf(text.charAt(0)) >= 0;
-        return isFormula || isEscaped(text) ? "'" + text : text;
+        boolean isFormula = field.getType() != RuleField.Type.INTEGER
+                && !text.isEmpty()
+                && FORMULA_PREFIXES.indexOf(text.charAt(0)) >= 0;
+        return isFormula || isEscaped(text) || SpreadsheetValues.mayConvert(text) ? "'" + text : text;
     }
 
     private static boolean isEscaped(String text) {
-        return text.startsWith("'") && ESCAPED.matcher(text).lookingAt();
+        return text.startsWith("'")
+                && (ESCAPED.matcher(text).lookingAt() || SpreadsheetValues.mayConvert(text.replaceFirst("'+", "")));
+    }
+
+    /** Throws {@link io.shunt.api.ShuntException} if {@code cell} is not escaped, and a spreadsheet may have written it. */
+    static void requireUnconverted(RuleField field, String cell) {
+        String text = RuleField.strip(cell);
+        if (SpreadsheetValues.isConverted(field, text)) {
+            throw field.createError(
+                    text, "looks like a spreadsheet's error, date or rounded number; if it is meant, write '" + text);
+        }
     }
 
     static String parseText(String cell) {

@@ -15,7 +15,10 @@ import java.util.stream.Collectors;
  */
 final class ListCell {
     private static final Pattern ESCAPE = Pattern.compile("\\\\([^\\p{L}\\p{N}])");
-    private static final Pattern BAR = Pattern.compile("\\|");
+    private static final Pattern BAR = Pattern.compile("[|｜]");
+
+    /** Characters that look like a bar. */
+    private static final String BARS = "¦￤│┃∣‖￨❘";
 
     /** What a spreadsheet saves for an error, a long number or a presumed date such as 7-11. */
     private static final Pattern CONVERTED_VALUE =
@@ -26,15 +29,20 @@ final class ListCell {
 
     /** A comma between digits can be a decimal or thousands separator, and {@code 0507 9601} one code or two. */
     private static final Syntax CODES = new Syntax(
-            Pattern.compile("[|\\v\\t;；、]|(?<!\\d)[,，]|[,，](?!\\d)"),
+            Pattern.compile("[|｜\\v\\t;；、]|(?<!\\d)[,，]|[,，](?!\\d)"),
             Pattern.compile("[,，]|[\\h/-](?<=\\d{4}.|\\d\\.\\d\\d.)(?=[\\h/-]*\\d{4})"));
 
-    /** A comma between digits is part of a name, as in {@code 2,4-D}. A line break can also wrap one phrase. */
-    private static final Syntax KEYWORDS =
-            new Syntax(BAR, Pattern.compile("[\\v\\t;；؛，、،]|(?<!\\d),|,(?!\\d)|(?<=\\h)/(?=\\h)"));
+    /**
+     * A comma between digits is part of a name, as in {@code 2,4-D}, and so is a slash between digits or single letters, as in
+     * {@code 10/22} and {@code A/C}. A line break can also wrap one phrase.
+     */
+    private static final Syntax KEYWORDS = new Syntax(
+            BAR,
+            Pattern.compile("[\\v\\t;；؛，、､،" + BARS + "]|(?<!\\d),|,(?!\\d)"
+                    + "|(?!(?<=\\d).\\d|(?<=(?<!\\p{L})[A-Za-z]).[A-Za-z](?!\\p{L}))[/／]"));
 
     /** Commas are common within names, as in {@code Acme Co., Ltd.} and {@code FAMILY, Given}. */
-    private static final Syntax NAMES = new Syntax(BAR, Pattern.compile("[\\v\\t;；؛、]"));
+    private static final Syntax NAMES = new Syntax(BAR, Pattern.compile("[\\v\\t;；؛、､" + BARS + "]"));
 
     /** Each pattern matches single characters: those that end an item, and those that may or may not. */
     private record Syntax(Pattern separator, Pattern ambiguousSeparator) {}

@@ -127,6 +127,7 @@ final class RuleTable {
             throw ShuntException.invalidArgument("column %d has the value %s but no header that names a field"
                     .formatted(columnIndex + 1, RuleField.quote(text)));
         }
+        CellText.requireUnconverted(field, cell);
         switch (field.getType()) {
             case TEXT -> builder.setText(field, text);
             case INTEGER -> builder.setInteger(field, CellText.parseInteger(field, text, commaGroupsDigits));

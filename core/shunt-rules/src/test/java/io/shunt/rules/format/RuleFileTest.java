@@ -104,6 +104,23 @@ class RuleFileTest {
             keyword = ivory;rhino horn
             keyword = ivory / rhino horn
             keyword = 象牙、犀角
+            keyword = ivory/rhino horn
+            keyword = ivory/ rhino horn
+            keyword = 象牙／犀角
+            keyword = 7783-06-04
+            keyword = 10/22/27
+            keyword = 02.09.1975
+            keyword = 2027/7/11 0:00
+            keyword = 01:30:00 PM
+            keyword = 11. Jul
+            keyword = Okt 22
+            keyword = 11-juil
+            keyword = 7月11日
+            party = #NV
+            party = #Н/Д
+            party = #¡REF!
+            party = Acme Ltd│Norte SA
+            hs_prefix = 12.11.1990
             keyword = ivory~rhino horn
             keyword = 8.71235E+12
             party = Acme Ltd~Norte SA
@@ -123,6 +140,54 @@ class RuleFileTest {
                 .formatted(field, text.replace("~", "\\r\\n"))
                 .getBytes(UTF_8));
         assertThat(parse(exportCsv(rules))).isEqualTo(rules);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                ".223", "007", "012345678905", "123456789012", "7.60", "1,000", "50%", "$100", "100 €", "(123)", "1e5",
+                        "75-09-2",
+                "10/22", "1 1/2", "1:30", "5 pm", "March 5", "5. März", "SEPT2", "２２３", "true", "#N/A", "'.223", "EUR 5"
+            })
+    void exportsTextThatASpreadsheetWouldConvertWithAnEscape(String text) throws IOException {
+        List<Rule> rules = List.of(new Rule(
+                text, Action.BLOCK, text, Conditions.builder().keyword(text).build()));
+
+        for (RuleField field : List.of(RuleField.ID, RuleField.KEYWORD, RuleField.NOTE)) {
+            assertThat(CellText.format(field, List.of(text)))
+                    .containsPattern("^['\\\\]")
+                    .isNotEqualTo(text);
+        }
+        assertThat(parse(exportCsv(rules))).isEqualTo(rules);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rule-17", "930630", "H2O2", "A/C unit", "'t Hooft", "Acme 2000"})
+    void leavesOrdinaryTextAsItIs(String text) {
+        assertThat(CellText.format(RuleField.KEYWORD, List.of(text))).isEqualTo(text);
+        assertThat(parse(createCsv("keyword", text)).getFirst().conditions().keyword())
+                .containsExactly(text);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Norte A/S", "Velmatek / Quorvane", "17 NOVEMBER", "7-11"})
+    void readsANameWithASlashOrAMonthAsOneItem(String name) {
+        assertThat(parse(createCsv("party", name)).getFirst().conditions().party())
+                .containsExactly(name);
+    }
+
+    @Test
+    void splitsItemsAtAFullWidthBar() {
+        assertThat(parse(createCsv("keyword", "象牙｜犀角")).getFirst().conditions().keyword())
+                .containsExactly("象牙", "犀角");
+    }
+
+    @Test
+    void rejectsADamagedIdUnlessItIsEscaped() {
+        assertRejected("id,action,party\n#NV,block,x\n".getBytes(UTF_8), "write '#NV (cell A2)");
+        assertThat(parse("id,action,party\n'#NV,block,x\nset-12,block,x\n1.2.10,block,x\n".getBytes(UTF_8)))
+                .extracting(Rule::id)
+                .containsExactly("#NV", "set-12", "1.2.10");
     }
 
     @Test

@@ -1,0 +1,114 @@
+package io.shunt.rules.format;
+
+import io.shunt.rules.RuleField;
+import java.text.DateFormatSymbols;
+import java.text.Normalizer;
+import java.util.Currency;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Recognizes the cells that a spreadsheet converts when it opens a CSV file, and what it then saves for them. */
+final class SpreadsheetValues {
+    /** From 12 digits on, a spreadsheet saves a rounded number with an exponent. */
+    private static final Pattern STABLE_INTEGER = Pattern.compile("0|-?[1-9]\\d{0,10}");
+
+    private static final Pattern DIGIT = Pattern.compile("\\p{Nd}");
+    private static final Pattern WORD = Pattern.compile("\\p{L}+");
+
+    /** The letters in exponents, times, amounts of money and East Asian dates. */
+    private static final Pattern NUMERIC_WORD =
+            Pattern.compile("[etzr]|[ap]m?|de|kr|fr|zł|kč|руб|г|[年月日時时分秒円元令和平成昭午前後년월일]+");
+
+    private static final Pattern BOOLEAN = Pattern.compile(
+            "(?iu)true|false|wahr|falsch|vrai|faux|verdadei?ro|vero|falso|(on)?waar|sant|falskt|prawda|fałsz|истина|ложь");
+
+    /** Every language has its own error names, such as {@code #NV} and {@code #¡REF!}. */
+    private static final Pattern ERROR = Pattern.compile("#[¡¿]?\\p{Lu}[\\p{Lu}/0_.]+[!?]?|#{3,}|Err:\\d{3}");
+
+    private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E[+-]\\d{2,3}");
+    private static final Pattern DOTTED_DATE = compileDate("DAY\\. ?MONTH\\. ?(19|20)\\d\\d");
+
+    private static final Pattern NUMERIC_DATE = compileDate(
+            "(\\d{4}[/-]MONTH[/-]DAY|(19|20)\\d\\d\\. ?MONTH\\. ?DAY\\.?|(DAY[/-]MONTH|MONTH[/-]DAY)[/-](\\d\\d){1,2}"
+                    + "|DAY\\. ?MONTH\\. ?\\d{4}|(?=\\d\\d\\.\\d\\d)DAY\\.MONTH\\.\\d\\d)([ T]TIME)?|TIME");
+
+    /** A month's abbreviation with a day or a year: {@code 11-Jul}, {@code 11. Jul}, {@code Okt 22}. */
+    private static final Pattern NAMED_DATE =
+            compileDate("DAY(-|\\. ?)\\p{L}\\p{Ll}+\\.?([ -](\\d\\d){1,2})?|\\p{L}\\p{Ll}+(\\.?[ -]|\\.)\\d\\d");
+
+    private static final Pattern EAST_ASIAN_DATE = compileDate("(\\d{4}[年년] ?)?MONTH[月월] ?DAY[日일]");
+
+    /** Loads on first use. */
+    private static final class Names {
+        static final Set<String> SHORT_MONTHS = listMonths(DateFormatSymbols::getShortMonths);
+        static final Set<String> MONTHS = listMonths(DateFormatSymbols::getMonths);
+        static final Set<String> CURRENCIES = Currency.availableCurrencies()
+                .map(currency -> currency.getCurrencyCode().toLowerCase(Locale.ROOT))
+                .collect(Collectors.toUnmodifiableSet());
+
+        private static Set<String> listMonths(Function<DateFormatSymbols, String[]> getNames) {
+            return Stream.of("cs da de en en-GB es fi fr hu id it nb nl pl pt ro ru sv tr uk".split(" "))
+                    .flatMap(
+                            tag -> Stream.of(getNames.apply(DateFormatSymbols.getInstance(Locale.forLanguageTag(tag)))))
+                    .map(name -> name.replace(".", "").toLowerCase(Locale.ROOT))
+                    .flatMap(name ->
+                            Stream.of(name, name.substring(0, Math.min(3, name.length())), name.replace("ä", "")))
+                    .collect(Collectors.toUnmodifiableSet());
+        }
+    }
+
+    private SpreadsheetValues() {}
+
+    /** Returns whether a spreadsheet in some language may read {@code cell} as a value, and save another text for it. */
+    static boolean mayConvert(String cell) {
+        if (BOOLEAN.matcher(cell).matches() || ERROR.matcher(cell).matches()) {
+            return true;
+        }
+        if (cell.contains("|")
+                || !DIGIT.matcher(cell).find()
+                || STABLE_INTEGER.matcher(cell).matches()) {
+            return false;
+        }
+        return WORD.matcher(Normalizer.normalize(cell, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT))
+                .results()
+                .allMatch(word -> NUMERIC_WORD.matcher(word.group()).matches()
+                        || Names.SHORT_MONTHS.contains(word.group())
+                        || Names.MONTHS.contains(word.group())
+                        || Names.CURRENCIES.contains(word.group()));
+    }
+
+    /** Returns whether {@code cell} looks like a converted value. {@link #mayConvert} holds for every such cell. */
+    static boolean isConverted(RuleField field, String cell) {
+        return switch (field) {
+            case ID -> isErrorOrNumeric(cell);
+            case PARTY, EXCEPT_PARTY, KEYWORD -> isErrorOrNumeric(cell) || isNamedDate(cell);
+            case HS_PREFIX -> DOTTED_DATE.matcher(cell).matches();
+            default -> false;
+        };
+    }
+
+    private static boolean isErrorOrNumeric(String cell) {
+        return ERROR.matcher(cell).matches()
+                || ROUNDED_NUMBER.matcher(cell).matches()
+                || NUMERIC_DATE.matcher(cell).matches()
+                || EAST_ASIAN_DATE.matcher(cell).matches();
+    }
+
+    private static boolean isNamedDate(String cell) {
+        Matcher word = WORD.matcher(cell);
+        return NAMED_DATE.matcher(cell).matches()
+                && word.find()
+                && Names.SHORT_MONTHS.contains(word.group().toLowerCase(Locale.ROOT));
+    }
+
+    private static Pattern compileDate(String template) {
+        return Pattern.compile(template.replace("DAY", "(?:0?[1-9]|[12]\\d|3[01])")
+                .replace("MONTH", "(?:0?[1-9]|1[0-2])")
+                .replace("TIME", "\\d{1,4}:[0-5]\\d(?::[0-5]\\d)?(?:[.,]\\d+)?(?:\\h[AP]M)?"));
+    }
+}
