@@ -75,6 +75,19 @@ final class Catalog implements AutoCloseable {
         return await(client.callCatalog(request, TIMEOUT)).getHistory();
     }
 
+    /** Lists the versions from {@code newestVersion} back to one that is at most {@code baseVersion}, or else to the first. */
+    VersionList getHistorySince(long baseVersion, long newestVersion) {
+        VersionList.Builder history = VersionList.newBuilder();
+        for (long beforeVersion = newestVersion + 1; beforeVersion > Math.max(1, baseVersion); ) {
+            VersionList page = getHistory(beforeVersion, MAX_HISTORY_PAGE_SIZE);
+            history.mergeFrom(page);
+            beforeVersion = page.getVersionsCount() == 0
+                    ? 0
+                    : page.getVersionsList().getLast().getVersion();
+        }
+        return history.build();
+    }
+
     /** Returns the newest version up to {@code version} that changed a rule, and so has the same rules. */
     long findLastChange(long version) {
         return getHistory(version + 1, MAX_HISTORY_PAGE_SIZE).getVersionsList().stream()

@@ -57,8 +57,8 @@ final class ImportCommand implements Callable<Integer> {
                 publisher.refuse(
                         ErrorCode.VERSION_CONFLICT,
                         "--base-version=%d, but the active version is %d".formatted(baseVersion, active.version()));
-            } else if (baseVersion == null && active.version() > 1 && !diff.isEmpty()) {
-                checkConflicts(catalog, active, file, diff);
+            } else if (baseVersion == null && active.version() > 0 && !diff.isEmpty()) {
+                checkConflicts(catalog, active, file);
             }
             if (appearsTruncated(file, diff)) {
                 publisher.requireConfirmation(
@@ -75,8 +75,13 @@ final class ImportCommand implements Callable<Integer> {
     }
 
     /** Refuses to undo a newer version, or only warns if it is presumed to be the caller's own. */
-    private void checkConflicts(Catalog catalog, RuleSet active, RuleFile file, RuleDiff diff) {
-        List<ImportConflict> conflicts = ImportConflict.findAll(catalog, active, file, diff, isUnattended());
+    private void checkConflicts(Catalog catalog, RuleSet active, RuleFile file) {
+        List<ImportConflict> conflicts = ImportConflict.findAll(
+                catalog.getHistorySince(ImportConflict.getBaseVersion(file, active), active.version()),
+                version -> catalog.getRules(version).rules(),
+                active,
+                file,
+                isUnattended());
         if (conflicts.isEmpty()) {
             return;
         }

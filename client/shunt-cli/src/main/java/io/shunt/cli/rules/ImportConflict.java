@@ -2,7 +2,6 @@ package io.shunt.cli.rules;
 
 import io.shunt.api.Rule;
 import io.shunt.api.RuleSet;
-import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.protocol.wire.VersionList;
 import io.shunt.rules.RuleDiff;
@@ -11,70 +10,129 @@ import io.shunt.rules.format.RuleFile;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Rules that an import would change, and that were last changed after the version on which its file is based.
+ * Rules in which an import would overwrite a change that was made after the version on which its file is based.
  *
  * @param source describes the version or versions that changed them
  * @param isOwn whether the caller is presumed to be their author
  */
 record ImportConflict(List<String> ruleIds, String source, boolean isOwn) {
-    /** Attribution reads each version in full, so older versions than this many count as one change. */
+    /** Attribution reads each version in full. Past this many, consecutive versions of the caller, or of others, count as one. */
     private static final int MAX_ATTRIBUTED_VERSION_COUNT = 10;
+
+    /** Past this many reads, all older versions count as one change. */
+    private static final int MAX_READ_COUNT = 50;
 
     private static final int MAX_LISTED_ID_COUNT = 3;
 
+    /** One list item or other value of a rule. */
+    private record Value(String ruleId, RuleField field, String text) {}
+
     /**
-     * Returns the conflicts, newest first. A file that records no version of this catalog may be as old as the first one.
+     * Returns the conflicts, newest first: the last change of each rule that the import changes, and of each value that it adds or
+     * removes. A file that records no version of this catalog may be older than all of them.
      *
      * <p>Colleagues can share a token, so it proves no authorship. Only an unattended import of a file without a version,
      * whose purpose is to replace the catalog, takes the versions of its token for its own.
      *
-     * @param diff from {@code active} to the file
+     * @param history newest first, from {@code active} back to {@link #getBaseVersion} or else the first version
+     * @param readRules returns the rules of a version
      */
     static List<ImportConflict> findAll(
-            Catalog catalog, RuleSet active, RuleFile file, RuleDiff diff, boolean isUnattended) {
-        long fileVersion = Objects.requireNonNullElse(file.version(), 0L);
-        boolean isBaseKnown = fileVersion >= 1 && fileVersion <= active.version();
-
-        VersionList history = catalog.getHistory(active.version() + 1, Catalog.MAX_HISTORY_PAGE_SIZE);
+            VersionList history,
+            LongFunction<List<Rule>> readRules,
+            RuleSet active,
+            RuleFile file,
+            boolean isUnattended) {
+        RuleDiff diff = RuleDiff.compute(active.rules(), file.rules());
+        Set<String> importedIds = Set.copyOf(listChangedIds(diff));
+        Set<String> unattributedIds = new HashSet<>(importedIds);
+        Set<Value> unattributedValues = findChangedValues(diff, importedIds);
         List<VersionInfo> versions = history.getVersionsList();
-        long baseVersion = findNearestVersion(versions, isBaseKnown ? fileVersion : 1);
-        Set<String> unattributedIds = new HashSet<>(listChangedIds(diff));
+        long baseVersion = getBaseVersion(file, active);
+        List<VersionInfo> newerVersions = versions.stream()
+                .filter(info -> info.getVersion() > baseVersion)
+                .toList();
+        Predicate<VersionInfo> isByCaller =
+                info -> file.version() == null && info.getAuthor().equals(history.getCaller());
         List<ImportConflict> conflicts = new ArrayList<>();
         List<Rule> after = active.rules();
-        int newerCount = (int) versions.stream()
-                .filter(info -> info.getVersion() > baseVersion)
-                .count();
-        for (int start = 0, end; start < newerCount && !unattributedIds.isEmpty(); start = end) {
-            end = start < MAX_ATTRIBUTED_VERSION_COUNT ? start + 1 : newerCount;
-            List<VersionInfo> range = versions.subList(start, end);
-            // Past the end of the history page, the authors are unknown.
-            boolean isRangeComplete = end < versions.size();
-            List<Rule> before = catalog.getRules(
-                            isRangeComplete ? versions.get(end).getVersion() : baseVersion)
-                    .rules();
-            List<String> ruleIds = new ArrayList<>(listChangedIds(RuleDiff.compute(before, after)));
-            ruleIds.removeIf(id -> !unattributedIds.remove(id));
-            boolean isOwn = isUnattended
-                    && !isBaseKnown
-                    && isRangeComplete
-                    && range.stream().allMatch(info -> info.getAuthor().equals(history.getCaller()));
-            if (isOwn && !ruleIds.isEmpty()) {
+        int end = 0;
+        for (List<VersionInfo> range : splitIntoRanges(newerVersions, isByCaller)) {
+            if (unattributedIds.isEmpty() && unattributedValues.isEmpty()) {
+                break;
+            }
+            end += range.size();
+            List<Rule> before =
+                    end < versions.size() ? readRules.apply(versions.get(end).getVersion()) : List.of();
+            RuleDiff change = RuleDiff.compute(before, after);
+            Set<String> ruleIds = new TreeSet<>();
+            listChangedIds(change).stream().filter(unattributedIds::remove).forEach(ruleIds::add);
+            findChangedValues(change, importedIds).stream()
+                    .filter(unattributedValues::remove)
+                    .forEach(value -> ruleIds.add(value.ruleId()));
+            boolean isSameToken = range.stream().allMatch(isByCaller);
+            if (isSameToken && isUnattended && !ruleIds.isEmpty()) {
                 // A further edit of the caller's own file is routine; only a return to the earlier content is a
                 // conflict.
                 ruleIds.removeAll(Set.copyOf(listChangedIds(RuleDiff.compute(before, file.rules()))));
             }
-            if (!ruleIds.isEmpty()) {
-                conflicts.add(new ImportConflict(ruleIds, describeVersions(range), isOwn));
+            // No export precedes the first version, so its author edits a file without a version.
+            boolean isOriginOfFile = isSameToken && end == versions.size() && range.size() == 1;
+            if (!ruleIds.isEmpty() && !isOriginOfFile) {
+                conflicts.add(
+                        new ImportConflict(List.copyOf(ruleIds), describeVersions(range), isSameToken && isUnattended));
             }
             after = before;
         }
         return conflicts;
+    }
+
+    /** Returns the version that {@code file} records, or 0 if this catalog cannot have exported it. */
+    static long getBaseVersion(RuleFile file, RuleSet active) {
+        return file.version() == null || file.version() > active.version() ? 0 : file.version();
+    }
+
+    private static List<List<VersionInfo>> splitIntoRanges(
+            List<VersionInfo> versions, Predicate<VersionInfo> isByCaller) {
+        List<List<VersionInfo>> ranges = new ArrayList<>();
+        for (VersionInfo info : versions) {
+            if (ranges.size() <= MAX_ATTRIBUTED_VERSION_COUNT
+                    || (ranges.size() < MAX_READ_COUNT
+                            && isByCaller.test(info)
+                                    != isByCaller.test(ranges.getLast().getLast()))) {
+                ranges.add(new ArrayList<>());
+            }
+            ranges.getLast().add(info);
+        }
+        return ranges;
+    }
+
+    /** Returns the values that {@code diff} adds to, or removes from, the rules with {@code ruleIds}. */
+    private static Set<Value> findChangedValues(RuleDiff diff, Set<String> ruleIds) {
+        List<Rule> rules = new ArrayList<>(diff.getUpserts());
+        rules.addAll(diff.deleted());
+        diff.modified().forEach(modification -> rules.add(modification.before()));
+        rules.removeIf(rule -> !ruleIds.contains(rule.id()));
+        Set<Value> values = new HashSet<>();
+        for (Rule rule : rules) {
+            for (RuleField field : RuleField.ALL) {
+                field.getValues(rule).stream()
+                        .map(text -> new Value(rule.id(), field, RuleField.strip(text)))
+                        .distinct()
+                        // A value that both forms of a rule have is unchanged.
+                        .filter(value -> !values.remove(value))
+                        .forEach(values::add);
+            }
+        }
+        return values;
     }
 
     String describe() {
@@ -84,17 +142,6 @@ record ImportConflict(List<String> ruleIds, String source, boolean isOwn) {
                 .collect(Collectors.joining(", "));
         int unlistedCount = ruleIds.size() - MAX_LISTED_ID_COUNT;
         return source + " changed " + listedIds + (unlistedCount > 0 ? " and " + unlistedCount + " more" : "");
-    }
-
-    /** Returns {@code version} or, if a recovery skipped it, the version before the gap, or else the first version. */
-    private static long findNearestVersion(List<VersionInfo> versions, long version) {
-        for (VersionInfo info : versions) {
-            long previousVersion = CatalogCodec.getPreviousVersion(info);
-            if (previousVersion < version && version < info.getVersion()) {
-                return previousVersion > 0 ? previousVersion : info.getVersion();
-            }
-        }
-        return version;
     }
 
     private static String describeVersions(List<VersionInfo> newestFirst) {

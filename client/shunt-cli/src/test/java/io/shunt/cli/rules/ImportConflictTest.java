@@ -1,0 +1,98 @@
+package io.shunt.cli.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.Action;
+import io.shunt.api.Conditions;
+import io.shunt.api.Rule;
+import io.shunt.api.RuleSet;
+import io.shunt.protocol.wire.VersionInfo;
+import io.shunt.protocol.wire.VersionList;
+import io.shunt.rules.format.RuleFile;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class ImportConflictTest {
+    private final VersionList.Builder history = VersionList.newBuilder().setCaller("script");
+    private final NavigableMap<Long, List<Rule>> rulesByVersion = new TreeMap<>();
+
+    @Test
+    void findsAnotherAuthorsItemBehindManyChangesOfTheCaller() {
+        publishVersion(1, "script", "A");
+        publishVersion(2, "alice", "A", "B");
+        for (int version = 3; version < 2_000; version++) {
+            publishVersion(version, "script", "A", "B", "C" + version);
+        }
+
+        assertThat(listRefusals(null, "A", "D")).containsExactly("version 2 by alice changed \"ban\"");
+        assertThat(listRefusals(null, "B", "D")).isEmpty();
+    }
+
+    @Test
+    void findsAnItemThatAnotherAuthorRemoved() {
+        publishVersion(1, "script", "A", "B");
+        publishVersion(2, "alice", "A");
+        publishVersion(3, "script", "A", "C");
+
+        assertThat(listRefusals(null, "A", "B", "C")).containsExactly("version 2 by alice changed \"ban\"");
+    }
+
+    @Test
+    void checksTheFirstVersionOfAnotherAuthor() {
+        publishVersion(1, "alice", "A", "B");
+
+        assertThat(listRefusals(null, "A")).containsExactly("version 1 by alice changed \"ban\"");
+        assertThat(listRefusals(1L, "A")).isEmpty();
+    }
+
+    @Test
+    void acceptsAnEditOfTheCallersFirstFileButNoExportOfAnotherCatalog() {
+        publishVersion(1, "script", "A", "B");
+
+        assertThat(findConflicts(null, false, "A")).isEmpty();
+        assertThat(listRefusals(57L, "A")).hasSize(1);
+    }
+
+    @Test
+    void takesAnExportFromBeforeANewHistoryAsOlderThanAllOfIt() {
+        publishVersion(1_003, "script", "A", "B");
+
+        assertThat(listRefusals(1L, "A")).containsExactly("version 1003 by script changed \"ban\"");
+        assertThat(listRefusals(1_003L, "A")).isEmpty();
+    }
+
+    @Test
+    void warnsOfUndoingTwoOwnChangesToOneRule() {
+        publishVersion(1, "script", "A");
+        publishVersion(2, "script", "A", "B");
+        publishVersion(3, "script", "A", "B", "C");
+
+        assertThat(findConflicts(null, true, "A")).singleElement().matches(ImportConflict::isOwn);
+    }
+
+    private void publishVersion(long version, String author, String... parties) {
+        history.addVersions(0, VersionInfo.newBuilder().setVersion(version).setAuthor(author));
+        rulesByVersion.put(version, createRules(parties));
+    }
+
+    private List<String> listRefusals(Long fileVersion, String... parties) {
+        return findConflicts(fileVersion, true, parties).stream()
+                .filter(conflict -> !conflict.isOwn())
+                .map(ImportConflict::describe)
+                .toList();
+    }
+
+    private List<ImportConflict> findConflicts(Long fileVersion, boolean isUnattended, String... parties) {
+        var active =
+                new RuleSet(rulesByVersion.lastKey(), rulesByVersion.lastEntry().getValue());
+        var file = new RuleFile(createRules(parties), fileVersion, false);
+        return ImportConflict.findAll(history.build(), rulesByVersion::get, active, file, isUnattended);
+    }
+
+    private static List<Rule> createRules(String... parties) {
+        return List.of(new Rule(
+                "ban", Action.BLOCK, "", Conditions.builder().party(parties).build()));
+    }
+}
