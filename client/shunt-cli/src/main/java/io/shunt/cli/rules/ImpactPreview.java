@@ -8,7 +8,6 @@ import io.shunt.api.RecallRequest;
 import io.shunt.api.ResultRow;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleMatcher.Match;
-import io.shunt.api.RuleSet;
 import io.shunt.api.ShuntException;
 import io.shunt.api.Verdict;
 import io.shunt.cli.TextTable;
@@ -17,52 +16,67 @@ import io.shunt.rules.RuleDiff;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Shows which recently stored scans would get another verdict after a change. */
 final class ImpactPreview {
     /** A broad rule makes the cluster score and join most rows, so the window stops growing after this time. */
     private static final Duration TARGET_DURATION = Duration.ofSeconds(1);
 
+    /** With fewer scans, the time goes to sending the change, and a longer window costs no more. */
+    private static final int MIN_SCAN_COUNT = 1_000;
+
     private static final int MAX_LISTED_SCAN_COUNT = 50;
 
-    /** The first window extends this far into the future, for scanners whose clocks are ahead. */
-    private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
-
     private final List<ResultRow> rows = new ArrayList<>();
-    private final Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-    private Instant coveredFrom = now.plus(CLOCK_TOLERANCE);
+    private final Function<RecallRequest, QueryResult> recall;
+    private final InstantSource clock;
+    private final Instant now;
+    private final Instant retainedFrom;
+
+    /** Null until the first window has been read. That has no end, because scanners' clocks can be ahead. */
+    private @Nullable Instant coveredFrom;
 
     private long scanCount;
 
-    private ImpactPreview() {}
+    ImpactPreview(Function<RecallRequest, QueryResult> recall, Duration retention, InstantSource clock) {
+        this.recall = recall;
+        this.clock = clock;
+        now = clock.instant().truncatedTo(ChronoUnit.SECONDS);
+        retainedFrom = now.minus(retention);
+    }
 
-    static void print(Catalog catalog, RuleSet active, RuleDiff diff, PrintWriter output) {
-        ImpactPreview preview = new ImpactPreview();
+    /** Throws {@link ShuntException} if a recall fails, after printing the result of the earlier ones. */
+    void print(long activeVersion, RuleDiff diff, PrintWriter output) {
         try {
-            preview.recallRecentScans(catalog, active.version(), diff);
+            recallRecentScans(activeVersion, diff);
         } catch (ShuntException e) {
-            output.println("Could not read all recent scans: " + e.getCode() + ": " + e.getMessage());
-            if (preview.scanCount == 0) {
-                return;
+            throw new ShuntException(e.getCode(), "the preview is incomplete: " + e.getMessage());
+        } finally {
+            if (coveredFrom != null) {
+                printChangedVerdicts(output);
             }
         }
-        preview.printChangedVerdicts(output);
     }
 
     /** Recalls backwards from now in growing windows. */
-    private void recallRecentScans(Catalog catalog, long activeVersion, RuleDiff diff) {
+    private void recallRecentScans(long activeVersion, RuleDiff diff) {
         var proposal = new RuleChange(diff.getUpserts(), diff.getDeletedIds(), false, "", null, null, false);
-        long endNanos = System.nanoTime() + TARGET_DURATION.toNanos();
+        Instant endTime = clock.instant().plus(TARGET_DURATION);
 
-        // The margin keeps the last window inside retention while the earlier ones run.
-        Instant oldest = now.minus(catalog.getScanRetention().multipliedBy(9).dividedBy(10));
-        for (long ageSeconds = 1; System.nanoTime() < endNanos && coveredFrom.isAfter(oldest); ageSeconds *= 4) {
-            Instant from = Collections.max(List.of(oldest, now.minusSeconds(ageSeconds)));
-            QueryResult result = catalog.recall(new RecallRequest(
+        // A window that starts earlier could leave the retention while the others run, so it gets no start.
+        long maxAgeSeconds = Duration.between(retainedFrom, now).toSeconds() / 2;
+        for (long ageSeconds = 1;
+                !retainedFrom.equals(coveredFrom)
+                        && (scanCount < MIN_SCAN_COUNT || clock.instant().isBefore(endTime));
+                ageSeconds *= 4) {
+            Instant from = ageSeconds > maxAgeSeconds ? null : now.minusSeconds(ageSeconds);
+            QueryResult result = recall.apply(new RecallRequest(
                     activeVersion,
                     from,
                     coveredFrom,
@@ -74,7 +88,7 @@ final class ImpactPreview {
                     proposal));
             rows.addAll(result.rows());
             scanCount += result.rowCount();
-            coveredFrom = from;
+            coveredFrom = from == null ? retainedFrom : from;
         }
     }
 
@@ -94,6 +108,9 @@ final class ImpactPreview {
         output.printf("%d of %d scans since %s would change verdict%n", changedCount, scanCount, coveredFrom);
         if (changedCount > 0) {
             output.print(table.format() + (changedCount > MAX_LISTED_SCAN_COUNT ? "...\n" : ""));
+        }
+        if (!retainedFrom.equals(coveredFrom)) {
+            output.printf("Not previewed: the stored scans from %s to %s%n", retainedFrom, coveredFrom);
         }
     }
 

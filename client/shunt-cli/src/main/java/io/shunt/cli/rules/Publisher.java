@@ -7,6 +7,7 @@ import io.shunt.api.RuleSet;
 import io.shunt.api.ShuntException;
 import io.shunt.rules.RuleDiff;
 import java.io.PrintWriter;
+import java.time.InstantSource;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -58,12 +59,16 @@ final class Publisher {
         }
         if (isDryRun) {
             DiffPrinter.print(diff, MAX_PREVIEWED_DIFF_COUNT, output);
-            if (!diff.isEmpty() && active.version() > 0) {
-                ImpactPreview.print(catalog, active, diff, output);
+            try {
+                if (!diff.isEmpty() && active.version() > 0) {
+                    new ImpactPreview(catalog::recall, catalog.getScanRetention(), InstantSource.system())
+                            .print(active.version(), diff, output);
+                }
+            } finally {
+                output.append(skippedRefusals)
+                        .append("Dry run: nothing was published\n")
+                        .flush();
             }
-            output.append(skippedRefusals)
-                    .append("Dry run: nothing was published\n")
-                    .flush();
             return;
         }
         long version = catalog.changeRules(new RuleChange(

@@ -176,6 +176,25 @@ class RulesCommandIT {
     }
 
     @Test
+    void refusesToUndoAnotherAuthorsChangeToARuleThatTheCallerChangedSince() throws IOException {
+        String withAlias = CATALOG.replace("Müller 100", "Müller 100|Dave's alias");
+        assertSucceeds(importText(addBaseVersion(withAlias, baseVersion), "--token-file", createAnalystToken("dave")));
+        assertSucceeds(
+                importText(addBaseVersion(withAlias, baseVersion + 1).replace("alias,,list entry", "alias,,reviewed")));
+
+        assertFails(importText(CATALOG), "version " + (baseVersion + 1) + " by dave");
+    }
+
+    @Test
+    void failsADryRunWhosePreviewFails() throws IOException {
+        CommandResult result =
+                importText(CATALOG + "acme,block,Acme,,\n", "--dry-run", "--token-file", createAnalystToken("erin"));
+
+        assertThat(result.output()).contains("+ acme", "nothing was published");
+        assertFails(result, "PERMISSION_DENIED: the preview is incomplete");
+    }
+
+    @Test
     void requiresConfirmationIfFileOmitsManyRulesOfALargeOrSmallCatalog() throws IOException {
         assertSucceeds(importText(createCatalog(2_000), "--overwrite", "--allow-mass-delete"));
         assertFails(importText(createCatalog(1_899)), "deletes 101 of 2000 rules");
