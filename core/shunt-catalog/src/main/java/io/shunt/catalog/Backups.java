@@ -54,8 +54,7 @@ final class Backups {
         CatalogState.checkFormatVersion(page.getFormatVersion());
         List<String> scorerNames = page.getTopology().getScorerNamesList();
         if (!state.topology().getScorerNamesList().containsAll(scorerNames)) {
-            throw ShuntException.invalidArgument("the backup needs scorers=%s, but the cluster has %s"
-                    .formatted(scorerNames, state.topology().getScorerNamesList()));
+            ScorerUsage.checkVersions(page.getVersionsList(), state.topology().getScorerNamesList());
         }
         if (page.getVersionsCount() == 0) {
             throw ShuntException.invalidArgument("the backup page has no version");

@@ -223,6 +223,9 @@ record CatalogState(
                     recentChanges,
                     rejectedCommandCount + 1);
         }
+        if (command.hasBaseHeadVersion() && command.getBaseHeadVersion() != headVersion) {
+            return this;
+        }
         boolean hasVersions = command.getVersionsCount() > 0;
         boolean followsEpoch = command.hasBaseEpoch()
                 ? command.getBaseEpoch() == topology.getEpoch()

@@ -99,11 +99,16 @@ final class RequestEvaluator {
         List<String> subjects = TopologyChanges.listSubjects(request.getHeader());
         subjects.forEach(subject -> state.recentChanges().checkUnchangedSince(request.getBaseEpoch(), subject));
         ClusterState topology = TopologyChanges.apply(state.topology(), request.getHeader());
+        CatalogCommand.Builder command = CatalogState.createCommand();
+        if (topology.getScorerNamesCount() < state.topology().getScorerNamesCount()) {
+            ScorerUsage.checkRemoval(state, topology.getScorerNamesList());
+            // An earlier leader's version may precede the command in the log.
+            command.setBaseHeadVersion(state.headVersion());
+        }
         return append(
                 state,
                 request,
-                CatalogState.createCommand()
-                        .setTopology(topology)
+                command.setTopology(topology)
                         .setTopologyChange(TopologyChangeRecord.newBuilder()
                                 .setRequestId(request.getId())
                                 .setEpoch(topology.getEpoch())

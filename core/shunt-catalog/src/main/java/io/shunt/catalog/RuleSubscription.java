@@ -196,7 +196,7 @@ public final class RuleSubscription implements Component, RuleVersions {
         long version = transfer.getId().getVersion();
         installingVersion = version;
         HeldVersions.Entry base = transfer.getFullChecksum().isEmpty() ? held.find(getNewestVersion()) : null;
-        List<String> scorerNames = topology.getState().getScorerNamesList();
+        List<String> scorerNames = transfer.getScorerNamesList();
         WorkerLoad load = loadSource.get();
         Runnable checkpoint = () -> background.pace(load.getUtilization());
         Consumer<ByteString> build = delta -> background.submit(

@@ -1,7 +1,5 @@
 package io.shunt.catalog;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.shunt.protocol.Component;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
@@ -9,23 +7,26 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.ScorerReport;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** On the leader, replaces the digest of the scorers' settings by the digest with their code that most workers report. */
+/**
+ * On the leader, replaces the digest of the scorers' settings by the digest with their code that most workers have. It waits
+ * until the workers that have not reported cannot change the outcome, so the start order has no effect. A tie is left to
+ * the operator.
+ */
 public final class ScorerAdoption implements Component {
-    /** How long the first report waits for those of a majority of the workers. */
-    private static final long MAX_WAIT_NANOS = SECONDS.toNanos(3);
 
     private final NodeContext context;
     private final ReplicatedLog log;
     private final Map<String, Long> digestByWorkerId = new TreeMap<>();
     private ClusterState topology = ClusterState.getDefaultInstance();
-    private long firstReportNanos;
+
     private boolean isAppending;
 
     public ScorerAdoption(NodeContext context, ReplicatedLog log) {
@@ -54,18 +55,9 @@ public final class ScorerAdoption implements Component {
                 || !ScorerRegistration.isPending(report, topology)) {
             return;
         }
-        long nowNanos = context.loop().nanoTime();
-        if (digestByWorkerId.isEmpty()) {
-            firstReportNanos = nowNanos;
-        }
         digestByWorkerId.put(workerId, report.getConfiguredDigest());
-        Map.Entry<Long, Long> commonest = Collections.max(
-                digestByWorkerId.values().stream()
-                        .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
-                        .entrySet(),
-                Map.Entry.comparingByValue());
-        if (2 * commonest.getValue() > new Topology(topology).getWorkers().size()
-                || nowNanos - firstReportNanos >= MAX_WAIT_NANOS) {
+        Long digest = findCommonestDigest();
+        if (digest != null) {
             isAppending = true;
             // The command has no effect if another has taken its epoch. The workers then report again.
             log.append(
@@ -73,10 +65,31 @@ public final class ScorerAdoption implements Component {
                             .setBaseState(CatalogState.identifyTopology(topology))
                             .setTopology(topology.toBuilder()
                                     .setEpoch(topology.getEpoch() + 1)
-                                    .setScorerDigest(commonest.getKey()))
+                                    .setScorerDigest(digest))
                             .build()
                             .toByteString(),
                     _ -> isAppending = false);
         }
+    }
+
+    /** Returns null while another digest may be on as many workers. */
+    private @Nullable Long findCommonestDigest() {
+        Map<Long, Integer> workerCountByDigest = new TreeMap<>();
+        int silentWorkerCount = 0;
+        for (Member worker : new Topology(topology).getWorkers()) {
+            Long digest = digestByWorkerId.get(worker.getId());
+            if (digest == null) {
+                silentWorkerCount++;
+            } else {
+                workerCountByDigest.merge(digest, 1, Integer::sum);
+            }
+        }
+        List<Map.Entry<Long, Integer>> ranking = workerCountByDigest.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue(Collections.reverseOrder()))
+                .toList();
+        int secondCount = ranking.size() > 1 ? ranking.get(1).getValue() : 0;
+        return !ranking.isEmpty() && ranking.getFirst().getValue() > secondCount + silentWorkerCount
+                ? ranking.getFirst().getKey()
+                : null;
     }
 }

@@ -50,6 +50,8 @@ public final class ScorerRegistration implements Component {
 
     @Override
     public @Nullable String getUnreadyReason() {
-        return pending ? "waiting for the catalog to record the scorers' digest" : null;
+        return pending
+                ? "waiting for most workers to report one scorer digest; start them, or choose with: shunt scorers activate DIGEST"
+                : null;
     }
 }

@@ -148,8 +148,9 @@ final class TopologyChanges {
         names.forEach(name -> checkName("scorer", name, Topology.NAME_PATTERN));
         check(Set.copyOf(names).size() == names.size(), "scorers=%s repeats a name", names);
         check(
-                Collections.indexOfSubList(names, activeNames) == 0,
-                "scorers=%s must start with the active %s, which earlier rule versions use",
+                Collections.indexOfSubList(names, activeNames) == 0
+                        || Collections.indexOfSubList(activeNames, names) == 0,
+                "scorers=%s may differ from the active %s only by names that are added or removed at the end",
                 names,
                 activeNames);
         topology.setScorerDigest(request.getDigest()).clearScorerNames().addAllScorerNames(names);

@@ -95,7 +95,9 @@ final class VersionServer {
         return replica.blobs().offer(ContentHashes.toBlobId(hash), content);
     }
 
-    private static void send(Peer worker, VersionTransfer.Builder transfer) {
+    private void send(Peer worker, VersionTransfer.Builder transfer) {
+        transfer.clearScorerNames()
+                .addAllScorerNames(replica.getState().topology().getScorerNamesList());
         CatalogMessages.send(worker, CatalogMessage.newBuilder().setVersionTransfer(transfer));
     }
 }

@@ -224,6 +224,7 @@ public final class Coordinator implements Component {
                         .toList())
                 .addAllGroups(state.getGroupsList())
                 .addAllScorerNames(state.getScorerNamesList())
+                .setScorerDigest(state.getScorerDigest())
                 .setRetentionMillis(state.getRetentionMillis())
                 .build();
     }

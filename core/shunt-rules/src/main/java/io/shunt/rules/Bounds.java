@@ -127,7 +127,11 @@ record Bounds(long minWeightG, long maxWeightG, long minValueCents, long maxValu
         point[2] = clampToInt(scan.getValueCents());
         point[3] = clampToInt(-scan.getValueCents());
         for (int dimension = FIRST_SCORE_DIMENSION; dimension < point.length; dimension++) {
-            point[dimension] = scores[dimension - FIRST_SCORE_DIMENSION];
+            int scorerIndex = dimension - FIRST_SCORE_DIMENSION;
+            // Around an activation, a query can lack the last scorers, which no rule of its version uses. If one did,
+            // the
+            // maximum makes it a candidate, so that contains throws instead of clearing the scan.
+            point[dimension] = scorerIndex < scores.length ? scores[scorerIndex] : Integer.MAX_VALUE;
         }
     }
 

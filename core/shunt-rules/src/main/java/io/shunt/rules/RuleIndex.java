@@ -121,9 +121,12 @@ public final class RuleIndex implements RowMatcher {
         return new RuleIndex(scorerNames, rules, checkpoint);
     }
 
-    /** Returns an index of the same rules that accepts rules on {@code newNames}, which start with its own scorers. */
+    /**
+     * Returns an index of the same rules that accepts rules on {@code newNames}, in which each scorer that a rule uses has
+     * its previous index.
+     */
     public RuleIndex withScorerNames(List<String> newNames, Runnable checkpoint) {
-        if (newNames.size() <= scorerNames.size()) {
+        if (newNames.equals(scorerNames)) {
             return this;
         }
         var rules = new RuleStore(getRuleCount());

@@ -45,6 +45,15 @@ final class Catalog implements AutoCloseable {
         return cluster.getScorerNamesList();
     }
 
+    long getScorerDigest() {
+        if (cluster.getEpoch() == 0) {
+            throw new ShuntException(
+                    ErrorCode.CATALOG_UNAVAILABLE,
+                    "the coordinator has not read the active scorers from the catalog yet");
+        }
+        return cluster.getScorerDigest();
+    }
+
     Duration getScanRetention() {
         return Duration.ofMillis(cluster.getRetentionMillis());
     }

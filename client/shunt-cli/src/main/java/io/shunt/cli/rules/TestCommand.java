@@ -10,7 +10,9 @@ import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
 import io.shunt.json.ScanFile;
 import io.shunt.launcher.ClusterDirectory;
+import io.shunt.node.ScorerDigests;
 import io.shunt.node.Scorers;
+import io.shunt.node.config.ClusterFile;
 import io.shunt.rules.RuleIndex;
 import io.shunt.rules.format.RuleFile;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -112,16 +115,40 @@ final class TestCommand implements Callable<Integer> {
         } else {
             try (Catalog catalog = new Catalog(connection)) {
                 rules = catalog.getRules(version).rules();
+                checkScorersActive(catalog, rules);
             }
         }
         for (Rule rule : rules) {
-            String scorer = Objects.requireNonNullElse(rule.conditions().scorer(), Conditions.DEFAULT_SCORER);
-            if (rule.conditions().minScore() != null && !scorerNames.contains(scorer)) {
+            if (needsOtherScorer(rule, scorerNames)) {
                 throw new IllegalArgumentException(
                         "rule \"%s\" tests a score; pass --score %s=N, or --dir to run the cluster's scorers"
-                                .formatted(rule.id(), scorer));
+                                .formatted(rule.id(), getScorerName(rule)));
             }
         }
         return rules;
+    }
+
+    /** A published version must not get other scores here than in the cluster. */
+    private void checkScorersActive(Catalog catalog, List<Rule> rules) throws IOException {
+        if (connection.getDirectory() == null
+                || rules.stream().noneMatch(rule -> needsOtherScorer(rule, fixedScores.keySet()))) {
+            return;
+        }
+        ClusterFile file = ClusterDirectory.open(connection.getDirectory()).getClusterFile();
+        long activeDigest = catalog.getScorerDigest();
+        if (!ScorerDigests.describeVersion(file.config().scorers(), file.path().resolveSibling(""))
+                .hasDigest(activeDigest)) {
+            throw new IllegalArgumentException(
+                    "the scorers in %s differ from the active scorer_digest=%016x; pass --score SCORER=N, or test them on an export with --draft"
+                            .formatted(file.path(), activeDigest));
+        }
+    }
+
+    private static boolean needsOtherScorer(Rule rule, Collection<String> scorerNames) {
+        return rule.conditions().minScore() != null && !scorerNames.contains(getScorerName(rule));
+    }
+
+    private static String getScorerName(Rule rule) {
+        return Objects.requireNonNullElse(rule.conditions().scorer(), Conditions.DEFAULT_SCORER);
     }
 }

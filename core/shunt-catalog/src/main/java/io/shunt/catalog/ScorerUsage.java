@@ -1,0 +1,44 @@
+package io.shunt.catalog;
+
+import io.shunt.api.Conditions;
+import io.shunt.api.Rule;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.wire.RuleDelta;
+import io.shunt.protocol.wire.StoredVersion;
+import java.util.List;
+import java.util.Objects;
+
+/** Keeps each scorer that any rule version uses in the catalog. Scores travel by index, and a recall matches old versions. */
+final class ScorerUsage {
+    private ScorerUsage() {}
+
+    /** Throws {@link ShuntException} unless the versions of {@code state} need no scorer beyond {@code remainingNames}. */
+    static void checkRemoval(CatalogState state, List<String> remainingNames) {
+        if (state.restoring()
+                || state.headVersion() < state.topology().getLineage().getHighestVersion()) {
+            throw ShuntException.invalidArgument(
+                    "scorers=%s omits an active scorer, which lost rule versions may use; restore a backup or publish rules first"
+                            .formatted(remainingNames));
+        }
+        checkVersions(state.listVersions(0, state.headVersion()), remainingNames);
+    }
+
+    /** Throws {@link ShuntException} if a rule of {@code versions} uses a scorer that is not in {@code scorerNames}. */
+    static void checkVersions(List<StoredVersion> versions, List<String> scorerNames) {
+        for (StoredVersion version : versions) {
+            for (Rule rule : CatalogCodec.viewUpserts(CatalogCodec.parse(RuleDelta.parser(), version.getDelta()))) {
+                String scorer = Objects.requireNonNullElse(rule.conditions().scorer(), Conditions.DEFAULT_SCORER);
+                if (rule.conditions().minScore() != null && !scorerNames.contains(scorer)) {
+                    throw ShuntException.invalidArgument(
+                            "scorers=%s lacks scorer=%s, which the rule id='%s' of version=%d uses; a stand-in can take that name"
+                                    .formatted(
+                                            scorerNames,
+                                            scorer,
+                                            rule.id(),
+                                            version.getInfo().getVersion()));
+                }
+            }
+        }
+    }
+}
