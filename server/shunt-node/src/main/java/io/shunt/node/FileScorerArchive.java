@@ -16,13 +16,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps each version in a directory that is named by its digest. Workers load classes only from these copies, so a jar
  * that is replaced under a running worker cannot change its scores.
  */
 public final class FileScorerArchive implements ScorerArchive {
+    private static final Logger LOG = LoggerFactory.getLogger(FileScorerArchive.class);
     private static final int FORMAT = 1;
     private static final String MANIFEST_NAME = "scorers.yaml";
 
@@ -36,28 +41,63 @@ public final class FileScorerArchive implements ScorerArchive {
 
     @Override
     public Version addVersion(List<ScorerConfig> scorers, Path baseDirectory) throws IOException {
+        long digest = ScorerDigests.computeDigest(scorers, baseDirectory);
+        Optional<Version> archived = Optional.empty();
+        try {
+            archived = findVersion(digest);
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Replacing the unreadable copy of the scorers in {}: {}", getDirectory(digest), e.toString());
+        }
+        // An intact copy needs no write, so a worker starts on a full disk. The digest omits the costs of stand-ins.
+        List<ScorerConfig> copies = renameClassPaths(scorers);
+        return archived.isPresent() && archived.get().scorers().equals(copies)
+                ? archived.get()
+                : copyVersion(scorers, baseDirectory, Version::digest);
+    }
+
+    @Override
+    public void addLegacyVersion(Version version) throws IOException {
+        copyVersion(version.scorers(), version.baseDirectory(), Version::legacyDigest);
+    }
+
+    /** Returns the scorers with the class paths of their copies. */
+    private static List<ScorerConfig> renameClassPaths(List<ScorerConfig> scorers) {
+        List<ScorerConfig> copies = new ArrayList<>();
+        for (ScorerConfig scorer : scorers) {
+            copies.add(
+                    scorer.withClassPath(IntStream.range(0, scorer.classPath().size())
+                            .mapToObj(entryIndex -> copies.size() + "-" + entryIndex)
+                            .toList()));
+        }
+        return copies;
+    }
+
+    private Version copyVersion(List<ScorerConfig> scorers, Path baseDirectory, ToLongFunction<Version> getDigest)
+            throws IOException {
         Path stagingDirectory = directory.resolve("staging");
         DirectoryTrees.delete(stagingDirectory);
         DurableFiles.createDirectories(stagingDirectory);
-        List<ScorerConfig> copies = new ArrayList<>();
-        for (ScorerConfig scorer : scorers) {
-            List<String> classPath = new ArrayList<>();
-            for (String entry : scorer.classPath()) {
-                classPath.add(copies.size() + "-" + classPath.size());
-                copyEntry(baseDirectory.resolve(entry), stagingDirectory.resolve(classPath.getLast()));
+        List<ScorerConfig> copies = renameClassPaths(scorers);
+        for (int scorerIndex = 0; scorerIndex < scorers.size(); scorerIndex++) {
+            List<String> classPath = scorers.get(scorerIndex).classPath();
+            for (int entryIndex = 0; entryIndex < classPath.size(); entryIndex++) {
+                copyEntry(
+                        baseDirectory.resolve(classPath.get(entryIndex)),
+                        stagingDirectory.resolve(
+                                copies.get(scorerIndex).classPath().get(entryIndex)));
             }
-            copies.add(scorer.withClassPath(classPath));
         }
         Files.writeString(
                 stagingDirectory.resolve(MANIFEST_NAME), ClusterFile.formatYaml(new Manifest(FORMAT, copies)));
         for (Path path : DirectoryTrees.list(stagingDirectory)) {
             DurableFiles.sync(path);
         }
-        long digest = ScorerDigests.computeDigest(copies, stagingDirectory);
-        DirectoryTrees.delete(getDirectory(digest));
-        Files.move(stagingDirectory, getDirectory(digest), StandardCopyOption.ATOMIC_MOVE);
+        Version staged = ScorerDigests.describeVersion(copies, stagingDirectory);
+        Path versionDirectory = getDirectory(getDigest.applyAsLong(staged));
+        DirectoryTrees.delete(versionDirectory);
+        Files.move(stagingDirectory, versionDirectory, StandardCopyOption.ATOMIC_MOVE);
         DurableFiles.sync(directory);
-        return new Version(digest, copies, getDirectory(digest));
+        return new Version(staged.digest(), staged.legacyDigest(), copies, versionDirectory);
     }
 
     private static void copyEntry(Path source, Path target) throws IOException {
@@ -83,10 +123,11 @@ public final class FileScorerArchive implements ScorerArchive {
             throw new IOException(
                     "%s has format=%d, expected %d".formatted(versionDirectory, manifest.format(), FORMAT));
         }
-        if (ScorerDigests.computeDigest(manifest.scorers(), versionDirectory) != digest) {
+        Version version = ScorerDigests.describeVersion(manifest.scorers(), versionDirectory);
+        if (!version.hasDigest(digest)) {
             throw new IOException(versionDirectory + " does not match its digest");
         }
-        return Optional.of(new Version(digest, manifest.scorers(), versionDirectory));
+        return Optional.of(version);
     }
 
     @Override

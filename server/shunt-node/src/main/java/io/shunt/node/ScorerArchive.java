@@ -13,8 +13,11 @@ public interface ScorerArchive {
     ScorerArchive NONE = new ScorerArchive() {
         @Override
         public Version addVersion(List<ScorerConfig> scorers, Path baseDirectory) throws IOException {
-            return new Version(ScorerDigests.computeDigest(scorers, baseDirectory), scorers, baseDirectory);
+            return ScorerDigests.describeVersion(scorers, baseDirectory);
         }
+
+        @Override
+        public void addLegacyVersion(Version version) {}
 
         @Override
         public Optional<Version> findVersion(long digest) {
@@ -25,11 +28,23 @@ public interface ScorerArchive {
         public void retainVersions(Set<Long> digests) {}
     };
 
-    /** Scorers whose class paths are relative to {@code baseDirectory}. */
-    record Version(long digest, List<ScorerConfig> scorers, Path baseDirectory) {}
+    /**
+     * Scorers whose class paths are relative to {@code baseDirectory}.
+     *
+     * @param legacyDigest the digest of release 0.2.0, which a catalog may still hold. Different settings can share it
+     */
+    record Version(long digest, long legacyDigest, List<ScorerConfig> scorers, Path baseDirectory) {
+        public boolean hasDigest(long expectedDigest) {
+            return expectedDigest == digest || expectedDigest == legacyDigest;
+        }
+    }
 
     Version addVersion(List<ScorerConfig> scorers, Path baseDirectory) throws IOException;
 
+    /** Records that the legacy digest of {@code version} stands for its settings, and no others. */
+    void addLegacyVersion(Version version) throws IOException;
+
+    /** Finds the version that was added under {@code digest}, which may be its legacy digest. */
     Optional<Version> findVersion(long digest) throws IOException;
 
     /** Deletes every other version. */

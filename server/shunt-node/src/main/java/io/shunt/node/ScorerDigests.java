@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Identifies scorers by everything that determines their scores. The catalog stores the results, so they never change. */
@@ -27,6 +29,36 @@ public final class ScorerDigests {
      * @param baseDirectory resolves the class paths
      */
     public static long computeDigest(List<ScorerConfig> scorers, Path baseDirectory) throws IOException {
+        return describeVersion(scorers, baseDirectory).digest();
+    }
+
+    public static ScorerArchive.Version describeVersion(List<ScorerConfig> scorers, Path baseDirectory)
+            throws IOException {
+        long legacyDigest = computeLegacyDigest(scorers, baseDirectory);
+        return new ScorerArchive.Version(appendSettings(legacyDigest, scorers), legacyDigest, scorers, baseDirectory);
+    }
+
+    /** Hashes the settings again, with lengths. In {@code legacyDigest}, a value can imitate further settings. */
+    private static long appendSettings(long legacyDigest, List<ScorerConfig> scorers) throws IOException {
+        if (scorers.stream().allMatch(scorer -> scorer.settings().isEmpty())) {
+            return legacyDigest;
+        }
+        MessageDigest digest = Sha256.createDigest();
+        var output = new DataOutputStream(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+        output.writeLong(legacyDigest);
+        for (ScorerConfig scorer : scorers) {
+            output.writeInt(scorer.settings().size());
+            for (Map.Entry<String, String> setting : new TreeMap<>(scorer.settings()).entrySet()) {
+                for (String text : List.of(setting.getKey(), setting.getValue())) {
+                    output.writeInt(text.length());
+                    output.writeChars(text);
+                }
+            }
+        }
+        return ByteBuffer.wrap(digest.digest()).getLong();
+    }
+
+    private static long computeLegacyDigest(List<ScorerConfig> scorers, Path baseDirectory) throws IOException {
         long settingsDigest = ScorerConfig.computeSettingsDigest(scorers);
         if (scorers.stream().allMatch(scorer -> scorer.className() == null)) {
             return settingsDigest;

@@ -40,6 +40,7 @@ final class ScorerVersions implements Component, ScorerSource {
 
     private final ScorerArchive archive;
     private final ScorerArchive.Version configuredVersion;
+    private final LoadedScorers configuredScorers;
     private final Loader loader;
     private final BackgroundExecutor background;
     private final Map<Long, LoadedScorers> scorersByDigest = new LinkedHashMap<>();
@@ -57,15 +58,15 @@ final class ScorerVersions implements Component, ScorerSource {
         this.configuredVersion = configuredVersion;
         this.loader = loader;
         this.background = background;
-        scorersByDigest.put(configuredVersion.digest(), loadVersion(configuredVersion));
+        configuredScorers = loadVersion(configuredVersion);
+        scorersByDigest.put(configuredVersion.digest(), configuredScorers);
         context.metrics()
                 .registerGauge(
                         "scorers_missing",
                         () -> activeDigest == null || scorersByDigest.containsKey(activeDigest) ? 0 : 1);
         context.metrics()
                 .registerGauge(
-                        "scorers_differ",
-                        () -> activeDigest == null || activeDigest == configuredVersion.digest() ? 0 : 1);
+                        "scorers_differ", () -> activeDigest == null || activeDigest == getConfiguredDigest() ? 0 : 1);
     }
 
     @Override
@@ -82,9 +83,21 @@ final class ScorerVersions implements Component, ScorerSource {
     }
 
     void addToReport(NodeReport.Builder report) {
-        report.setScorerDigest(formatDigest(configuredVersion.digest()));
-        scorersByDigest.forEach((digest, loaded) -> report.addHeldScorers(
-                HeldScorers.newBuilder().setDigest(formatDigest(digest)).addAllNames(loaded.names())));
+        long configuredDigest = getConfiguredDigest();
+        report.setScorerDigest(formatDigest(configuredDigest));
+        scorersByDigest.forEach((digest, loaded) -> {
+            if (digest == configuredDigest || digest != configuredVersion.digest()) {
+                report.addHeldScorers(
+                        HeldScorers.newBuilder().setDigest(formatDigest(digest)).addAllNames(loaded.names()));
+            }
+        });
+    }
+
+    /** Returns the legacy digest of the configured scorers while they are active under it. */
+    private long getConfiguredDigest() {
+        return activeDigest != null && configuredScorers.equals(scorersByDigest.get(activeDigest))
+                ? activeDigest
+                : configuredVersion.digest();
     }
 
     private LoadedScorers loadVersion(ScorerArchive.Version version) throws IOException {
@@ -122,12 +135,22 @@ final class ScorerVersions implements Component, ScorerSource {
 
     private Optional<LoadedScorers> loadArchivedScorers(long digest) throws IOException {
         Optional<ScorerArchive.Version> version = archive.findVersion(digest);
-        return version.isPresent() ? Optional.of(loadVersion(version.get())) : Optional.empty();
+        if (version.isPresent()) {
+            return Optional.of(
+                    version.get().digest() == configuredVersion.digest()
+                            ? configuredScorers
+                            : loadVersion(version.get()));
+        }
+        if (digest == configuredVersion.legacyDigest()) {
+            archive.addLegacyVersion(configuredVersion);
+            return Optional.of(configuredScorers);
+        }
+        return Optional.empty();
     }
 
     private void finishActivation(long digest) {
         boolean isHeld = scorersByDigest.containsKey(digest);
-        if (digest != configuredVersion.digest()) {
+        if (digest != getConfiguredDigest()) {
             LOG.warn(
                     "This worker is configured with scorer_digest={}, but the cluster uses scorer_digest={}. {} See: shunt scorers status",
                     formatDigest(configuredVersion.digest()),

@@ -1,0 +1,128 @@
+package io.shunt.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.Scorer;
+import io.shunt.node.config.ScorerConfig;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.HeldScorers;
+import io.shunt.protocol.wire.NodeReport;
+import io.shunt.testkit.SimulatedBackgroundExecutor;
+import io.shunt.testkit.SimulatedNetwork;
+import io.shunt.testkit.SimulatedNode;
+import io.shunt.testkit.VirtualScheduler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ScorerVersionsTest {
+    private static final Map<String, String> JOINED_SETTINGS = Map.of("region", "north, weight=900");
+    private static final Map<String, String> SPLIT_SETTINGS = Map.of("region", "north", "weight", "900");
+
+    /** Release 0.2.0 gives it to both settings, and wrote the fixture for the joined ones. */
+    private static final String LEGACY_DIGEST = "547b8de665fa1903";
+
+    @TempDir
+    private Path directory;
+
+    private int loadCount;
+
+    @Test
+    void settingsThatPrintAlikeHaveDifferentDigests() throws IOException {
+        assertThat(computeDigest(JOINED_SETTINGS)).isNotEqualTo(computeDigest(SPLIT_SETTINGS));
+        assertThat(computeDigest(Map.of("a=b", "c"))).isNotEqualTo(computeDigest(Map.of("a", "b=c")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsScoringUnderTheLegacyDigestAndIgnoresALaterEdit(boolean hasArchive) throws IOException {
+        if (hasArchive) {
+            copyFixture();
+        }
+        ScorerVersions versions = startWorker(JOINED_SETTINGS);
+
+        assertThat(computeActiveScore(versions)).isEqualTo(100);
+        assertThat(loadCount).isOne();
+        assertThat(createReport(versions).getScorerDigest()).isEqualTo(LEGACY_DIGEST);
+        assertThat(createReport(versions).getHeldScorersList())
+                .extracting(HeldScorers::getDigest)
+                .containsExactly(LEGACY_DIGEST);
+        assertThat(computeActiveScore(startWorker(SPLIT_SETTINGS))).isEqualTo(100);
+    }
+
+    @Test
+    void settingsThatAreEditedAtTheUpgradeStayInactive() throws IOException {
+        copyFixture();
+        ScorerVersions versions = startWorker(SPLIT_SETTINGS);
+
+        assertThat(computeActiveScore(versions)).isEqualTo(100);
+        assertThat(createReport(versions).getScorerDigest()).isNotEqualTo(LEGACY_DIGEST);
+        assertThat(versions.findScorers(computeDigest(SPLIT_SETTINGS))
+                        .getFirst()
+                        .score(null))
+                .isEqualTo(900);
+    }
+
+    private ScorerVersions startWorker(Map<String, String> settings) throws IOException {
+        var scheduler = new VirtualScheduler(1);
+        SimulatedNode node = new SimulatedNetwork(scheduler).addNode("rule-0");
+        var archive = new FileScorerArchive(directory.resolve("scorers"));
+        var versions = new ScorerVersions(
+                node.getContext(),
+                archive,
+                archive.addVersion(createScorers(settings), directory),
+                this::loadScorers,
+                new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000));
+        versions.onTopology(new Topology(ClusterState.newBuilder()
+                .setEpoch(2)
+                .setScorerDigest(HexFormat.fromHexDigitsToLong(LEGACY_DIGEST))
+                .build()));
+        scheduler.runFor(Duration.ofSeconds(1));
+        return versions;
+    }
+
+    private List<Scorer> loadScorers(ScorerArchive.Version version) {
+        loadCount++;
+        return List.of(
+                _ -> Integer.parseInt(version.scorers().getFirst().settings().getOrDefault("weight", "100")));
+    }
+
+    private static int computeActiveScore(ScorerVersions versions) {
+        return versions.findScorers(HexFormat.fromHexDigitsToLong(LEGACY_DIGEST))
+                .getFirst()
+                .score(null);
+    }
+
+    private static NodeReport createReport(ScorerVersions versions) {
+        NodeReport.Builder report = NodeReport.newBuilder();
+        versions.addToReport(report);
+        return report.build();
+    }
+
+    private long computeDigest(Map<String, String> settings) throws IOException {
+        return ScorerDigests.computeDigest(createScorers(settings), directory);
+    }
+
+    private List<ScorerConfig> createScorers(Map<String, String> settings) throws IOException {
+        Files.writeString(directory.resolve("model.jar"), "code");
+        return List.of(ScorerConfig.createForClass("risk", "a.B", List.of("model.jar"), settings));
+    }
+
+    private void copyFixture() throws IOException {
+        Path target = Files.createDirectories(directory.resolve("scorers", LEGACY_DIGEST));
+        for (String name : List.of("scorers.yaml", "0-0")) {
+            try (var input = getClass().getResourceAsStream("scorers-0.2.0/" + LEGACY_DIGEST + "/" + name)) {
+                Files.copy(input, target.resolve(name));
+            }
+        }
+    }
+}
