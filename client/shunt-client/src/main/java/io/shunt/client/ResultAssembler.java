@@ -1,5 +1,6 @@
 package io.shunt.client;
 
+import io.shunt.api.FailedRow;
 import io.shunt.api.QueryResult;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.FailedRows;
@@ -49,13 +50,17 @@ final class ResultAssembler {
         long requestedQueryId = request.hasSweep()
                 ? request.getSweep().getQueryId()
                 : request.getScreen().getQueryId();
+        List<FailedRow> failedRows = complete.getPageCount() == 0 && complete.getFailedRowsCount() == 0
+                ? List.of()
+                : pages.listFailedRows().stream()
+                        .flatMap(List::stream)
+                        .map(FailedRows::parse)
+                        .map(FailedRows::decode)
+                        .toList();
         Map<Verdict, Long> verdictCounts = new EnumMap<>(Verdict.class);
         verdictCounts.put(
                 Verdict.CLEAR,
-                complete.getRowCount()
-                        - complete.getInspectCount()
-                        - complete.getBlockCount()
-                        - complete.getFailedRowsCount());
+                complete.getRowCount() - complete.getInspectCount() - complete.getBlockCount() - failedRows.size());
         verdictCounts.put(Verdict.INSPECT, complete.getInspectCount());
         verdictCounts.put(Verdict.BLOCK, complete.getBlockCount());
         return new QueryResult(
@@ -70,10 +75,6 @@ final class ResultAssembler {
                         complete.getScorerNamesList()),
                 complete.hasTrace() ? TraceCodec.decode(complete.getTrace()) : null,
                 HexFormat.of().toHexDigits(complete.getScorerDigest()),
-                complete.getFailedRowsCount() == 0
-                        ? List.of()
-                        : complete.getFailedRowsList().stream()
-                                .map(FailedRows::decode)
-                                .toList());
+                failedRows);
     }
 }

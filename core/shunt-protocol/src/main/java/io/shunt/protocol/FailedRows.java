@@ -1,10 +1,12 @@
 package io.shunt.protocol;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.FailedRow;
 import io.shunt.api.RowKey;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.FailedRowRecord;
+import java.util.List;
 
 /** Converts between {@link FailedRow} and its wire form. */
 public final class FailedRows {
@@ -38,5 +40,15 @@ public final class FailedRows {
                 row.getParcel(),
                 row.getScorer(),
                 row.getMessage());
+    }
+
+    public static List<ByteString> serialize(List<FailedRowRecord> rows) {
+        return rows.isEmpty()
+                ? List.of()
+                : rows.stream().map(FailedRowRecord::toByteString).toList();
+    }
+
+    public static FailedRowRecord parse(ByteString row) {
+        return CatalogCodec.parse(FailedRowRecord.parser(), row);
     }
 }

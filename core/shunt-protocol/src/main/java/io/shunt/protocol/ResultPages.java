@@ -27,7 +27,7 @@ public final class ResultPages {
 
     private final IntFunction<ByteBuffer> allocator;
 
-    private record Page(List<ByteString> rows, List<ByteString> flaggedScans) {}
+    private record Page(List<ByteString> rows, List<ByteString> flaggedScans, List<ByteString> failedRows) {}
 
     /** {@code allocator} provides the buffers of a large result. A coordinator's collector must not have to copy them. */
     public ResultPages(IntFunction<ByteBuffer> allocator) {
@@ -53,7 +53,10 @@ public final class ResultPages {
                     .computeIfAbsent(page.getResultId(), _ -> new TreeMap<>())
                     .put(
                             page.getPageIndex(),
-                            new Page(packRows(page.getRowsList()), packRows(page.getFlaggedScansList())));
+                            new Page(
+                                    packRows(page.getRowsList()),
+                                    packRows(page.getFlaggedScansList()),
+                                    packRows(page.getFailedRowsList())));
         } else if (summary == null && message.getResponse().hasResult()) {
             summary = message.getResponse().getResult();
         }
@@ -76,6 +79,11 @@ public final class ResultPages {
     /** Returns the scans of a complete part's flagged rows, page by page. */
     public List<List<ByteString>> listFlaggedScans() {
         return collectPages(Page::flaggedScans, ResultSummary::getFlaggedScansList);
+    }
+
+    /** Returns the encoded failed rows of a complete result, page by page. */
+    public List<List<ByteString>> listFailedRows() {
+        return collectPages(Page::failedRows, complete -> FailedRows.serialize(complete.getFailedRowsList()));
     }
 
     private List<List<ByteString>> collectPages(

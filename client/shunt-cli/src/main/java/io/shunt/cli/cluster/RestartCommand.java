@@ -34,6 +34,9 @@ final class RestartCommand implements Callable<Integer> {
     private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
+    /** One bad row can interrupt a worker's scoring for a moment. */
+    private static final int MAX_SCORING_POLL_COUNT = 5;
+
     @Parameters(paramLabel = "NODE", description = "Default: every reachable node.")
     private List<String> nodeIds = List.of();
 
@@ -155,7 +158,25 @@ final class RestartCommand implements Callable<Integer> {
                             selectedIds.size(),
                             (System.nanoTime() - startNanos) / 1e9);
             Thread.sleep(Duration.ofSeconds(pendingIds.isEmpty() ? 0 : pauseSeconds));
+            checkScoring(client, batch);
             progressNanos = System.nanoTime();
+        }
+    }
+
+    /** A ready worker may lack the active scorers, and scorers that fail show that only once the worker has had rows. */
+    private static void checkScoring(ShuntClient client, List<String> batch) throws IOException, InterruptedException {
+        for (int pollCount = 1; ; pollCount++) {
+            String problems = StatusCommand.readStatus(client).getNodesList().stream()
+                    .filter(node -> batch.contains(node.getId()) && node.getCannotScore())
+                    .map(node -> node.getId() + " cannot score after its restart: " + node.getScorerProblem())
+                    .collect(Collectors.joining("; "));
+            if (problems.isEmpty()) {
+                return;
+            }
+            if (pollCount == MAX_SCORING_POLL_COUNT) {
+                throw new IOException(problems);
+            }
+            Thread.sleep(POLL_INTERVAL);
         }
     }
 

@@ -55,6 +55,9 @@ final class RestartPlanner {
         addPool("coordinator", Set.of(NodeRole.COORDINATOR), maxShare);
         addPool("intake node", Set.of(NodeRole.INTAKE), maxShare);
         addPool("rule or mixed worker", Set.of(NodeRole.RULE, NodeRole.MIXED), maxShare);
+        Set<String> scoringIds = collectIds(
+                nodes.stream().filter(node -> isServing(node) && node.hasScorerDigest() && !node.getCannotScore()));
+        constraints.add(new Constraint("the last worker that can score", scoringIds, scoringIds.size() - 1));
     }
 
     /** Returns whether the node has caught up. It may still be drained. */
@@ -62,6 +65,10 @@ final class RestartPlanner {
         return node.getHealth() != NodeStatus.Health.UNREACHABLE
                 && node.getUnreadyReason().isEmpty()
                 && node.getRecoveringGroupCount() == 0;
+    }
+
+    private static boolean isServing(NodeStatus node) {
+        return isReady(node) && node.getHealth() != NodeStatus.Health.DRAINING;
     }
 
     /** Returns what the cluster would lose if the node stopped now. */
@@ -101,8 +108,7 @@ final class RestartPlanner {
 
     private void addPool(String name, Set<NodeRole> roles, double maxShare) {
         List<NodeStatus> pool = listNodes(node -> roles.contains(node.getRole()));
-        Set<String> servingIds = collectIds(
-                pool.stream().filter(node -> isReady(node) && node.getHealth() != NodeStatus.Health.DRAINING));
+        Set<String> servingIds = collectIds(pool.stream().filter(RestartPlanner::isServing));
         double load = pool.stream().mapToDouble(NodeStatus::getLoad).sum();
         int neededCount = (int) Math.ceil(Math.max(load / MAX_REMAINING_LOAD, pool.size() * (1 - maxShare)));
         constraints.add(new Constraint(

@@ -71,6 +71,16 @@ class RestartPlannerTest {
         assertThat(planBatches()).contains(List.of("intake-1"), List.of("catalog-2"), List.of("rule-1"));
     }
 
+    @Test
+    void keepsTheLastWorkerThatCanScore() {
+        createFleet(new ClusterSpec().setNodeCounts(4, 2, 0, 2, 3), 0);
+        List.of("intake-0", "intake-1", "intake-2", "intake-3", "rule-0", "rule-1")
+                .forEach(id -> getNode(id).setScorerDigest("1").setCannotScore(!id.equals("rule-0")));
+
+        assertThat(createPlanner().findOutage("rule-0")).hasValue("the last worker that can score");
+        assertThat(createPlanner().findOutage("rule-1")).isEmpty();
+    }
+
     private void createFleet(ClusterSpec spec, double load) {
         var port = new AtomicInteger();
         ClusterState topology = spec.createConfig("token", _ -> new Address("127.0.0.1", port.incrementAndGet()))

@@ -19,6 +19,7 @@ import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.config.ScorerConfig;
+import io.shunt.protocol.FailedRows;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -34,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
@@ -51,6 +53,9 @@ class ScorersIT {
                 public int score(io.shunt.api.Scan scan) {
                     if (scan.parcel().equals("throws")) {
                         throw new AssertionError("unreadable");
+                    }
+                    if (scan.parcel().startsWith("oversized")) {
+                        throw new IllegalArgumentException(scan.parcel());
                     }
                     long endNanos = System.nanoTime() + 60_000_000_000L;
                     while (scan.parcel().matches("sleeps|spins") && System.nanoTime() - endNanos < 0) {
@@ -125,7 +130,42 @@ class ScorersIT {
     }
 
     @Test
-    void rollsOutNewCodeAndANewScorerWithoutMixingVersions() throws IOException, InterruptedException {
+    void listsOver4MibOfFailedRows() {
+        Instant startTime = Instant.now();
+        List<Scan> scans = IntStream.range(0, 10_000)
+                .mapToObj(index -> Scan.builder(
+                                "intake-0", index + "-".repeat(120), startTime, "oversized" + "-".repeat(115))
+                        .description("oversized")
+                        .build())
+                .toList();
+        CLUSTER.getClient().store(scans, Duration.ofSeconds(60)).join();
+
+        QueryResult result = CLUSTER.getClient()
+                .sweep(new SweepRequest(
+                        startTime,
+                        startTime.plusMillis(1),
+                        null,
+                        Conditions.builder().keyword("oversized").build(),
+                        true,
+                        Duration.ofSeconds(60),
+                        false,
+                        false,
+                        OnScoreError.LIST))
+                .join();
+
+        assertThat(result.failedRows().stream().map(FailedRow::id).collect(Collectors.toSet()))
+                .hasSize(scans.size());
+        assertThat(result.failedRows().stream()
+                        .mapToInt(row -> FailedRows.encode(row).getSerializedSize())
+                        .sum())
+                .isGreaterThan(4 << 20);
+        assertThat(result.rowCount()).isEqualTo(scans.size());
+        assertThat(result.verdictCounts().values()).containsOnly(0L);
+    }
+
+    @Test
+    void rollsOutNewCodeAndANewScorerWithoutMixingVersions(@TempDir Path directory)
+            throws IOException, InterruptedException {
         String oldDigest = screenScan().scorerDigest();
         compileScorer(900);
         restartWorker("rule-0");
@@ -144,10 +184,18 @@ class ScorersIT {
                 .containsPattern("rule-0.*inactive scorer digest")
                 .containsPattern("rule-1.*not_scoring.*lacks the active scorers"));
         assertThat(CLUSTER.getDirectory().getLogFile("rule-1")).content().contains("It scores no rows");
+        var restart = CLUSTER.run("cluster", "restart", "rule-1", "--pause", "0");
+        assertThat(restart.errors()).contains("rule-1 cannot score after its restart: lacks the active scorers");
+        Path scanFile = Files.writeString(
+                directory.resolve("scans.json"),
+                JsonOutput.format(json -> ScanJson.write(json, createScan("healthy"))));
+        assertThat(CLUSTER.run("rules", "test", scanFile.toString()).errors())
+                .contains("differ from the active scorer_digest=" + oldDigest);
 
         assertThat(CLUSTER.run("scorers", "activate").errors()).isEmpty();
         String newDigest = screenScan().scorerDigest();
         assertThat(newDigest).isNotEqualTo(oldDigest);
+        assertThat(CLUSTER.run("rules", "test", scanFile.toString()).output()).contains("1 block");
         assertScreens(newDigest, Map.of("risk", 900), List.of("risk"));
 
         assertThat(CLUSTER.run("scorers", "activate", oldDigest, "--allow-partial")

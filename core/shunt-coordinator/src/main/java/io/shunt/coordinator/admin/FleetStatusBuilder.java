@@ -128,6 +128,7 @@ final class FleetStatusBuilder {
         node.setScorerDigest(report.getScorerDigest()).addAllHeldScorers(report.getHeldScorersList());
         boolean isMissing = findMetric(report, SCORERS_MISSING).orElse(0) == 1;
         if (isMissing || findMetric(report, SCORER_BROKEN).orElse(0) == 1) {
+            node.setCannotScore(true);
             node.setScorerProblem(
                     isMissing
                             ? "lacks the active scorers, and has scorer digest " + report.getScorerDigest()

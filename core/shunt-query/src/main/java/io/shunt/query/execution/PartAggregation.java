@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.shunt.protocol.FailedRows;
 import io.shunt.protocol.ResultPages;
 import io.shunt.protocol.RowVerdictCodec;
-import io.shunt.protocol.wire.FailedRowRecord;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.RowVerdict;
 import io.shunt.query.plan.Snapshot;
@@ -24,6 +23,10 @@ final class PartAggregation implements Aggregation {
 
     private final List<ResultSummary> summaries = new ArrayList<>();
     private final Deque<List<ByteString>> pages = new ArrayDeque<>();
+
+    /** One for each of {@link #pages}. */
+    private final Deque<List<ByteString>> failedRowPages = new ArrayDeque<>();
+
     private final List<FlaggedPage> flaggedPages = new ArrayList<>();
     private final long resultBytes;
 
@@ -42,10 +45,9 @@ final class PartAggregation implements Aggregation {
         }
     }
 
-    /** Throws {@link ShuntException} if the parts together have too many failed rows to list. */
     PartAggregation(List<ResultPages> results, long resultBytes) {
         this.resultBytes = resultBytes;
-        long failedRowBytes = 0;
+
         for (ResultPages result : results) {
             ResultSummary summary = requireNonNull(result.findCompleteSummary());
             summaries.add(summary);
@@ -57,12 +59,7 @@ final class PartAggregation implements Aggregation {
                     flaggedPages.add(new FlaggedPage(rows, scans));
                 }
             }
-            for (FailedRowRecord row : summary.getFailedRowsList()) {
-                failedRowBytes += row.getSerializedSize();
-                if (failedRowBytes > ScoreFailures.MAX_LISTED_BYTES) {
-                    throw FailedRows.toException(FailedRows.decode(row));
-                }
-            }
+            failedRowPages.addAll(result.listFailedRows());
         }
     }
 
@@ -79,6 +76,10 @@ final class PartAggregation implements Aggregation {
                 page.add(row);
                 pageBytes += row.size();
             }
+            for (ByteString row : failedRowPages.removeFirst()) {
+                summary.addFailedRows(FailedRows.parse(row));
+                pageBytes += row.size();
+            }
         }
         if (pages.isEmpty()) {
             summaries.forEach(part -> addCounts(part, summary));
@@ -89,8 +90,7 @@ final class PartAggregation implements Aggregation {
     private static void addCounts(ResultSummary part, ResultSummary.Builder total) {
         total.setRowCount(total.getRowCount() + part.getRowCount())
                 .setInspectCount(total.getInspectCount() + part.getInspectCount())
-                .setBlockCount(total.getBlockCount() + part.getBlockCount())
-                .addAllFailedRows(part.getFailedRowsList());
+                .setBlockCount(total.getBlockCount() + part.getBlockCount());
         part.getRuleCountsMap()
                 .forEach((ruleId, count) ->
                         total.putRuleCounts(ruleId, total.getRuleCountsOrDefault(ruleId, 0) + count));

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.FailedRows;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultPage;
@@ -53,7 +54,7 @@ final class ResultSender implements Cancellable {
             query.onResultSent();
             return;
         }
-        if (!page.isEmpty()) {
+        if (!page.isEmpty() || summary.getFailedRowsCount() > 0) {
             if (summary.getPageCount() == 0) {
                 summary.setResultId(loop.random().nextLong());
             }
@@ -63,8 +64,9 @@ final class ResultSender implements Cancellable {
                             .setResultId(summary.getResultId())
                             .setPageIndex(summary.getPageCount())
                             .addAllRows(page)
+                            .addAllFailedRows(FailedRows.serialize(summary.getFailedRowsList()))
                             .addAllFlaggedScans(summary.getFlaggedScansList())));
-            summary.setPageCount(summary.getPageCount() + 1).clearFlaggedScans();
+            summary.setPageCount(summary.getPageCount() + 1).clearFlaggedScans().clearFailedRows();
         }
         loop.execute(this::sendPages);
     }

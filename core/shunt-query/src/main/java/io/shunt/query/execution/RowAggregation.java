@@ -59,6 +59,7 @@ final class RowAggregation implements Aggregation {
             Row row = rows.get(nextRowIndex++);
             if (row.state == Row.State.FAILED) {
                 summary.addFailedRows(scoreFailures.getFailure(row));
+                pageBytes += scoreFailures.getFailure(row).getSerializedSize();
                 continue;
             }
             RuleMatcher.Match match = requireNonNull(

@@ -18,17 +18,18 @@ import java.util.Map;
 
 /** The rows of one query that a worker could not score. Each returns to the pipeline with scores, or fails. */
 final class ScoreFailures {
-    /** The failed rows of a result travel in one message. */
-    static final int MAX_LISTED_BYTES = 4 << 20;
+
     /** Rows leave a worker with a broken scorer in batches this often, and after that one by one. */
     private static final int MAX_BATCH_MOVE_COUNT = 2;
+
+    /** A record, its five strings and its map entry. */
+    private static final int FAILED_ROW_OVERHEAD_BYTES = 320;
 
     private final ScoreRecovery recovery;
     private final RowPipeline pipeline;
     private final boolean listsFailedRows;
     private final Map<Row, Cancellable> recoveryByRow = new LinkedHashMap<>();
     private final Map<Row, FailedRowRecord> recordByFailedRow = new HashMap<>();
-    private long listedBytes;
 
     ScoreFailures(ScoreRecovery recovery, RowPipeline pipeline, boolean listsFailedRows) {
         this.recovery = recovery;
@@ -107,10 +108,11 @@ final class ScoreFailures {
         FailedRow failedRow = describeRow(row)
                 .toFailedRow(failure, pipeline.getPlan().getSnapshot().scorerNames());
         FailedRowRecord record = FailedRows.encode(failedRow);
-        listedBytes += record.getSerializedSize();
-        if (!(listsFailedRows || pipeline.isShared()) || listedBytes > MAX_LISTED_BYTES) {
+
+        if (!(listsFailedRows || pipeline.isShared())) {
             throw FailedRows.toException(failedRow);
         }
+        pipeline.reserveMemory((long) record.getSerializedSize() + FAILED_ROW_OVERHEAD_BYTES);
         pipeline.getLedger().failRow(row);
         recordByFailedRow.put(row, record);
     }
