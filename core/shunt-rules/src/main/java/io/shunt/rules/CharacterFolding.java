@@ -4,13 +4,15 @@ import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.lang.UProperty;
 import com.ibm.icu.lang.UScript;
 import com.ibm.icu.text.Normalizer2;
+import java.util.BitSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Folds one code point, as "Text matching" in shunt-rules/README.md defines. */
+/** Folds one code point, as "Readings" in docs/matching.md defines. */
 final class CharacterFolding {
     /**
      * A code point in the two readings of a text. Each has lower-case letters and digits, a space for whitespace, a comma
-     * for a comma, a hyphen for other punctuation, or nothing for a combining mark.
+     * for a comma, a plus sign for a delimiter, a hyphen for other punctuation, or nothing for a combining mark.
      *
      * @param plain the same for both cases of a letter
      * @param visual what a reader sees: Greek {@code ν} is {@code v}, although its capital is {@code N}
@@ -37,7 +39,14 @@ final class CharacterFolding {
     private static final Folded WHITESPACE = new Folded(" ");
     private static final Folded COMMA = new Folded(",");
     private static final Folded PUNCTUATION = new Folded("-");
+    private static final Folded DELIMITER = new Folded("+");
+    private static final int PROLONGED_SOUND_MARK = 0x30FC;
     private static final int TATWEEL = 0x640;
+
+    /** The Latin, Armenian, Arabic, N'Ko, Ethiopic, Mongolian and ideographic commas. */
+    private static final String COMMAS = ",\u055D\u060C\u07F8\u1363\u1802\u3001";
+
+    private static final Pattern DELIMITERS = Pattern.compile("[\\p{P}&&[^.]]");
     private static final Normalizer2 NFKD = Normalizer2.getNFKDInstance();
 
     /** Its elements are immutable, so a race only repeats their computation. */
@@ -57,8 +66,35 @@ final class CharacterFolding {
         return folded;
     }
 
-    /** Returns the single ASCII character that is both readings of {@code codePoint}, or else -1. */
+    /** Like {@link #fold(int)}, but a dash after kana looks like the prolonged sound mark, for which it is often typed. */
+    static Folded fold(int previousCodePoint, int codePoint) {
+        if (UCharacter.hasBinaryProperty(codePoint, UProperty.DASH)) {
+            int script = UScript.getScript(previousCodePoint);
+            if (script == UScript.KATAKANA || script == UScript.HIRAGANA) {
+                return new Folded(
+                        fold(codePoint).plain(), fold(PROLONGED_SOUND_MARK).visual());
+            }
+        }
+        return fold(codePoint);
+    }
+
+    /** Returns whether {@code codePoint} is a letter of a script without case, such as Hangul or Arabic. */
+    static boolean isCaseless(int codePoint) {
+        return Character.getType(codePoint) == Character.OTHER_LETTER && UScript.getScript(codePoint) != UScript.LATIN;
+    }
+
+    /** Returns whether every script that uses {@code codePoint} is written without spaces. */
+    static boolean isUnspaced(int codePoint) {
+        var scripts = new BitSet();
+        UScript.getScriptExtensions(codePoint, scripts);
+        return scripts.stream().allMatch(UScript::breaksBetweenLetters);
+    }
+
+    /** Returns the single ASCII character that can replace {@code codePoint} in both readings, or else -1. */
     static int foldToAscii(int codePoint) {
+        if (isCaseless(codePoint)) {
+            return -1;
+        }
         Folded folded = fold(codePoint);
         String plain = folded.plain();
         return plain.length() == 1 && plain.charAt(0) < 0x80 && plain.equals(folded.visual()) ? plain.charAt(0) : -1;
@@ -108,17 +144,26 @@ final class CharacterFolding {
             return EMPTY;
         }
         if (!isTokenCharacter(codePoint)) {
-            return switch (codePoint) {
-                case '&' -> AMPERSAND;
-                case ',', '،', '、' -> COMMA;
-                default -> isWhitespace(codePoint) ? WHITESPACE : PUNCTUATION;
-            };
+            return foldSeparator(codePoint);
         }
         if (Character.isDigit(codePoint)) {
             return new Folded(Integer.toString(Character.digit(codePoint, 10)));
         }
         var letter = new Folded(Letters.getBaseLetter(codePoint), Letters.getVisualLetter(codePoint));
-        return UScript.breaksBetweenLetters(UScript.getScript(codePoint)) ? letter.isolateToken() : letter;
+        return isUnspaced(codePoint) ? letter.isolateToken() : letter;
+    }
+
+    private static Folded foldSeparator(int codePoint) {
+        if (codePoint == '&') {
+            return AMPERSAND;
+        }
+        if (COMMAS.indexOf(codePoint) >= 0) {
+            return COMMA;
+        }
+        if (isWhitespace(codePoint)) {
+            return WHITESPACE;
+        }
+        return DELIMITERS.matcher(Character.toString(codePoint)).matches() ? DELIMITER : PUNCTUATION;
     }
 
     private static boolean isMark(int codePoint) {

@@ -29,8 +29,8 @@ final class FieldText {
         @Nullable
         String exemptionName;
 
-        Cache(String text) {
-            readings = NormalizedText.createReadings(text);
+        Cache(NormalizedText[] readings) {
+            this.readings = readings;
         }
     }
 
@@ -72,7 +72,8 @@ final class FieldText {
 
     private Cache getCache(ScanFields scan) {
         if (cache == null) {
-            cache = new Cache(scan.getText(fieldNumber));
+            NormalizedText[] readings = NormalizedText.createReadings(scan.getText(fieldNumber));
+            cache = new Cache(kind == Terms.PARTY ? NameAffixes.addReadingsWithoutAffixes(readings) : readings);
         }
         return cache;
     }

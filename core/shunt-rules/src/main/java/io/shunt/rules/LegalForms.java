@@ -1,14 +1,14 @@
 package io.shunt.rules;
 
-import java.util.ArrayList;
+import com.ibm.icu.text.Normalizer2;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** Finds the leading and trailing legal forms of party names. */
+/** Finds the leading and trailing legal forms of party names. A test compares the lists with docs/matching.md. */
 public final class LegalForms {
-    /** In lower case and without gaps. A test compares this list with docs/matching.md. */
+    /** The common forms, which can lead or trail, in lower case and without gaps. */
     public static final Set<String> FORMS = Set.of("""
             ab ad ag aktiebolag aktiengesellschaft aktsionernoeobshchestvo andco andcompany anonimsirketi ao aps as
             asa asbl bhd bv bvba ca cia cie cjsc closedjointstockcompany co company corp corporation cv dd dmcc doo
@@ -25,70 +25,75 @@ public final class LegalForms {
             публичноеакционерноеобщество тов 有限会社 有限公司 有限責任公司 有限责任公司 株式会社 株式會社 股份有限公司 주식회사
             """.split("\\s"));
 
-    private static final TrieNode FORWARD_TRIE = new TrieNode();
-    private static final TrieNode BACKWARD_TRIE = new TrieNode();
+    static final Set<String> FURTHER_FORMS = Set.of("""
+            aksjeselskap aktieselskab aktsiaselts anpartsselskab beslotenvennootschap compania
+            federalstateunitaryenterprise fgup gie mchj naamlozevennootschap osakeyhtio osauhing osoo ou
+            privatejointstockcompany prjsc sc sci scop scp scsp selarl sociedadderesponsabilidadlimitada
+            sociedadeanonima sociedadporaccionessimplificada societaaresponsabilitalimitata societaperazioni
+            societearesponsabilitelimitee societeparactionssimplifiee vof vzw ycompania ад акціонернетовариство гуп
+            доо дооел еад жшс зат индивидуальныйпредприниматель ип муп мчж нао непубличноеакционерноеобщество одо осоо
+            пат прат приватнеакціонернетовариство публічнеакціонернетовариство руп тзов
+            товариствозобмеженоювідповідальністю товариществосограниченнойответственностью тоо уп фгуп
+            федеральноегосударственноеунитарноепредприятие фоп ххк чп чуп բբը սպը փբը შპს 合同会社 合名会社 合資会社 特例有限会社 相互会社
+            """.split("\\s"));
 
-    static {
-        for (String form : FORMS) {
-            for (NormalizedText reading : NormalizedText.createReadings(form)) {
-                FORWARD_TRIE.addForm(reading.toString());
-                BACKWARD_TRIE.addForm(new StringBuilder(reading.toString()).reverse());
-            }
-        }
+    static final Set<String> LEADING_FORMS = Set.of("""
+            congty congtycophan congtycp congtytnhh congtytnhhmotthanhvien congtytnhhmtv congtytrachnhiemhuuhan ctcp
+            cty ctytnhh etablissements ets fhu firma perseroanterbatas pphu societateacomerciala ste stichting ано
+            ат пп شركة شرکت مؤسسة บจก บมจ บริษัท หจก ห้างหุ้นส่วนจำกัด 一般社団法人 一般財団法人 公益社団法人 公益財団法人 医療法人 学校法人 宗教法人
+            特定非営利活動法人 独立行政法人 社会福祉法人 社団法人 財団法人
+            """.split("\\s"));
+
+    /** At the start of a name, most of these are its initials: "PC World" is not "World". */
+    static final Set<String> TRAILING_FORMS = Set.of("""
+            ac akciovaspolecnost amba ans berhad bsc bscc bt cc cic cio clg commv cvba dac decv derl eg ehf eireli ek
+            enr epp est eu fz fzcllc fzellc gbr gesmbh ggmbh gk haftungsbeschrankt hb hf jdoo kb kkt
+            kommanditgesellschaft ks ksc kscc kscp ky lc lllp mmc npc nyrt og opc persero private
+            proprietarylimited psc qpsc qsc rt saa sab sagl saoc sapa sapi scarl scl scoop scrl sdn sendirianberhad
+            shpk ska sll slne slp sofom spc spj spk spolkaakcyjna spolkajawna spolkakomandytowa
+            spolkazograniczonaodpowiedzialnoscia spolkazoo spolsro sprderl srls sti tbk teo teoranta ulc vos yk αβεε
+            αε επε ικε οε בעמ المحدودة ذمم سهامیخاص سهامیعام شذمم شمح شمع شمل شمم จำกัด มหาชน 公司 有限合伙 股份公司
+            """.split("\\s"));
+
+    /** These are forms only in parentheses, because they also start or end ordinary words. */
+    static final Set<String> ABBREVIATIONS = Set.of("""
+            カ ド ユ ｶ ﾄﾞ ﾕ 一社 一財 公社 公財 医 合 同 名 学 宗 有 株 特非 独 相 社 福 股 財 資 명 사 유 유한 자 재 주 합 합명 합자
+            """.split("\\s"));
+
+    private static final Pattern ABBREVIATION = Pattern.compile("(?:^|[(（])\\h*(?:%s|%s)\\h*(?:[)）]|\\z)"
+            .formatted(
+                    String.join("|", ABBREVIATIONS),
+                    Normalizer2.getNFDInstance().normalize(String.join("|", ABBREVIATIONS))));
+
+    static final LegalForms COMMON = new LegalForms(FORMS.stream(), FORMS.stream());
+    static final LegalForms ALL = new LegalForms(
+            Stream.of(FORMS, FURTHER_FORMS, HangulForms.FORMS, LEADING_FORMS).flatMap(Set::stream),
+            Stream.of(FORMS, FURTHER_FORMS, HangulForms.FORMS, TRAILING_FORMS).flatMap(Set::stream));
+
+    private final AffixTrie forwardTrie;
+    private final AffixTrie backwardTrie;
+
+    private LegalForms(Stream<String> leadingForms, Stream<String> trailingForms) {
+        forwardTrie = new AffixTrie(leadingForms, AffixTrie.FORWARD);
+        backwardTrie = new AffixTrie(trailingForms, AffixTrie.BACKWARD);
     }
-
-    private static final class TrieNode {
-        /** The character that leads to each child. */
-        private String labels = "";
-
-        private final List<TrieNode> children = new ArrayList<>(1);
-        private boolean endsForm;
-
-        @Nullable
-        TrieNode findChild(char label) {
-            int index = labels.indexOf(label);
-            return index < 0 ? null : children.get(index);
-        }
-
-        TrieNode findOrAddChild(char label) {
-            TrieNode child = findChild(label);
-            if (child == null) {
-                child = new TrieNode();
-                labels = labels.concat(String.valueOf(label));
-                children.add(child);
-            }
-            return child;
-        }
-
-        void addForm(CharSequence form) {
-            TrieNode node = this;
-            for (int index = 0; index < form.length(); index++) {
-                if (!NormalizedText.isGap(form.charAt(index))) {
-                    node = node.findOrAddChild(form.charAt(index));
-                }
-            }
-            node.endsForm = true;
-        }
-    }
-
-    private LegalForms() {}
 
     /** Returns the length of {@code name}, and each length that remains after removing trailing forms. */
-    static BitSet findEnds(NormalizedText name) {
+    BitSet findEnds(NormalizedText name) {
         var ends = new BitSet();
         ends.set(name.length());
         for (int end = name.length(); end > 0; end = ends.previousSetBit(end - 1)) {
-            markForms(name, end - 1, -1, ends);
+            backwardTrie.findEntries(name, end - 1, gap -> ends.set(gap < 0 ? name.length() : gap));
         }
         return ends;
     }
 
     /** Returns 0, and each index below {@code end} at which {@code name} starts after removing leading forms. */
-    static BitSet findStarts(NormalizedText name, int end) {
+    BitSet findStarts(NormalizedText name, int end) {
         var starts = new BitSet();
         starts.set(0);
         for (int start = 0; start >= 0; start = starts.nextSetBit(start + 1)) {
-            markForms(name, start, 1, starts);
+            forwardTrie.findEntries(name, start, gap -> starts.set(gap == name.length() ? 0 : gap + 1));
         }
         if (starts.length() > 1) {
             // "A & B Trading" does not start with the form "AB", and "AB and Sons" is not "and Sons".
@@ -97,21 +102,18 @@ public final class LegalForms {
         return starts;
     }
 
-    /** For each form that extends from {@code firstIndex} by {@code step}, sets the boundary of the rest of the name. */
-    private static void markForms(NormalizedText name, int firstIndex, int step, BitSet boundaries) {
-        TrieNode node = step > 0 ? FORWARD_TRIE : BACKWARD_TRIE;
-        for (int index = firstIndex; node != null && index >= 0 && index < name.length(); index += step) {
-            if (!NormalizedText.isGap(name.charAt(index))) {
-                node = node.findChild(name.charAt(index));
-            } else if (node.endsForm && !isInsideAcronym(name, index)) {
-                boundaries.set(step > 0 ? index + 1 : index);
-            }
-        }
+    /** Returns the phrase that remains of {@code name} without its leading and trailing forms. */
+    String getCore(NormalizedText name) {
+        int end = findEnds(name).nextSetBit(0);
+        return name.getPhrase(findStarts(name, end).length() - 1, end);
     }
 
-    private static boolean isInsideAcronym(NormalizedText name, int gapIndex) {
-        return name.charAt(gapIndex) == NormalizedText.SOFT_GAP
-                && name.isBetweenInitials(gapIndex)
-                && !name.isBesideIdeograph(gapIndex);
+    boolean isForm(String phrase) {
+        return forwardTrie.hasEntry(phrase) || backwardTrie.hasEntry(phrase);
+    }
+
+    /** Returns {@code item} with a hyphen instead of each parenthesized abbreviation, such as {@code (株)}. */
+    static String removeAbbreviations(String item) {
+        return ABBREVIATION.matcher(item).replaceAll("-");
     }
 }

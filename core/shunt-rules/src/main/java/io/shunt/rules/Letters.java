@@ -29,7 +29,11 @@ final class Letters {
     /** Returns the ASCII letter that {@code letter} looks like in its own case, or else its base letter. */
     static String getVisualLetter(int letter) {
         int lookAlike = getLookAlike(letter);
-        return lookAlike < ASCII_LIMIT ? Character.toString(Character.toLowerCase(lookAlike)) : getBaseLetter(letter);
+        if (lookAlike < ASCII_LIMIT) {
+            return Character.toString(Character.toLowerCase(lookAlike));
+        }
+        // Two ideographs that look alike can have different simplified forms.
+        return getBaseLetter(UScript.getScript(letter) == UScript.HAN ? lookAlike : letter);
     }
 
     private static String replaceVariant(String letter) {
@@ -48,6 +52,9 @@ final class Letters {
             default -> {
                 if (codePoint >= 'ぁ' && codePoint <= 'ゖ') {
                     yield Character.toString(codePoint - 'ぁ' + 'ァ');
+                }
+                if (UScript.getScript(codePoint) == UScript.HAN) {
+                    yield HanVariants.simplifyText(letter);
                 }
                 if (codePoint < ASCII_LIMIT || UScript.getScript(codePoint) != UScript.LATIN) {
                     yield letter;

@@ -3,6 +3,7 @@ package io.shunt.rules;
 import io.shunt.rules.CharacterFolding.Folded;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,10 @@ final class NormalizedText {
     /** Whitespace. The other side of a comparison must have a gap here too. */
     static final char HARD_GAP = ' ';
 
-    /** Whitespace between two single characters. It compares like {@link #SOFT_GAP}, but can start a legal form. */
+    /**
+     * Whitespace between two single characters, or a delimiter. It compares like {@link #SOFT_GAP}, but is never inside an
+     * acronym.
+     */
     static final char INITIALS_GAP = '+';
 
     /** Punctuation, which counts as a gap or as nothing. */
@@ -46,20 +50,29 @@ final class NormalizedText {
     private int ampersandIndex = Integer.MAX_VALUE;
 
     private boolean readingsDiffer;
+    private boolean hasCaselessLetter;
 
     /** Whether a gap follows a token that may be one code point. */
     private boolean hasShortToken;
 
     private NormalizedText(String text, boolean isVisual) {
         characters = new char[text.length()];
+        // The previous code point that was not dropped, if it is a caseless letter, and otherwise 0.
+        int caselessLetter = 0;
         for (int index = 0; index < text.length(); index++) {
             char character = text.charAt(index);
-            if (character < ASCII_FOLDING.length && character != '&') {
+            if (character < ASCII_FOLDING.length && character != '&' && caselessLetter == 0) {
                 append(ASCII_FOLDING[character]);
-            } else {
-                int codePoint = text.codePointAt(index);
-                index += Character.charCount(codePoint) - 1;
-                appendReading(CharacterFolding.fold(codePoint), isVisual, text.length() - index - 1);
+                continue;
+            }
+            int codePoint = text.codePointAt(index);
+            index += Character.charCount(codePoint) - 1;
+            Folded folded = CharacterFolding.fold(caselessLetter, codePoint);
+            if (!folded.plain().isEmpty()) {
+                boolean isCaseless = CharacterFolding.isCaseless(codePoint);
+                appendReading(folded, isVisual, isCaseless != (caselessLetter != 0), text.length() - index - 1);
+                caselessLetter = isCaseless ? codePoint : 0;
+                hasCaselessLetter |= isCaseless;
             }
         }
         if (length > 0 && isGap(characters[length - 1])) {
@@ -70,11 +83,27 @@ final class NormalizedText {
         }
     }
 
+    private NormalizedText(String folded) {
+        characters = new char[folded.length()];
+        for (int index = 0; index < folded.length(); index++) {
+            append(folded.charAt(index));
+        }
+    }
+
+    /** Returns {@code phrases} with a hard gap and a comma between each two. */
+    static NormalizedText joinSections(List<String> phrases) {
+        return new NormalizedText(String.join(", ", phrases));
+    }
+
     /** Returns the plain reading of {@code text} and, if it differs, the visual one. See {@link Folded}. */
     static NormalizedText[] createReadings(String text) {
         var plain = new NormalizedText(text, /* isVisual= */ false);
+        String separated = plain.hasCaselessLetter ? HangulForms.separateForms(text) : text;
+        if (separated.length() > text.length()) {
+            plain = new NormalizedText(separated, /* isVisual= */ false);
+        }
         return plain.readingsDiffer
-                ? new NormalizedText[] {plain, new NormalizedText(text, /* isVisual= */ true)}
+                ? new NormalizedText[] {plain, new NormalizedText(separated, /* isVisual= */ true)}
                 : new NormalizedText[] {plain};
     }
 
@@ -91,15 +120,18 @@ final class NormalizedText {
     }
 
     /** Returns whether the gap at {@code index} is between two single-character tokens. */
-    boolean isBetweenInitials(int index) {
+    private boolean isBetweenInitials(int index) {
         int before = index - (Character.isSurrogate(characters[index - 1]) ? 3 : 2);
         int after = index + (Character.isSurrogate(characters[index + 1]) ? 3 : 2);
         return (before < 0 || isGap(characters[before])) && (after == length || isGap(characters[after]));
     }
 
-    boolean isBesideIdeograph(int gapIndex) {
-        return Character.isIdeographic(Character.codePointBefore(characters, gapIndex))
-                || Character.isIdeographic(Character.codePointAt(characters, gapIndex + 1));
+    /** Returns whether the gap at {@code gapIndex} is like those of {@code U.S.A.}, at which no affix is split off. */
+    boolean isInsideAcronym(int gapIndex) {
+        return characters[gapIndex] == SOFT_GAP
+                && isBetweenInitials(gapIndex)
+                && !CharacterFolding.isUnspaced(Character.codePointBefore(characters, gapIndex))
+                && !CharacterFolding.isUnspaced(Character.codePointAt(characters, gapIndex + 1));
     }
 
     /** Returns the index of the first gap with a comma from {@code start}, or else the length. */
@@ -178,7 +210,7 @@ final class NormalizedText {
     }
 
     /** Keeps capacity for {@code remainingCount} further characters. */
-    private void appendReading(Folded folded, boolean isVisual, int remainingCount) {
+    private void appendReading(Folded folded, boolean isVisual, boolean startsToken, int remainingCount) {
         if (!folded.plain().equals(folded.visual())) {
             readingsDiffer = true;
             if (folded.visual().equals(CharacterFolding.AMPERSAND.visual())) {
@@ -186,9 +218,12 @@ final class NormalizedText {
             }
         }
         String reading = isVisual ? folded.visual() : folded.plain();
-        int capacity = length + reading.length() + remainingCount;
+        int capacity = length + 1 + reading.length() + remainingCount;
         if (capacity > characters.length) {
             characters = Arrays.copyOf(characters, 2 * capacity);
+        }
+        if (startsToken) {
+            append(SOFT_GAP);
         }
         for (int index = 0; index < reading.length(); index++) {
             append(reading.charAt(index));
@@ -210,7 +245,10 @@ final class NormalizedText {
         }
         if (separator == HARD_GAP) {
             characters[length - 1] = HARD_GAP;
-        } else if (separator == ',') {
+        } else if (separator != SOFT_GAP && characters[length - 1] == SOFT_GAP) {
+            characters[length - 1] = INITIALS_GAP;
+        }
+        if (separator == ',') {
             if (commaIndexes == null) {
                 commaIndexes = new BitSet();
             }

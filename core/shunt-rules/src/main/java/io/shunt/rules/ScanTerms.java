@@ -16,7 +16,7 @@ import java.util.Map;
 
 /**
  * Extracts the {@link Terms} of a scan. It reads a field with one ASCII code from the encoded bytes, and leaves any other
- * to {@link WrittenCodes}.
+ * to {@link WrittenCodes} and {@link HsCodes}.
  */
 final class ScanTerms {
     private static final int MAX_UN_NUMBER = 9_999;
@@ -110,9 +110,8 @@ final class ScanTerms {
         int previousSize = terms.size();
         if (!tryAddHsCode(
                 scan.getBytes(), scan.getStart(HS_CODE_FIELD_NUMBER), scan.getEnd(HS_CODE_FIELD_NUMBER), terms)) {
-            String text = WrittenCodes.simplifyField(scan.getText(HS_CODE_FIELD_NUMBER));
-            if (!tryAddHsCode(text, terms)) {
-                WrittenCodes.findHsCodes(text).forEach(code -> tryAddHsCode(code, terms));
+            for (String code : HsCodes.findCodes(scan.getText(HS_CODE_FIELD_NUMBER))) {
+                addEvenPrefixes(/* leadingZeroCount= */ 0, code.getBytes(US_ASCII), 0, code.length(), terms);
             }
         }
         return terms.size() == previousSize ? 1 << HS_CODE_FIELD_NUMBER : 0;
@@ -120,43 +119,62 @@ final class ScanTerms {
 
     /** Returns false, and adds nothing, unless the text is one code in ASCII. */
     private static boolean tryAddHsCode(byte[] bytes, int start, int end, LongList terms) {
-        int previousSize = terms.size();
-        int digitCount = addEvenPrefixes(/* leadingZeroCount= */ 0, bytes, start, end, terms);
-        if (digitCount < 0 || (digitCount > Terms.MAX_HS_DIGITS && digitCount < end - start)) {
-            terms.truncate(previousSize);
+        int codeStart = start;
+        while (codeStart < end && bytes[codeStart] >= 0 && !Terms.isDigit(bytes[codeStart])) {
+            codeStart++;
+        }
+        if (!isRegularHsCode(bytes, codeStart, end)) {
             return false;
         }
-        if (digitCount % 2 == 1) {
-            addEvenPrefixes(/* leadingZeroCount= */ 1, bytes, start, end, terms);
+        if (addEvenPrefixes(/* leadingZeroCount= */ 0, bytes, codeStart, end, terms) % 2 == 1) {
+            addEvenPrefixes(/* leadingZeroCount= */ 1, bytes, codeStart, end, terms);
         }
         return true;
     }
 
-    private static boolean tryAddHsCode(String ascii, LongList terms) {
-        return tryAddHsCode(ascii.getBytes(US_ASCII), 0, ascii.length(), terms);
+    /** Accepts up to 10 digits: one run, or a heading and groups of 2 or 4 digits that all follow the same separator. */
+    private static boolean isRegularHsCode(byte[] bytes, int start, int end) {
+        int firstEnd = start;
+        int firstValue = 0;
+        for (; firstEnd < end && Terms.isDigit(bytes[firstEnd]); firstEnd++) {
+            firstValue = firstValue * 10 + (bytes[firstEnd] - '0');
+        }
+        int digitCount = firstEnd - start;
+        if (firstEnd == end) {
+            return digitCount <= Terms.MAX_HS_DIGITS;
+        }
+        byte separator = bytes[firstEnd];
+        if (digitCount != WrittenCodes.CODE_LENGTH
+                || HsCodes.isEditionYear(firstValue)
+                || (separator != '.' && separator != ' ' && separator != '-')) {
+            return false;
+        }
+        for (int gap = firstEnd, length; gap < end; gap += 1 + length) {
+            length = 0;
+            while (gap + 1 + length < end && Terms.isDigit(bytes[gap + 1 + length])) {
+                length++;
+            }
+            if (bytes[gap] != separator || (length != 2 && length != 4)) {
+                return false;
+            }
+            digitCount += length;
+        }
+        return digitCount <= Terms.MAX_HS_DIGITS;
     }
 
-    /** Returns the number of digits, or -1 if the text is not ASCII or may have several codes. */
+    /** Adds the prefixes of the digits of one code, and returns the number of digits. */
     private static int addEvenPrefixes(int leadingZeroCount, byte[] bytes, int start, int end, LongList terms) {
         long value = leadingZeroCount == 0 ? Terms.EMPTY_HS_VALUE : 10 * Terms.EMPTY_HS_VALUE;
         int digitCount = leadingZeroCount;
-        int wordStart = leadingZeroCount;
         for (int index = start; index < end; index++) {
-            int character = bytes[index];
-            if (Terms.isDigit(character)) {
-                value = value * 10 + (character - '0');
+            if (Terms.isDigit(bytes[index])) {
+                value = value * 10 + (bytes[index] - '0');
                 if (++digitCount % 2 == 0 && digitCount <= Terms.MAX_HS_DIGITS) {
                     terms.add(Terms.create(Terms.HS_PREFIX, value));
                 }
-            } else if (character == ' ' && digitCount - wordStart < WrittenCodes.SUBHEADING_LENGTH) {
-                wordStart = digitCount;
-            } else if (character != '.' && character != '-' && (character < 0 || digitCount > leadingZeroCount)) {
-                return -1;
             }
         }
-        return wordStart > leadingZeroCount && digitCount - wordStart >= WrittenCodes.SUBHEADING_LENGTH
-                ? -1
-                : digitCount;
+        return digitCount;
     }
 
     private static int addCountries(int kind, ScanFields scan, int fieldNumber, LongList terms) {

@@ -1,48 +1,30 @@
 package io.shunt.rules;
 
+import com.ibm.icu.text.UnicodeSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Finds the codes in an {@code hs_code} or {@code un_number}, as "Codes in scans" in shunt-rules/README.md defines. */
+/** Classifies the characters of a code field, and finds UN numbers, as "Code fields" in docs/matching.md defines. */
 final class WrittenCodes {
-    /** A word with this many digits is an HS code of its own. */
-    static final int SUBHEADING_LENGTH = 6;
-
     /** The length of a UN number and of an HS heading. Fewer digits after a separator belong to the code before it. */
-    private static final int CODE_LENGTH = 4;
+    static final int CODE_LENGTH = 4;
 
     // The separators in a simplified field.
-    private static final char LETTER = 'x';
-    private static final char LIST_SEPARATOR = ',';
-    private static final char WHITESPACE = ' ';
+    static final char LETTER = 'x';
+    static final char LIST_SEPARATOR = ',';
+    static final char WHITESPACE = ' ';
+    static final char PERIOD = '.';
     private static final char PUNCTUATION = '-';
 
-    private static final String LIST_SEPARATORS = ",;:|/+&\t\n\u000B\f\r\u0085\u2028\u2029";
+    /** The tatweel and the Japanese prolonged sound mark are modifier letters (Lm), and are typed as hyphens. */
+    private static final UnicodeSet JOINERS = new UnicodeSet("[[:Dash:][:Pc:][:Lm:][:M:]]").freeze();
+
     private static final Pattern SEPARATORS = Pattern.compile("\\D+");
 
     private WrittenCodes() {}
-
-    /** Returns the digits of each code in a result of {@link #simplifyField}. */
-    static Set<String> findHsCodes(String simplified) {
-        Set<String> codes = new LinkedHashSet<>();
-        for (String text : splitIntoSegmentsAndParts(simplified)) {
-            String digits = removeSeparators(text);
-            if (digits.length() >= (codes.isEmpty() ? 1 : CODE_LENGTH)) {
-                codes.add(digits);
-            }
-            if (text.indexOf(LIST_SEPARATOR) < 0) {
-                int minLength = digits.length() > Terms.MAX_HS_DIGITS ? CODE_LENGTH : SUBHEADING_LENGTH;
-                splitText(text, WHITESPACE)
-                        .map(WrittenCodes::removeSeparators)
-                        .filter(word -> word.length() >= minLength)
-                        .forEach(codes::add);
-            }
-        }
-        return codes;
-    }
 
     /** Returns the digits of each code in a result of {@link #simplifyField}. */
     static Set<String> findUnNumbers(String simplified) {
@@ -97,13 +79,15 @@ final class WrittenCodes {
         if (Character.isDigit(codePoint)) {
             return Character.forDigit(Character.digit(codePoint, 10), 10);
         }
-        // The tatweel and the Japanese prolonged sound mark are modifier letters, and are typed as hyphens.
-        if (Character.isLetter(codePoint) && Character.getType(codePoint) != Character.MODIFIER_LETTER) {
+        if (JOINERS.contains(codePoint)) {
+            return PUNCTUATION;
+        }
+        if (Character.isLetter(codePoint)) {
             return LETTER;
         }
-        if (LIST_SEPARATORS.indexOf(codePoint) >= 0) {
-            return LIST_SEPARATOR;
+        if (codePoint == PERIOD) {
+            return PERIOD;
         }
-        return CharacterFolding.isWhitespace(codePoint) ? WHITESPACE : PUNCTUATION;
+        return Character.getType(codePoint) == Character.SPACE_SEPARATOR ? WHITESPACE : LIST_SEPARATOR;
     }
 }

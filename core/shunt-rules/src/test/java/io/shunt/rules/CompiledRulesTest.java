@@ -23,7 +23,7 @@ class CompiledRulesTest {
 
         assertThat(List.of(CompiledRules.FORMAT_VERSION, (int) checksum.getValue()))
                 .as("raise FORMAT_VERSION if the checksum changes")
-                .containsExactly(3, 1931213838);
+                .containsExactly(4, -1826413084);
     }
 
     @Test

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -324,15 +325,35 @@ class ConditionsTest {
     @Test
     void documentsEveryLegalForm() throws IOException {
         String page = Files.readString(Path.of("../../docs/matching.md"));
-        String list = page.substring(page.indexOf("### Legal forms")).split("```", -1)[1];
-        assertThat(list.strip().split("\\s+")).containsExactlyInAnyOrderElementsOf(LegalForms.FORMS);
+        Map.of(
+                        "Further forms",
+                        LegalForms.FURTHER_FORMS,
+                        "Common forms",
+                        LegalForms.FORMS,
+                        "Korean forms",
+                        HangulForms.FORMS,
+                        "Leading forms",
+                        LegalForms.LEADING_FORMS,
+                        "Trailing forms",
+                        LegalForms.TRAILING_FORMS,
+                        "Abbreviations",
+                        LegalForms.ABBREVIATIONS,
+                        "Titles",
+                        NameAffixes.TITLES,
+                        "Suffixes",
+                        NameAffixes.SUFFIXES)
+                .forEach((heading, entries) -> {
+                    String list =
+                            page.substring(page.indexOf("#### " + heading)).split("```", -1)[1];
+                    assertThat(list.strip().split("\\s+")).containsExactlyInAnyOrderElementsOf(entries);
+                });
     }
 
-    private static Scan.Builder createScan() {
+    static Scan.Builder createScan() {
         return Scan.builder("intake-0", "1", Instant.EPOCH, "P1");
     }
 
-    private static boolean matches(Conditions conditions, Scan scan) {
+    static boolean matches(Conditions conditions, Scan scan) {
         RuleIndex index = RuleIndex.build(List.of(new Rule("a", Action.BLOCK, "", conditions)), SCORERS);
         boolean matches = index.match(scan, new int[] {100, 700}).verdict() == Verdict.BLOCK;
         if (conditions.minScore() == null) {

@@ -12,6 +12,7 @@ import io.shunt.node.config.ClusterConfig;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.StatusRequest;
+import io.shunt.rules.ScanFilter;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -57,6 +58,8 @@ final class WarmUp {
     /** Returns the number of regular queries that were answered. A failure only shortens the warm-up. */
     static int run(ClusterConfig config, NodeRole role, boolean enablesFaults, int roundCount)
             throws IOException, InterruptedException {
+        // Otherwise the first scan with a Han letter would wait about 300 ms for ICU's transforms to load.
+        ScanFilter.validate(Conditions.builder().party("華").build());
         try (var cluster = new WarmUpCluster(role, enablesFaults);
                 ShuntClient client = connectClient(cluster.start(config))) {
             var warmUp = new WarmUp(cluster, client);

@@ -1,0 +1,88 @@
+package io.shunt.rules;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the entries of a list, such as legal forms, at one end of a name. Gaps inside an entry are ignored. */
+final class AffixTrie {
+    static final int FORWARD = 1;
+    static final int BACKWARD = -1;
+
+    private final Node root = new Node();
+    private final int step;
+
+    private static final class Node {
+        /** The character that leads to each child. */
+        private String labels = "";
+
+        private final List<Node> children = new ArrayList<>(1);
+        private boolean endsEntry;
+
+        @Nullable
+        Node findChild(char label) {
+            int index = labels.indexOf(label);
+            return index < 0 ? null : children.get(index);
+        }
+
+        Node findOrAddChild(char label) {
+            Node child = findChild(label);
+            if (child == null) {
+                child = new Node();
+                labels = labels.concat(String.valueOf(label));
+                children.add(child);
+            }
+            return child;
+        }
+    }
+
+    /** {@code step} is {@link #FORWARD} or {@link #BACKWARD}. */
+    AffixTrie(Stream<String> entries, int step) {
+        this.step = step;
+        entries.flatMap(entry -> Stream.of(NormalizedText.createReadings(entry)))
+                .forEach(this::addEntry);
+    }
+
+    private void addEntry(NormalizedText entry) {
+        Node node = root;
+        for (int index = step > 0 ? 0 : entry.length() - 1; index >= 0 && index < entry.length(); index += step) {
+            if (!NormalizedText.isGap(entry.charAt(index))) {
+                node = node.findOrAddChild(entry.charAt(index));
+            }
+        }
+        node.endsEntry = true;
+    }
+
+    boolean hasEntry(String phrase) {
+        Node node = root;
+        for (int index = step > 0 ? 0 : phrase.length() - 1;
+                node != null && index >= 0 && index < phrase.length();
+                index += step) {
+            if (!NormalizedText.isGap(phrase.charAt(index))) {
+                node = node.findChild(phrase.charAt(index));
+            }
+        }
+        return node != null && node.endsEntry;
+    }
+
+    /**
+     * For each entry that extends from {@code firstIndex}, shortest first, passes the index past it: that of a gap, -1 or
+     * the length of {@code name}.
+     */
+    void findEntries(NormalizedText name, int firstIndex, IntConsumer onEntry) {
+        Node node = root;
+        for (int index = firstIndex; node != null; index += step) {
+            boolean isOutside = index < 0 || index == name.length();
+            if (!isOutside && !NormalizedText.isGap(name.charAt(index))) {
+                node = node.findChild(name.charAt(index));
+            } else if (node.endsEntry && (isOutside || !name.isInsideAcronym(index))) {
+                onEntry.accept(index);
+            }
+            if (isOutside) {
+                return;
+            }
+        }
+    }
+}

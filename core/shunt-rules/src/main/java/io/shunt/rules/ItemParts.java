@@ -1,0 +1,81 @@
+package io.shunt.rules;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Finds the names or keywords in a list item that may hold several, as "Parts of an item" in docs/matching.md defines. */
+final class ItemParts {
+    private static final String SEPARATORS = "|｜/／";
+    private static final Pattern BAR = Pattern.compile("[|｜]");
+
+    /** A slash, unless it is between two digits or between two single letters. */
+    private static final Pattern SLASH = Pattern.compile(
+            "(?!(?<=\\p{Nd}).\\p{Nd}|(?<=\\p{LC})(?<![\\p{L}\\p{M}]\\p{LC}).\\p{LC}(?![\\p{L}\\p{M}]))[/／]");
+
+    private ItemParts() {}
+
+    /** Returns {@code item} and its parts. */
+    static List<String> splitItem(RuleField field, String item) {
+        if (!hasSeparator(item)) {
+            return List.of(item);
+        }
+        List<String> parts = new ArrayList<>(List.of(item));
+        for (String part : BAR.split(item, -1)) {
+            if (part.length() < item.length() && (field != RuleField.PARTY || isName(part))) {
+                parts.add(part);
+            }
+            if (field == RuleField.PARTY) {
+                addSides(SLASH.split(part, -1), parts);
+            }
+        }
+        return parts;
+    }
+
+    private static boolean hasSeparator(String item) {
+        for (int index = 0; index < SEPARATORS.length(); index++) {
+            if (item.indexOf(SEPARATORS.charAt(index)) >= 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** One word after a longer name belongs to it: "Dov Machinery Import/Export Corporation" does not ban "Export". */
+    private static void addSides(String[] sides, List<String> parts) {
+        for (int index = 0; sides.length > 1 && index < sides.length; index++) {
+            String side = sides[index];
+            String previous = index == 0 ? "" : sides[index - 1];
+            if (isName(side)
+                    && (countTokens(getPlainReading(previous)) <= 2
+                            || CharacterFolding.isWhitespace(previous.charAt(previous.length() - 1))
+                            || CharacterFolding.isWhitespace(side.charAt(0))
+                            || hasSeveralWords(LegalForms.ALL.getCore(getPlainReading(side))))) {
+                parts.add(side);
+            }
+        }
+    }
+
+    /** "Velmatek NV/SA" does not ban every SA. */
+    private static boolean isName(String part) {
+        NormalizedText name = getPlainReading(part);
+        return name.toString().codePoints().count() > 1 && !LegalForms.ALL.isForm(LegalForms.ALL.getCore(name));
+    }
+
+    private static boolean hasSeveralWords(String phrase) {
+        return phrase.indexOf(NormalizedText.HARD_GAP) >= 0
+                || phrase.codePoints().filter(CharacterFolding::isUnspaced).count() > 2;
+    }
+
+    private static long countTokens(NormalizedText text) {
+        return 1
+                + text.toString()
+                        .chars()
+                        .filter(character -> NormalizedText.isGap((char) character))
+                        .count();
+    }
+
+    private static NormalizedText getPlainReading(String text) {
+        return NormalizedText.createReadings(text)[0];
+    }
+}
