@@ -1,16 +1,12 @@
 package io.shunt.raft;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.shunt.catalog.LogPositions;
 import io.shunt.catalog.QuorumGate;
-import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.Blob;
+import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.RaftMessage;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Comparator;
@@ -23,9 +19,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -42,27 +36,36 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Ratis's RPC layer on a {@link RaftChannel}. Every vote and acknowledgement passes the {@link RejoinGuard} at its
- * sender, and a {@link QuorumGate} at its receiver.
+ * sender, in {@link GuardedService}, and a {@link QuorumGate} at its receiver.
  */
 final class GuardedRpc implements ServerFactory, RaftServerRpc {
-    private static final long FLUSH_POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(250);
-
     /** Several heartbeat intervals. */
     private static final long MAX_SUCCESSOR_SILENCE_MILLIS = 500;
 
     private final RaftChannel channel;
     private final RejoinGuard guard;
     private final RatisDirectory directory;
-    private final QuorumGate voteGate;
-    private final QuorumGate commitGate;
-    private final Map<String, FollowerInfo> followerById = new ConcurrentHashMap<>();
-    private volatile @Nullable RaftLog leaderLog;
+    private final RequestSequencer server;
+    private final Elections elections;
+    private final QuorumGates gates;
+    private final Listener listener;
+    private final Map<String, Follower> followerById = new ConcurrentHashMap<>();
+
+    private record Follower(long term, FollowerInfo info) {}
+
+    /** Called on Ratis's threads. */
+    interface Listener {
+        void onSnapshotRefused();
+
+        void onUnreadableFile(String cause);
+
+        void onFailure(String cause);
+    }
 
     /** Ratis instantiates it by name, and passes it the parameters that hold the RPC layer. */
     static final class Type implements RpcType {
@@ -81,109 +84,67 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
             RaftChannel channel,
             RejoinGuard guard,
             RatisDirectory directory,
-            QuorumGate voteGate,
-            QuorumGate commitGate) {
+            RequestSequencer server,
+            Elections elections,
+            QuorumGates gates,
+            Listener listener) {
         this.channel = channel;
         this.guard = guard;
         this.directory = directory;
-        this.voteGate = voteGate;
-        this.commitGate = commitGate;
+        this.server = server;
+        this.elections = elections;
+        this.gates = gates;
+        this.listener = listener;
     }
 
     /** Returns the follower with the longest log among those that answer this leader. */
     @Nullable
     RaftPeerId findSuccessor() {
         return followerById.values().stream()
+                .map(Follower::info)
                 .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() < MAX_SUCCESSOR_SILENCE_MILLIS)
                 .max(Comparator.comparingLong(FollowerInfo::getMatchIndex))
                 .map(FollowerInfo::getId)
                 .orElse(null);
     }
 
-    void serve(RaftServer server, Peer caller, RaftMessage message) {
-        long callId = message.getCallId();
-        switch (message.getKindCase()) {
-            case REQUEST_VOTE ->
-                channel.serve(caller, callId, message.getRequestVote(), bytes -> {
-                    RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(bytes.toByteArray());
-                    return syncAndEncode(
-                            guard.acceptsCandidate(request) ? server.requestVote(request) : rejectCandidate(request));
-                });
-            case APPEND_ENTRIES ->
-                channel.serve(caller, callId, message.getAppendEntries(), bytes -> {
-                    AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(createAliasingInput(bytes));
-                    return serveAppend(server, request);
-                });
-            case INSTALL_SNAPSHOT ->
-                channel.serve(caller, callId, message.getInstallSnapshot(), bytes -> {
-                    InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(bytes.toByteArray());
-                    return serveSnapshot(server, request);
-                });
-            case START_ELECTION ->
-                channel.serve(
-                        caller,
-                        callId,
-                        message.getStartElection(),
-                        bytes -> encode(server.startLeaderElection(
-                                StartLeaderElectionRequestProto.parseFrom(bytes.toByteArray()))));
-            default -> {}
-        }
-    }
-
-    private @Nullable ByteString serveAppend(RaftServer server, AppendEntriesRequestProto request) throws IOException {
-        if (guard.acceptsLeader(request.getLeaderTerm())) {
-            // A server that stops in an append never completes it, which would block the leader's requests to the next
-            // one.
-            AppendEntriesReplyProto reply = RaftChannel.awaitReply(
-                    "the local log", server.appendEntriesAsync(request), RaftChannel.CALL_TIMEOUT_NANOS);
-            return request.getEntriesCount() == 0 ? encode(reply) : syncAndEncode(reply);
-        }
-        // Only an election in a higher term lets this replica take part.
-        return request.getLeaderTerm() < guard.getFloorTerm()
-                ? encode(AppendEntriesReplyProto.newBuilder()
-                        .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
-                        .setTerm(guard.getFloorTerm())
-                        .build())
-                : null;
-    }
-
-    private @Nullable ByteString serveSnapshot(RaftServer server, InstallSnapshotRequestProto request)
-            throws IOException {
-        if (guard.acceptsLeader(request.getLeaderTerm())) {
-            InstallSnapshotReplyProto reply = server.installSnapshot(request);
-            if (request.getSnapshotChunk().getDone()) {
-                directory.syncSnapshotDirectories();
-            }
-            return syncAndEncode(reply);
-        }
-        return request.getLeaderTerm() < guard.getFloorTerm()
-                ? encode(InstallSnapshotReplyProto.newBuilder()
-                        .setResult(InstallSnapshotResult.NOT_LEADER)
-                        .setTerm(guard.getFloorTerm())
-                        .build())
-                : null;
-    }
-
-    /** The rejection raises the candidate's term to the floor if it is lower. */
-    private RequestVoteReplyProto rejectCandidate(RequestVoteRequestProto request) {
-        return RequestVoteReplyProto.newBuilder()
-                .setServerReply(RaftRpcReplyProto.newBuilder()
-                        .setReplyId(request.getServerRequest().getReplyId()))
-                .setTerm(guard.getFloorTerm())
-                .build();
-    }
-
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        if (!guard.acceptsCandidate(request)) {
-            return rejectCandidate(request);
+        elections.beginRequest(request.getCandidateTerm());
+        try {
+            // A leader sends no heartbeat while its request is in transit.
+            boolean isFollowing = server.hasUnfinishedAppend() || (request.getPreVote() && channel.isDownloading());
+            return guard.acceptsCandidate(request) && !isFollowing
+                    ? collectVote(request)
+                    : guard.rejectCandidate(request);
+        } finally {
+            elections.endRequest();
+        }
+    }
+
+    private RequestVoteReplyProto collectVote(RequestVoteRequestProto request) throws IOException {
+        if (!request.getPreVote()) {
+            elections.onElection(request.getCandidateTerm());
         }
         directory.syncLog();
-        RaftRpcRequestProto header = request.getServerRequest();
-        RequestVoteReplyProto reply =
-                RequestVoteReplyProto.parseFrom(call(header, RaftMessage.Builder::setRequestVote, request));
-        if (reply.getServerReply().getSuccess() && !request.getPreVote()) {
-            channel.passGate(voteGate, header.getReplyId().toStringUtf8(), RejoinGuard.getCandidatePosition(request));
+        RequestVoteReplyProto reply = RequestVoteReplyProto.parseFrom(
+                call(request.getServerRequest(), RaftMessage.Builder::setRequestVote, request, () -> {}));
+        if (!reply.getServerReply().getSuccess()) {
+            return reply;
+        }
+        String peerId = request.getServerRequest().getReplyId().toStringUtf8();
+        LogPosition position = RejoinGuard.getCandidatePosition(request);
+        if (!request.getPreVote()) {
+            gates.passVote(peerId, position);
+        }
+        if (reply.getLastEntry().getIndex() == RaftLog.INVALID_LOG_INDEX && server.hasCommittedEntries()) {
+            // Ratis ignores a vote that names an empty log, so a majority of empty disks could never elect the
+            // survivor.
+            gates.awaitLogConfirmation(position);
+            reply = reply.toBuilder().clearLastEntry().build();
+        }
+        if (!request.getPreVote()) {
+            elections.onVoteGranted(peerId, request.getCandidateTerm());
         }
         return reply;
     }
@@ -191,11 +152,21 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         RaftRpcRequestProto header = request.getServerRequest();
-        AppendEntriesReplyProto reply =
-                AppendEntriesReplyProto.parseFrom(call(header, RaftMessage.Builder::setAppendEntries, request));
-        FollowerInfo follower = followerById.get(header.getReplyId().toStringUtf8());
-        if (follower != null
-                && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+        long term = request.getLeaderTerm();
+        FollowerInfo follower = getFollower(header, term);
+        if (!request.hasPreviousLog()
+                && request.getEntriesCount() > 0
+                && request.getEntries(0).getIndex() > 0) {
+            // The previous entry is purged, and the follower could not check its log. This makes Ratis send the
+            // snapshot.
+            follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+            return AppendEntriesReplyProto.newBuilder()
+                    .setResult(AppendEntriesReplyProto.AppendResult.INCONSISTENCY)
+                    .build();
+        }
+        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
+                call(header, RaftMessage.Builder::setAppendEntries, request, follower::updateLastRpcResponseTime));
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
                 && reply.getNextIndex() <= follower.getMatchIndex()) {
             // The follower lost entries that it had acknowledged. Ratis would keep resuming above its match index, and
             // this is its only operation that lowers that index.
@@ -203,79 +174,81 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
         }
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS && request.getEntriesCount() > 0) {
             LogEntryProto last = request.getEntriesList().getLast();
-            long term = request.getLeaderTerm();
             // Neither a heartbeat nor an entry of an earlier term commits anything.
             if (last.getTerm() == term) {
-                awaitOwnFlush(last.getIndex());
-                channel.passGate(
-                        commitGate,
-                        header.getReplyId().toStringUtf8(),
-                        LogPositions.create(term, term, last.getIndex()));
+                // The gate counts the leader's own copy, which Ratis writes while it replicates.
+                server.awaitFlush(last.getIndex());
+                gates.passAcknowledgement(
+                        header.getReplyId().toStringUtf8(), LogPositions.create(term, term, last.getIndex()));
             }
         }
         return reply;
     }
 
-    /** The gate counts the leader's own copy, which Ratis writes while it replicates and has no callback for. */
-    private void awaitOwnFlush(long index) throws IOException {
-        RaftLog log = requireNonNull(leaderLog);
-        long deadlineNanos = System.nanoTime() + RaftChannel.CALL_TIMEOUT_NANOS;
-        while (log.getFlushIndex() < index) {
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw new IOException("the leader has not flushed index=" + index);
-            }
-            LockSupport.parkNanos(FLUSH_POLL_INTERVAL_NANOS);
-        }
-        directory.syncLog();
-    }
-
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        return InstallSnapshotReplyProto.parseFrom(
-                call(request.getServerRequest(), RaftMessage.Builder::setInstallSnapshot, request));
+        RaftRpcRequestProto header = request.getServerRequest();
+        FollowerInfo follower = getFollower(header, request.getLeaderTerm());
+        try {
+            return InstallSnapshotReplyProto.parseFrom(call(
+                    header, RaftMessage.Builder::setInstallSnapshot, request, follower::updateLastRpcResponseTime));
+        } catch (InterruptedIOException e) {
+            throw e;
+        } catch (IOException e) {
+            if (request.getSnapshotChunk().getDone()) {
+                listener.onSnapshotRefused();
+            }
+            LockSupport.parkNanos(RatisStateMachine.TRANSFER_RETRY_DELAY_NANOS);
+            throw e;
+        }
+    }
+
+    /** Ratis puts the current term in a snapshot's chunks, even after another replica has won that term. */
+    private FollowerInfo getFollower(RaftRpcRequestProto header, long term) throws IOException {
+        Follower follower = followerById.get(header.getReplyId().toStringUtf8());
+        if (follower == null || follower.term() != term) {
+            throw new IOException("this replica does not lead term=" + term);
+        }
+        return follower.info();
     }
 
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
         return StartLeaderElectionReplyProto.parseFrom(
-                call(request.getServerRequest(), RaftMessage.Builder::setStartElection, request));
+                call(request.getServerRequest(), RaftMessage.Builder::setStartElection, request, () -> {}));
     }
 
     private byte[] call(
-            RaftRpcRequestProto header, BiConsumer<RaftMessage.Builder, Blob> kindSetter, MessageLite request)
+            RaftRpcRequestProto header,
+            BiConsumer<RaftMessage.Builder, Blob> kindSetter,
+            MessageLite request,
+            Runnable onProgress)
             throws IOException {
-        return channel.call(header.getReplyId().toStringUtf8(), kindSetter, encode(request))
+        return channel.call(header.getReplyId().toStringUtf8(), kindSetter, RaftChannel.encode(request), onProgress)
                 .toByteArray();
     }
 
-    /** Lets the entries share one copy of the message. */
-    private static CodedInputStream createAliasingInput(ByteString bytes) {
-        CodedInputStream input = org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations.unsafeWrap(
-                        bytes.toByteArray())
-                .newCodedInput();
-        input.enableAliasing(true);
-        return input;
-    }
-
-    private ByteString syncAndEncode(MessageLite reply) throws IOException {
-        directory.syncLog();
-        return encode(reply);
-    }
-
-    private static ByteString encode(MessageLite message) {
-        return UnsafeByteOperations.unsafeWrap(message.toByteArray());
+    @Override
+    public LogAppender newLogAppender(RaftServer.Division division, LeaderState state, FollowerInfo follower) {
+        long term = division.getInfo().getCurrentTerm();
+        if (!elections.hasWon(term)) {
+            // Ratis releases its lock between counting the votes and becoming the leader of its current term.
+            String cause = "the term changed to term=%d after this replica's election".formatted(term);
+            listener.onFailure(cause);
+            throw new IllegalStateException(cause);
+        }
+        Follower previous = followerById.put(follower.getId().toString(), new Follower(term, follower));
+        if (previous != null && previous.term() == term) {
+            // Ratis replaces an appender that has thrown, as it does when it cannot read an entry.
+            listener.onUnreadableFile("cannot send the log to " + follower.getId());
+            LockSupport.parkNanos(RatisStateMachine.TRANSFER_RETRY_DELAY_NANOS);
+        }
+        return ServerFactory.super.newLogAppender(division, state, follower);
     }
 
     @Override
-    public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-        followerById.put(follower.getId().toString(), follower);
-        leaderLog = server.getRaftLog();
-        return ServerFactory.super.newLogAppender(server, state, follower);
-    }
-
-    @Override
-    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    public RaftServerRpc newRaftServerRpc(RaftServer raftServer) {
         return this;
     }
 

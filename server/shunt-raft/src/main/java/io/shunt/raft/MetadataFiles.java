@@ -49,6 +49,7 @@ final class MetadataFiles {
             restoreTermAndVote();
         }
         // The group's members are fixed, and every start supplies them.
+        Files.deleteIfExists(logDirectory.resolve("raft-meta.bootstrap"));
         Path configurationFile = logDirectory.resolve("raft-meta.conf");
         if (Files.exists(configurationFile) && !isConfigurationComplete(configurationFile)) {
             LOG.warn("deleting the truncated file {}", configurationFile);

@@ -1,21 +1,20 @@
 package io.shunt.raft;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.shunt.catalog.BlobTransfers;
 import io.shunt.catalog.CatalogMessages;
-import io.shunt.catalog.QuorumGate;
-import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Blob;
 import io.shunt.protocol.wire.CatalogMessage;
-import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.RaftMessage;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -27,10 +26,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +41,11 @@ import org.slf4j.LoggerFactory;
 /** Calls between catalog replicas over the node's own network, which supplies TLS, authentication and addresses. */
 final class RaftChannel implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftChannel.class);
+
+    /** A call fails after this long without its reply or a progress report. */
     static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+    private static final long PROGRESS_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
     private static final int MAX_QUEUED_REQUEST_COUNT = 16;
 
     private final NodeContext context;
@@ -51,9 +58,10 @@ final class RaftChannel implements AutoCloseable {
     /** One thread for each peer, because Ratis blocks on its disk while it handles a request. */
     private final Map<String, ExecutorService> executorByPeer = new HashMap<>();
 
+    private final AtomicInteger downloadCount = new AtomicInteger();
     private Topology topology;
 
-    private record Call(Peer peer, CompletableFuture<ByteString> reply, Cancellable timeout) {}
+    private record Call(Peer peer, CompletableFuture<ByteString> reply, Runnable onProgress) {}
 
     /** Runs off the event loop, and returns null to refuse. */
     interface Handler {
@@ -82,8 +90,7 @@ final class RaftChannel implements AutoCloseable {
                             Thread.ofPlatform()
                                     .daemon()
                                     .name("raft-from-" + peerId)
-                                    .factory(),
-                            new ThreadPoolExecutor.DiscardPolicy()));
+                                    .factory()));
         }
     }
 
@@ -95,30 +102,46 @@ final class RaftChannel implements AutoCloseable {
         topology = newTopology;
     }
 
-    /** Blocks until the reply arrives. Only Ratis's threads call it. */
-    ByteString call(String peerId, BiConsumer<RaftMessage.Builder, Blob> kindSetter, ByteString request)
+    /** Whether a large request of a peer is arriving. Any thread may call it. */
+    boolean isDownloading() {
+        return downloadCount.get() > 0;
+    }
+
+    /**
+     * Blocks until the reply arrives. Only Ratis's threads call it.
+     *
+     * @param onProgress runs on the event loop each time the peer reports that it is receiving or handling the request
+     */
+    ByteString call(
+            String peerId, BiConsumer<RaftMessage.Builder, Blob> kindSetter, ByteString request, Runnable onProgress)
             throws IOException {
+        long id = ThreadLocalRandom.current().nextLong();
         CompletableFuture<ByteString> reply = new CompletableFuture<>();
+        AtomicLong deadlineNanos = new AtomicLong(System.nanoTime() + CALL_TIMEOUT_NANOS);
         loop.execute(() -> {
-            long id = loop.random().nextLong();
             Peer peer = context.network().getPeer(peerId);
-            callById.put(id, new Call(peer, reply, loop.schedule(CALL_TIMEOUT_NANOS, () -> endCall(id, null))));
+            callById.put(id, new Call(peer, reply, () -> {
+                deadlineNanos.set(System.nanoTime() + CALL_TIMEOUT_NANOS);
+                onProgress.run();
+            }));
             RaftMessage.Builder message = RaftMessage.newBuilder().setCallId(id);
             kindSetter.accept(message, blobs.offer(id, request));
             send(peer, message);
         });
-        // The second timeout covers a stopped event loop.
-        return awaitReply(peerId, reply, 2 * CALL_TIMEOUT_NANOS);
+        while (true) {
+            try {
+                return awaitReply(peerId, reply, deadlineNanos.get() - System.nanoTime());
+            } catch (IOException e) {
+                if (!(e.getCause() instanceof TimeoutException) || System.nanoTime() - deadlineNanos.get() >= 0) {
+                    loop.execute(() -> endCall(id, null));
+                    throw e;
+                }
+            }
+        }
     }
 
-    /** Blocks until {@code gate} releases the peer's consent to {@code position}. Only Ratis's threads call it. */
-    void passGate(QuorumGate gate, String peerId, LogPosition position) throws IOException {
-        CompletableFuture<LogPosition> release = new CompletableFuture<>();
-        loop.execute(() -> {
-            Cancellable hold = gate.holdReply(peerId, position, () -> release.complete(position));
-            loop.schedule(CALL_TIMEOUT_NANOS, hold::cancel);
-        });
-        var _ = awaitReply("the witnesses", release, CALL_TIMEOUT_NANOS);
+    static ByteString encode(MessageLite message) {
+        return UnsafeByteOperations.unsafeWrap(message.toByteArray());
     }
 
     static <T> T awaitReply(String source, Future<T> reply, long timeoutNanos) throws IOException {
@@ -142,6 +165,13 @@ final class RaftChannel implements AutoCloseable {
                 || !raft.getSenderAddress().equals(CatalogMessages.getAddress(topology, sender.getId()))) {
             return null;
         }
+        if (raft.hasProgress()) {
+            Call call = callById.get(raft.getCallId());
+            if (call != null) {
+                call.onProgress().run();
+            }
+            return null;
+        }
         if (raft.hasReply() || raft.getKindCase() == RaftMessage.KindCase.KIND_NOT_SET) {
             endCall(raft.getCallId(), raft.hasReply() ? raft.getReply() : null);
             return null;
@@ -150,23 +180,55 @@ final class RaftChannel implements AutoCloseable {
     }
 
     void serve(Peer caller, long callId, Blob request, Handler handler) {
-        Consumer<ByteString> onRequest = content -> runOffLoop(caller, () -> {
-            RaftMessage.Builder reply = RaftMessage.newBuilder().setCallId(callId);
-            try {
-                ByteString result = handler.handle(content);
-                if (result != null) {
-                    reply.setReply(result);
-                }
-            } catch (IOException | RuntimeException e) {
-                LOG.debug("Raft request from {} failed", caller.getId(), e);
-            }
-            loop.execute(() -> send(caller, reply));
-        });
-        blobs.download(caller, request, onRequest, () -> {});
+        CompletableFuture<RaftMessage.Builder> reply = new CompletableFuture<>();
+        var _ = reply.thenAcceptAsync(message -> send(caller, message.setCallId(callId)), loop::execute);
+        scheduleProgressReport(caller, callId, reply);
+        downloadCount.incrementAndGet();
+        blobs.download(
+                caller,
+                request,
+                content -> {
+                    downloadCount.decrementAndGet();
+                    if (!runOffLoop(caller, () -> reply.complete(createReply(caller, content, handler)))) {
+                        reply.cancel(false);
+                    }
+                },
+                () -> {
+                    downloadCount.decrementAndGet();
+                    reply.cancel(false);
+                });
     }
 
-    void runOffLoop(Peer caller, Runnable task) {
-        requireNonNull(executorByPeer.get(caller.getId())).execute(task);
+    private static RaftMessage.Builder createReply(Peer caller, ByteString request, Handler handler) {
+        RaftMessage.Builder reply = RaftMessage.newBuilder();
+        try {
+            ByteString result = handler.handle(request);
+            if (result != null) {
+                reply.setReply(result);
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("Raft request from {} failed", caller.getId(), e);
+        }
+        return reply;
+    }
+
+    private void scheduleProgressReport(Peer caller, long callId, Future<?> reply) {
+        loop.schedule(PROGRESS_INTERVAL_NANOS, () -> {
+            if (!reply.isDone()) {
+                send(caller, RaftMessage.newBuilder().setCallId(callId).setProgress(true));
+                scheduleProgressReport(caller, callId, reply);
+            }
+        });
+    }
+
+    /** Returns false, and drops {@code task}, if the caller's queue is full or the channel is closed. */
+    boolean runOffLoop(Peer caller, Runnable task) {
+        try {
+            requireNonNull(executorByPeer.get(caller.getId())).execute(task);
+            return true;
+        } catch (RejectedExecutionException _) {
+            return false;
+        }
     }
 
     void send(Peer peer, RaftMessage.Builder message) {
@@ -193,7 +255,6 @@ final class RaftChannel implements AutoCloseable {
         if (call == null) {
             return;
         }
-        call.timeout().cancel();
         blobs.withdraw(id);
         if (reply != null) {
             call.reply().complete(reply);

@@ -1,7 +1,11 @@
 package io.shunt.raft;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.shunt.protocol.DurableFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +22,7 @@ final class RatisDirectory {
     private final Path groupDirectory;
     private final Path logDirectory;
     private final MetadataFiles metadataFiles;
+    private final SnapshotDirectory snapshots;
     private volatile boolean needsRecovery;
 
     /** The names in the log's directory, and the content of its file with term and vote, at the last sync. */
@@ -28,9 +33,23 @@ final class RatisDirectory {
         groupDirectory = root.resolve(GROUP_ID.getUuid().toString());
         logDirectory = groupDirectory.resolve("current");
         metadataFiles = new MetadataFiles(logDirectory);
+        snapshots = new SnapshotDirectory(groupDirectory);
     }
 
-    /** Rolls back failed metadata writes. Called before a server opens the directory. */
+    /** Repairs what a crash or a full disk has left, and throws on corruption. Called before a server opens the files. */
+    void recoverFiles() throws IOException {
+        if (!Files.isDirectory(logDirectory)) {
+            return;
+        }
+        // Ratis's lock. It throws while the previous server is still closing itself.
+        try (FileChannel lockFile = FileChannel.open(groupDirectory.resolve("in_use.lock"), CREATE, WRITE);
+                var _ = lockFile.lock()) {
+            recoverMetadata();
+            SegmentFiles.recoverFiles(logDirectory, snapshots.recoverFiles());
+        }
+    }
+
+    /** Rolls back failed metadata writes. */
     synchronized void recoverMetadata() throws IOException {
         metadataFiles.recoverFiles();
         syncedLogState = List.of();
@@ -63,13 +82,13 @@ final class RatisDirectory {
         }
     }
 
-    /** Syncs a received snapshot while it is still in the temporary directory. */
-    void syncReceivedSnapshot() throws IOException {
-        try (Stream<Path> paths = Files.walk(groupDirectory.resolve("tmp"))) {
-            for (Path path : paths.toList()) {
-                DurableFiles.sync(path);
-            }
-        }
+    /** Makes the next {@link #syncLog} sync. A truncation can replace a segment by another of the same name. */
+    synchronized void invalidateSync() {
+        syncedLogState = List.of();
+    }
+
+    SnapshotDirectory getSnapshots() {
+        return snapshots;
     }
 
     /** Syncs the directories on the path to the snapshots. */

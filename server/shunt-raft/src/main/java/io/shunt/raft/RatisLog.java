@@ -44,6 +44,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /** Why the previous session ended, until the current one has caught up. */
     private @Nullable String failure;
 
+    /** Why this replica takes no part until its process ends. */
+    private @Nullable String haltReason;
+
     /**
      * @param trustDisk the operator's override: takes part without checking the disk against the other nodes, which
      *     loses acknowledged changes if the disk is old
@@ -80,7 +83,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                     new RaftChannel(context, topology),
                     witnesses,
                     requireNonNull(catalog),
-                    this::onSessionStatusChanged);
+                    this::onSessionStatusChanged,
+                    cause -> halt("%s; keep a copy of %s, empty it and restart".formatted(cause, directory)));
         }
         environment.channel().setTopology(topology);
         witnesses.onTopology(topology);
@@ -99,7 +103,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public @Nullable String getLeaderId() {
-        return session == null ? null : session.getLeaderId();
+        return session == null || haltReason != null ? null : session.getLeaderId();
     }
 
     @Override
@@ -110,6 +114,15 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     @Override
     public void transferLeadership(Runnable onFinished) {
         requireNonNull(session).transferLeadership(onFinished);
+    }
+
+    @Override
+    public void halt(String reason) {
+        if (haltReason == null) {
+            LOG.error("this catalog replica has stopped: {}", reason);
+            haltReason = reason;
+            requireNonNull(session).fail(reason);
+        }
     }
 
     @Override
@@ -130,6 +143,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public @Nullable String getUnreadyReason() {
+        if (haltReason != null) {
+            return haltReason;
+        }
         String reason = session == null ? "starting" : session.getUnreadyReason();
         return reason == null || failure == null
                 ? reason
@@ -150,7 +166,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     private synchronized void openSession(long catalogIndex, boolean isTrusted) {
-        if (!isClosed) {
+        if (!isClosed && haltReason == null) {
             RatisSession opened = new RatisSession(requireNonNull(environment), catalogIndex, this::replaceSession);
             session = opened;
             if (isTrusted) {
@@ -171,7 +187,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         if (isClosed) {
             return;
         }
-        LOG.error("the catalog log in {} has failed, and will be opened again: {}", directory, cause);
+        if (haltReason == null) {
+            LOG.error("the catalog log in {} has failed, and will be opened again: {}", directory, cause);
+        }
         failure = cause;
         onStatusChanged.run();
         RatisSession failed = requireNonNull(session);

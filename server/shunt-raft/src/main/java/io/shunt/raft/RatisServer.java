@@ -4,7 +4,6 @@ import static io.shunt.raft.RatisDirectory.GROUP_ID;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
-import io.shunt.catalog.LogPositions;
 import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.wire.LogPosition;
 import java.io.IOException;
@@ -28,9 +27,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +53,7 @@ final class RatisServer implements AutoCloseable {
             GuardedRpc rpc)
             throws IOException {
         DurableFiles.createDirectories(directory.getRoot());
-        directory.recoverMetadata();
+        directory.recoverFiles();
         this.directory = directory;
         Parameters parameters = new Parameters();
         parameters.put(rpc.getRpcType().name(), rpc, GuardedRpc.class);
@@ -87,7 +84,8 @@ final class RatisServer implements AutoCloseable {
         RaftProperties properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, TimeDuration.valueOf(200, MILLISECONDS));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, TimeDuration.valueOf(400, MILLISECONDS));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(
+                properties, TimeDuration.valueOf(Elections.INITIAL_TIMEOUT_MILLIS, MILLISECONDS));
         RaftServerConfigKeys.Rpc.setSleepTime(properties, TimeDuration.valueOf(50, MILLISECONDS));
         // By default a leader that lost its majority sits out for 10 s, although it may have the only electable log.
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
@@ -97,8 +95,9 @@ final class RatisServer implements AutoCloseable {
         // A torn log is an old disk, from which the replica recovers.
         RaftServerConfigKeys.Log.setCorruptionPolicy(
                 properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
-        // Ratis 3.3.1 reports an intact segment as corrupt if an entry is over half of this size.
-        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("1MB"));
+        // With composing, a follower takes queued entries for stored ones, whatever their term.
+        RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
+        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SegmentFiles.MAX_APPEND_SIZE);
         RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("512KB"));
         RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf("2MB"));
         RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
@@ -111,12 +110,12 @@ final class RatisServer implements AutoCloseable {
         return properties;
     }
 
-    RaftServer getRaftServer() {
-        return server;
-    }
-
     boolean isAlive() {
         return division.getInfo().isAlive() && !directory.needsRecovery();
+    }
+
+    boolean isCandidate() {
+        return division.getInfo().isCandidate();
     }
 
     /** A leader names itself only once it accepts commands. */
@@ -127,18 +126,6 @@ final class RatisServer implements AutoCloseable {
         return leaderId == null || (leaderId.equals(server.getId()) && !info.isLeaderReady())
                 ? null
                 : leaderId.toString();
-    }
-
-    /** It can block on the log's lock. */
-    LogPosition readLogEnd() {
-        TermIndex last = division.getRaftLog().getLastEntryTermIndex();
-        SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
-        if (snapshot != null && (last == null || last.getIndex() < snapshot.getIndex())) {
-            last = snapshot.getTermIndex();
-        }
-        LogPosition.Builder position = LogPositions.LOWEST.toBuilder()
-                .setCurrentTerm(division.getInfo().getCurrentTerm());
-        return (last == null ? position : position.setEntryTerm(last.getTerm()).setEntryIndex(last.getIndex())).build();
     }
 
     /** Completes with the position of the command's last entry once it is applied here, or fails. */

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.LogPositions;
-import io.shunt.catalog.QuorumGate;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.WitnessQuorum;
 import io.shunt.protocol.Cancellable;
@@ -16,11 +15,12 @@ import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.RaftMessage;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -38,11 +38,17 @@ final class RatisSession {
     private static final long WITNESS_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
     private static final long CHECK_TIMEOUT_NANOS = SECONDS.toNanos(5);
+    private static final long MAX_IDLE_CANDIDACY_NANOS = MILLISECONDS.toNanos(Elections.MAX_TIMEOUT_MILLIS + 1_000);
+    private static final long REWRITE_INTERVAL_NANOS = SECONDS.toNanos(3);
 
     private final Environment environment;
     private final EventLoop loop;
     private final RaftChannel channel;
     private final RejoinGuard guard;
+    private final RequestSequencer sequencer;
+    private final Elections elections;
+    private final QuorumGates gates;
+    private final GuardedService service;
     private final GuardedRpc rpc;
     private final RatisStateMachine stateMachine;
     private final Consumer<String> onFailure;
@@ -51,11 +57,13 @@ final class RatisSession {
     /** A failed server may never complete them. */
     private final Map<Long, Future<LogPosition>> appendByCommandId = new HashMap<>();
 
+    private final Set<String> replicaIdsWithPendingMarker = new HashSet<>();
+
     /** Tells the answers to this session from those to an earlier one. */
     private final long rejoinId;
 
     private Cancellable witnessRead = () -> {};
-    private boolean skipsWitnesses;
+    private boolean isRewritingSnapshot;
     private boolean hasFailed;
 
     /** What the sessions of one process share. */
@@ -67,7 +75,8 @@ final class RatisSession {
             RaftChannel channel,
             WitnessQuorum witnesses,
             ReplicatedLog.StateMachine catalog,
-            Runnable onStatusChanged) {}
+            Runnable onStatusChanged,
+            Consumer<String> onDivergence) {}
 
     /**
      * @param catalogIndex the last entry that an earlier session applied to the catalog
@@ -80,27 +89,22 @@ final class RatisSession {
         channel = environment.channel();
         rejoinId = loop.random().nextLong();
         guard = new RejoinGuard(channel.getPeerIds());
-        WitnessQuorum witnesses = environment.witnesses();
-        rpc = new GuardedRpc(
-                channel,
-                guard,
-                environment.directory(),
-                createGate(witnesses::requestVotes),
-                createGate(witnesses::storePosition));
+        elections = new Elections(channel.getPeerIds().size());
+        gates = new QuorumGates(loop, channel.getPeerIds().size(), environment.witnesses(), elections);
+        RatisListener listener = new RatisListener();
         stateMachine = new RatisStateMachine(
                 environment.catalog(),
                 catalogIndex,
                 environment.directory(),
                 environment.snapshotIntervalBytes(),
-                new RatisListener());
-    }
-
-    private QuorumGate createGate(BiFunction<LogPosition, Runnable, Cancellable> askWitnesses) {
-        return new QuorumGate(
-                loop,
-                channel.getPeerIds().size(),
-                (position, onGranted) ->
-                        skipsWitnesses ? loop.schedule(0, onGranted) : askWitnesses.apply(position, onGranted));
+                listener);
+        sequencer = new RequestSequencer(
+                stateMachine,
+                environment.directory(),
+                this::fail,
+                cause -> loop.execute(() -> environment.onDivergence().accept(cause)));
+        service = new GuardedService(channel, guard, environment.directory(), sequencer, elections);
+        rpc = new GuardedRpc(channel, guard, environment.directory(), sequencer, elections, gates, listener);
     }
 
     /**
@@ -109,7 +113,7 @@ final class RatisSession {
      */
     void trustDisk() {
         guard.override(loop.wallTimeMillis());
-        skipsWitnesses = true;
+        gates.setSkipsWitnesses(true);
     }
 
     void start() {
@@ -168,8 +172,7 @@ final class RatisSession {
     }
 
     void onMessage(Peer sender, RaftMessage message) {
-        RatisServer running = getRunningServer();
-        if (running == null) {
+        if (getRunningServer() == null) {
             return;
         }
         if (message.hasLogEnd() && message.getCallId() == rejoinId) {
@@ -177,9 +180,9 @@ final class RatisSession {
         } else if (message.hasMarker() && message.getCallId() == rejoinId) {
             onMarker(message.getMarker());
         } else if (message.hasRejoin()) {
-            answerRejoin(running, sender, message);
+            answerRejoin(sender, message);
         } else {
-            rpc.serve(running.getRaftServer(), sender, message);
+            service.serve(sender, message);
         }
     }
 
@@ -201,7 +204,8 @@ final class RatisSession {
                     stateMachine,
                     rpc);
             server.complete(opened);
-            LogPosition logEnd = opened.readLogEnd();
+            elections.attach(stateMachine.getDivision());
+            LogPosition logEnd = sequencer.readLogEnd();
             loop.execute(() -> startRejoin(logEnd));
         } catch (IOException | RuntimeException e) {
             LOG.error(
@@ -221,14 +225,22 @@ final class RatisSession {
         }
         loop.schedule(CHECK_TIMEOUT_NANOS, guard::onCheckTimeout);
         requestRejoin();
-        watchServer();
+        watchServer(0, 0);
         environment.onStatusChanged().run();
     }
 
-    /** Ratis closes itself without a notification when one of its threads throws an unchecked exception. */
-    private void watchServer() {
-        if (server.resultNow().isAlive()) {
-            loop.schedule(WATCH_INTERVAL_NANOS, this::watchServer);
+    /**
+     * Without a notification, Ratis closes itself when one of its threads throws an unchecked exception, and stays a
+     * candidate that requests no votes when it cannot store its new term.
+     */
+    private void watchServer(long previousRequestCount, long idleCandidacyNanos) {
+        RatisServer running = server.resultNow();
+        long requestCount = elections.getRequestCount();
+        boolean isIdleCandidate = running.isCandidate() && requestCount == previousRequestCount;
+        if (running.isAlive() && idleCandidacyNanos < MAX_IDLE_CANDIDACY_NANOS) {
+            loop.schedule(
+                    WATCH_INTERVAL_NANOS,
+                    () -> watchServer(requestCount, isIdleCandidate ? idleCandidacyNanos + WATCH_INTERVAL_NANOS : 0));
         } else {
             fail("the Raft server stopped (the node's log has the cause)");
         }
@@ -245,30 +257,32 @@ final class RatisSession {
                     RaftMessage.newBuilder().setCallId(rejoinId).setRejoin(needsMarker));
         }
         if (needsMarker) {
-            commitMarkerIfLeader(this::onMarker);
+            commitMarkerIfLeader(environment.node().nodeId(), this::onMarker);
         }
         loop.schedule(REJOIN_INTERVAL_NANOS, this::requestRejoin);
     }
 
-    private void answerRejoin(RatisServer running, Peer sender, RaftMessage request) {
+    private void answerRejoin(Peer sender, RaftMessage request) {
         RaftMessage.Builder reply = RaftMessage.newBuilder().setCallId(request.getCallId());
         channel.runOffLoop(sender, () -> {
             try {
-                LogPosition logEnd = running.readLogEnd();
+                LogPosition logEnd = sequencer.readLogEnd();
                 loop.execute(() -> channel.send(sender, reply.setLogEnd(logEnd)));
-            } catch (IllegalStateException e) {
+            } catch (IOException | RuntimeException e) {
                 // The server has closed since the request arrived. The peer asks again.
                 LOG.debug("cannot read the log's end for {}", sender.getId(), e);
             }
         });
         if (request.getRejoin()) {
-            commitMarkerIfLeader(marker -> channel.send(sender, reply.setMarker(marker)));
+            commitMarkerIfLeader(sender.getId(), marker -> channel.send(sender, reply.setMarker(marker)));
         }
     }
 
-    private void commitMarkerIfLeader(Consumer<LogPosition> onCommitted) {
-        if (isLeader()) {
+    /** Each flush postpones Ratis's check for a majority, so a partitioned leader must not append one for each request. */
+    private void commitMarkerIfLeader(String replicaId, Consumer<LogPosition> onCommitted) {
+        if (isLeader() && replicaIdsWithPendingMarker.add(replicaId)) {
             append(ByteString.EMPTY, position -> {
+                replicaIdsWithPendingMarker.remove(replicaId);
                 if (position != null) {
                     onCommitted.accept(position);
                 }
@@ -283,13 +297,37 @@ final class RatisSession {
 
     private void checkCaughtUp() {
         TermIndex applied = stateMachine.getLastAppliedTermIndex();
-        if (applied != null && guard.onApplied(applied.getIndex())) {
+        if (applied != null && guard.onApplied(applied.getTerm(), applied.getIndex())) {
             LOG.info("caught up with the catalog log at {}", applied);
             witnessRead.cancel();
-            if (skipsWitnesses) {
-                witnessRead = environment.witnesses().readPosition(_ -> skipsWitnesses = false);
+            if (gates.skipsWitnesses()) {
+                witnessRead = environment.witnesses().readPosition(_ -> gates.setSkipsWitnesses(false));
             }
             environment.onStatusChanged().run();
+        }
+    }
+
+    /** A new snapshot of the state in memory supersedes every file. Ratis takes one only after a new entry. */
+    private void rewriteSnapshot(String cause) {
+        if (isRewritingSnapshot || !isLeader()) {
+            return;
+        }
+        LOG.error("writing a new catalog snapshot; check the disk: {}", cause);
+        isRewritingSnapshot = true;
+        append(
+                ByteString.EMPTY,
+                _ -> Thread.startVirtualThread(() -> {
+                    takeSnapshot();
+                    loop.execute(() -> loop.schedule(REWRITE_INTERVAL_NANOS, () -> isRewritingSnapshot = false));
+                }));
+    }
+
+    /** It blocks. */
+    private void takeSnapshot() {
+        try {
+            server.join().takeSnapshot();
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("cannot write a snapshot in {}", environment.directory().getRoot(), e);
         }
     }
 
@@ -302,7 +340,7 @@ final class RatisSession {
     }
 
     /** Any thread may call it. */
-    private void fail(String cause) {
+    void fail(String cause) {
         loop.execute(() -> {
             if (!hasFailed) {
                 hasFailed = true;
@@ -313,7 +351,7 @@ final class RatisSession {
         });
     }
 
-    private final class RatisListener implements RatisStateMachine.Listener {
+    private final class RatisListener implements RatisStateMachine.Listener, GuardedRpc.Listener {
         @Override
         public void onApplied() {
             loop.execute(RatisSession.this::checkCaughtUp);
@@ -332,16 +370,17 @@ final class RatisSession {
 
         @Override
         public void onSnapshotDue() {
-            Thread.startVirtualThread(() -> {
-                try {
-                    server.join().takeSnapshot();
-                } catch (IOException | RuntimeException e) {
-                    LOG.warn(
-                            "cannot write a snapshot in {}",
-                            environment.directory().getRoot(),
-                            e);
-                }
-            });
+            Thread.startVirtualThread(RatisSession.this::takeSnapshot);
+        }
+
+        @Override
+        public void onSnapshotRefused() {
+            stateMachine.verifyLatestSnapshot();
+        }
+
+        @Override
+        public void onUnreadableFile(String cause) {
+            loop.execute(() -> rewriteSnapshot(cause));
         }
 
         @Override

@@ -1,5 +1,8 @@
 package io.shunt.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.ReplicatedLog;
 import java.io.File;
@@ -8,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -29,10 +33,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Reassembles commands from log entries for the catalog's state machine, and stores its snapshots. */
 final class RatisStateMachine extends BaseStateMachine {
+    /** Ratis repeats a failed transfer without a delay of its own. */
+    static final long TRANSFER_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
     /** What an entry counts for at least, so that many small entries also lead to a snapshot. */
     private static final int MIN_ENTRY_BYTES = 4 << 10;
 
-    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private static final long TRUNCATION_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage() {
+        // Ratis calls it before each transfer, and silently repeats one whose file is missing or short.
+        @Override
+        public @Nullable File getSnapshotDir() {
+            SingleFileSnapshotInfo snapshot = getLatestSnapshot();
+            if (snapshot != null
+                    && snapshot.getFile().getPath().toFile().length()
+                            != snapshot.getFile().getFileSize()) {
+                listener.onUnreadableFile(snapshot.getFile().getPath() + " is missing or has changed its size");
+                LockSupport.parkNanos(TRANSFER_RETRY_DELAY_NANOS);
+            }
+            return super.getSnapshotDir();
+        }
+    };
     private final ReplicatedLog.StateMachine catalog;
     private final RatisDirectory directory;
     private final long snapshotIntervalBytes;
@@ -54,6 +76,8 @@ final class RatisStateMachine extends BaseStateMachine {
         void onLeaderChanged();
 
         void onSnapshotDue();
+
+        void onUnreadableFile(String cause);
 
         void onFailure(String cause);
     }
@@ -77,34 +101,61 @@ final class RatisStateMachine extends BaseStateMachine {
         return catalogIndex;
     }
 
+    RaftServer.Division getDivision() throws IOException {
+        return getServer().join().getDivision(getGroupId());
+    }
+
     @Override
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
         super.initialize(server, groupId, raftStorage);
         storage.init(raftStorage);
-        reinitialize();
+        startFromSnapshot(storage.loadLatestSnapshot());
     }
 
-    /** Ratis calls it when a received snapshot is about to replace the previous one and the log. */
+    /** Ratis calls it, as a follower, when a received snapshot is about to replace the previous one and the log. */
     @Override
     public void pause() {
         try {
-            directory.syncReceivedSnapshot();
+            TermIndex snapshot = directory.getSnapshots().verifyReceivedFiles();
+            getLifeCycle().transition(LifeCycle.State.PAUSING);
+            RaftLog log = getDivision().getRaftLog();
+            TermIndex ownEntry = log.getTermIndex(snapshot.getIndex());
+            if (ownEntry != null && !ownEntry.equals(snapshot)) {
+                // No entry from there on is committed. Ratis discards only a log that ends within the snapshot.
+                var _ = RaftChannel.awaitReply(
+                        "the local log", log.truncate(snapshot.getIndex()), TRUNCATION_TIMEOUT_NANOS);
+                directory.syncLog();
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
-            getLifeCycle().transition(LifeCycle.State.PAUSED);
+        getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+
+    /** Whether a received snapshot has started to replace the files, and is not loaded yet. */
+    boolean isInstallingSnapshot() {
+        return getLifeCycleState() != LifeCycle.State.RUNNING;
+    }
+
+    /** Makes the installed snapshot the one that {@link #getLatestSnapshot} returns. */
+    void registerInstalledSnapshot() throws IOException {
+        if (storage.loadLatestSnapshot() == null) {
+            throw new IOException("cannot find the installed snapshot in " + directory.getRoot());
         }
     }
 
     @Override
     public void reinitialize() throws IOException {
-        getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+        registerInstalledSnapshot();
+        startFromSnapshot(storage.getLatestSnapshot());
+    }
+
+    private void startFromSnapshot(@Nullable SingleFileSnapshotInfo snapshot) throws IOException {
+        getLifeCycle().startAndTransition(() -> loadSnapshot(snapshot), IOException.class);
         listener.onApplied();
     }
 
-    private void loadSnapshot() throws IOException {
-        SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+    private void loadSnapshot(@Nullable SingleFileSnapshotInfo snapshot) throws IOException {
         if (snapshot != null) {
             if (snapshot.getIndex() > catalogIndex) {
                 catalog.restoreSnapshot(
@@ -113,6 +164,17 @@ final class RatisStateMachine extends BaseStateMachine {
             }
             partialCommand = null;
             setLastAppliedTermIndex(snapshot.getTermIndex());
+        }
+    }
+
+    /** Ratis calls it before each flush of the log, so no entry counts as flushed before its segment's name is durable. */
+    @Override
+    public CompletableFuture<Void> flush(long index) {
+        try {
+            directory.syncLog();
+            return super.flush(index);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
         }
     }
 
@@ -176,9 +238,15 @@ final class RatisStateMachine extends BaseStateMachine {
         // Ratis deletes the log up to the snapshot next.
         directory.syncSnapshotDirectories();
         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(fileInfo, position));
-        // The same state, now backed by the file instead of the heap.
-        catalog.restoreSnapshot(SnapshotFiles.map(file));
         return position.getIndex();
+    }
+
+    void verifyLatestSnapshot() {
+        try {
+            SnapshotFiles.verify(storage.getLatestSnapshot().getFile().getPath().toFile());
+        } catch (IOException e) {
+            listener.onUnreadableFile(e.toString());
+        }
     }
 
     @Override

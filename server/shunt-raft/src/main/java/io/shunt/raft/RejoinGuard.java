@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.jspecify.annotations.Nullable;
@@ -124,8 +126,11 @@ final class RejoinGuard {
     }
 
     /** Returns whether this call found the replica caught up for the first time. */
-    synchronized boolean onApplied(long appliedIndex) {
-        if (hasCaughtUp || marker == null || appliedIndex < marker.getEntryIndex()) {
+    synchronized boolean onApplied(long appliedTerm, long appliedIndex) {
+        if (hasCaughtUp
+                || marker == null
+                || appliedTerm < marker.getEntryTerm()
+                || appliedIndex < marker.getEntryIndex()) {
             return false;
         }
         hasCaughtUp = true;
@@ -141,7 +146,29 @@ final class RejoinGuard {
         long term = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
         return floor != null
                 && term > floor.getCurrentTerm()
+                && (request.hasCandidateLastEntry() || acceptsEmptyLog())
                 && (hasCaughtUp || LogPositions.coversEntry(getCandidatePosition(request), floor));
+    }
+
+    /** Under the override, two empty replicas would otherwise elect each other and discard the log of a third. */
+    private boolean acceptsEmptyLog() {
+        return (hasCheckTimedOut || logEndByPeer.size() == peerIds.size())
+                && getPeerIdsWithLog().isEmpty();
+    }
+
+    private List<String> getPeerIdsWithLog() {
+        return peerIds.stream()
+                .filter(id -> logEndByPeer.getOrDefault(id, LogPositions.LOWEST).getEntryIndex() >= 0)
+                .toList();
+    }
+
+    /** The rejection raises the candidate's term to the floor if it is lower. */
+    RequestVoteReplyProto rejectCandidate(RequestVoteRequestProto request) {
+        return RequestVoteReplyProto.newBuilder()
+                .setServerReply(RaftRpcReplyProto.newBuilder()
+                        .setReplyId(request.getServerRequest().getReplyId()))
+                .setTerm(getFloorTerm())
+                .build();
     }
 
     static LogPosition getCandidatePosition(RequestVoteRequestProto request) {
@@ -171,6 +198,13 @@ final class RejoinGuard {
             return ("a catalog disk is old: other nodes have seen log index %d, but the replicas that answer end at %d; no"
                             + " answer from %s (override: --trust-catalog-disk)")
                     .formatted(floor.getEntryIndex(), longestLogEnd.getEntryIndex(), silentIds);
+        }
+        if (marker == null
+                && ownLogEnd.getEntryIndex() < 0
+                && !getPeerIdsWithLog().isEmpty()) {
+            return ("waiting for a catalog leader; this disk is empty, so its vote counts only if most nodes outside the"
+                            + " catalog confirm the log of one of %s (override on that replica: --trust-catalog-disk)")
+                    .formatted(getPeerIdsWithLog());
         }
         return marker == null ? "waiting for a catalog leader" : "catching up to log index " + marker.getEntryIndex();
     }

@@ -1,7 +1,6 @@
 package io.shunt.raft;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.File;
@@ -9,8 +8,10 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -31,7 +32,7 @@ final class SnapshotFiles {
             output.writeInt(records.size());
             for (ByteString record : records) {
                 output.writeInt(record.size());
-                output.writeInt(computeChecksum(record));
+                output.writeInt(computeChecksum(record.asReadOnlyByteBufferList()));
                 record.writeTo(output);
             }
             output.flush();
@@ -42,39 +43,59 @@ final class SnapshotFiles {
         output.close();
     }
 
-    /** Returns records that point into the mapped file, so that the history of rule changes stays out of the heap. */
+    /** Throws if {@code file} is not an intact snapshot. It copies nothing to the heap. */
+    static void verify(File file) throws IOException {
+        // A mapping would keep the space of a deleted file until the next collection.
+        try (Arena arena = Arena.ofConfined()) {
+            var _ = map(file, arena);
+        }
+    }
+
+    /** Checks every record, and returns a list that copies a record from the mapped file each time it is accessed. */
     static List<ByteString> map(File file) throws IOException {
+        return map(file, Arena.ofAuto());
+    }
+
+    private static List<ByteString> map(File file, Arena arena) throws IOException {
+        List<MemorySegment> records = new ArrayList<>();
         try (FileChannel channel = FileChannel.open(file.toPath())) {
-            MemorySegment content = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+            MemorySegment content = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
             int formatVersion = content.get(INT, 0);
             if (formatVersion != FORMAT_VERSION) {
                 throw new IOException(
                         "%s has format_version=%d, expected %d".formatted(file, formatVersion, FORMAT_VERSION));
             }
-            List<ByteString> records = new ArrayList<>();
             long offset = 2L * Integer.BYTES;
             for (int remaining = content.get(INT, Integer.BYTES); remaining > 0; remaining--) {
-                ByteString record = UnsafeByteOperations.unsafeWrap(
-                        content.asSlice(offset + 2L * Integer.BYTES, content.get(INT, offset))
-                                .asByteBuffer());
-                if (computeChecksum(record) != content.get(INT, offset + Integer.BYTES)) {
+                MemorySegment record = content.asSlice(offset + 2L * Integer.BYTES, content.get(INT, offset));
+                if (computeChecksum(List.of(record.asByteBuffer())) != content.get(INT, offset + Integer.BYTES)) {
                     throw new IOException("%s has a corrupt record at offset=%d".formatted(file, offset));
                 }
                 records.add(record);
-                offset += 2L * Integer.BYTES + record.size();
+                offset += 2L * Integer.BYTES + record.byteSize();
             }
             if (offset != content.byteSize()) {
                 throw new IOException("%s has extra bytes at offset=%d".formatted(file, offset));
             }
-            return records;
         } catch (IndexOutOfBoundsException e) {
             throw new IOException(file + " is truncated", e);
         }
+        return new AbstractList<>() {
+            @Override
+            public ByteString get(int index) {
+                return ByteString.copyFrom(records.get(index).asByteBuffer());
+            }
+
+            @Override
+            public int size() {
+                return records.size();
+            }
+        };
     }
 
-    private static int computeChecksum(ByteString record) {
+    private static int computeChecksum(List<ByteBuffer> record) {
         CRC32C checksum = new CRC32C();
-        record.asReadOnlyByteBufferList().forEach(checksum::update);
+        record.forEach(checksum::update);
         return (int) checksum.getValue();
     }
 }

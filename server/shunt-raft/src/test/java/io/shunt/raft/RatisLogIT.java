@@ -3,9 +3,11 @@ package io.shunt.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RuleSet;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -233,7 +235,7 @@ class RatisLogIT {
         catalog.stop(erased, (leader + 2) % 5);
         catalog.eraseDisk(erased);
 
-        List<String> syncedPaths = recordSyncedPaths(() -> {
+        List<String> syncedPaths = recordSyncedPaths(root, () -> {
             catalog.start(erased);
             catalog.waitUntilReady(erased);
         });
@@ -249,6 +251,88 @@ class RatisLogIT {
                     .anyMatch(name -> name.startsWith("snapshot."))
                     .noneMatch(name -> name.startsWith("log_0-"));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderReplacesItsDamagedSnapshotForAReplicaThatNeedsIt(boolean isDeleted) throws IOException {
+        startCatalog(3);
+        catalog.addRules("import", 30_000);
+        int erased = (catalog.findLeader() + 1) % 3;
+        catalog.stop(erased);
+        catalog.eraseDisk(erased);
+        for (int index : List.of((erased + 1) % 3, (erased + 2) % 3)) {
+            Path directory = catalog.getDirectory(index)
+                    .resolve(RatisDirectory.GROUP_ID.getUuid().toString());
+            catalog.waitUntil(
+                    () -> directory.resolve("current").toFile().list((_, name) -> name.startsWith("log_0-")).length == 0
+                            && directory.resolve("sm").toFile().list((_, name) -> name.endsWith(".md5")).length > 0);
+            for (File snapshot :
+                    directory.resolve("sm").toFile().listFiles((_, name) -> name.matches("snapshot[.][0-9_]+"))) {
+                if (isDeleted) {
+                    Files.delete(snapshot.toPath());
+                } else {
+                    Files.write(snapshot.toPath(), new byte[] {1}, StandardOpenOption.WRITE);
+                }
+            }
+        }
+
+        catalog.start(erased);
+
+        catalog.waitUntilReady(erased);
+        assertThat(catalog.getNode(erased).readMetric("catalog_head_version")).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void majorityOfEmptyDisksRecoversFromTheCurrentOne(int replicaCount) throws IOException {
+        startCatalog(replicaCount);
+        catalog.waitUntilWitnessed(1);
+        int leader = catalog.findLeader();
+        int[] indexes = IntStream.range(0, replicaCount).toArray();
+        for (int index : indexes) {
+            if (index != leader) {
+                catalog.stop(index);
+                catalog.eraseDisk(index);
+            }
+        }
+        catalog.stop(leader);
+
+        catalog.start(indexes);
+
+        catalog.waitUntilReady(indexes);
+        assertRules(1, 1);
+    }
+
+    @Test
+    void majorityOfEmptyDisksDoesNotElectARunningReplicaThatLacksAChange() throws IOException {
+        startCatalog(3);
+        catalog.getNode(0).faults.setPartition(_ -> true, _ -> true);
+        catalog.addRules("second", 1);
+        catalog.stop(1, 2);
+        catalog.eraseDisk(1);
+        catalog.eraseDisk(2);
+        catalog.getNode(0).faults.heal();
+
+        catalog.start(1, 2);
+
+        catalog.waitUntil(() -> IntStream.of(1, 2)
+                .allMatch(index -> String.valueOf(catalog.getNode(index).getUnreadyReason())
+                        .contains("this disk is empty")));
+        assertUnavailable();
+    }
+
+    @Test
+    void overrideWithAnEmptyDiskKeepsTheOtherLog() throws IOException {
+        startCatalog(3);
+        catalog.waitUntil(() -> catalog.getNode(0).readMetric("rule_version") == 1);
+        catalog.stop(0, 1, 2);
+        catalog.eraseDisk(1);
+
+        catalog.start(0, true);
+        catalog.start(1, true);
+
+        assertThat(catalog.getRules().rules()).isEqualTo(TestCatalog.createRules("first", 1));
     }
 
     @Test
@@ -376,7 +460,7 @@ class RatisLogIT {
         assertThat(catalog.addRules("second", 1)).isEqualTo(2);
     }
 
-    private List<String> recordSyncedPaths(Runnable action) throws IOException {
+    static List<String> recordSyncedPaths(Path root, Runnable action) throws IOException {
         Path recordingFile = root.resolve("syncs.jfr");
         try (Recording recording = new Recording()) {
             recording.enable("jdk.FileForce").withoutThreshold();

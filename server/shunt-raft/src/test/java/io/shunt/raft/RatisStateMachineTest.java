@@ -92,6 +92,9 @@ class RatisStateMachineTest {
         public void onSnapshotDue() {}
 
         @Override
+        public void onUnreadableFile(String cause) {}
+
+        @Override
         public void onFailure(String cause) {}
 
         @Override

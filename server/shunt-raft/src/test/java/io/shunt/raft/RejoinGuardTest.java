@@ -33,7 +33,7 @@ class RejoinGuardTest {
         List.of("A", "B", "L").forEach(peerId -> guard.onLogEnd(peerId, LogPositions.create(3, 3, 9)));
         guard.onLogEnd("C", LogPositions.create(4, 3, 8));
         guard.onMarker(LogPositions.create(4, 4, 11));
-        guard.onApplied(11);
+        guard.onApplied(4, 11);
 
         assertThat(guard.acceptsLeader(3)).isFalse();
         assertThat(guard.acceptsLeader(4)).isTrue();
@@ -62,13 +62,35 @@ class RejoinGuardTest {
     @Test
     void isReadyOnlyAfterApplyingEntryProposedAfterItsStart() {
         List.of("A", "B", "C", "L").forEach(peerId -> guard.onLogEnd(peerId, LogPositions.create(2, 2, 7)));
-        assertThat(guard.onApplied(7)).isFalse();
+        assertThat(guard.onApplied(2, 7)).isFalse();
         guard.onMarker(LogPositions.create(3, 3, 9));
-        assertThat(guard.onApplied(8)).isFalse();
+        assertThat(guard.onApplied(3, 8)).isFalse();
         assertThat(guard.getUnreadyReason()).contains("index 9");
 
-        assertThat(guard.onApplied(9)).isTrue();
+        assertThat(guard.onApplied(3, 9)).isTrue();
         assertThat(guard.getUnreadyReason()).isNull();
+    }
+
+    @Test
+    void longerLogOfAnEarlierTermDoesNotContainTheMarker() {
+        guard.onMarker(LogPositions.create(3, 3, 9));
+
+        assertThat(guard.onApplied(2, 50)).isFalse();
+    }
+
+    @Test
+    void overrideElectsAnEmptyLogOnlyIfNoPeerReportsEntries() {
+        RequestVoteRequestProto request =
+                RequestVoteRequestProto.newBuilder().setCandidateTerm(101).build();
+        guard.override(100);
+        guard.onLogEnd("A", LogPositions.LOWEST);
+        assertThat(guard.acceptsCandidate(request)).isFalse();
+
+        guard.onCheckTimeout();
+        assertThat(guard.acceptsCandidate(request)).isTrue();
+
+        guard.onLogEnd("L", LogPositions.create(1, 1, 6));
+        assertThat(guard.acceptsCandidate(request)).isFalse();
     }
 
     @Test

@@ -84,13 +84,13 @@ final class TestCatalog implements AutoCloseable {
             clusterFile.addMembers(Member.newBuilder()
                     .setId(getId(index))
                     .setRole(NodeRole.CATALOG)
-                    .setAddress(reserveAddress()));
+                    .setAddress(reserveAddress(portReservations)));
         }
         for (int index = 0; index < 3; index++) {
             clusterFile.addMembers(Member.newBuilder()
                     .setId("witness-" + index)
                     .setRole(NodeRole.COORDINATOR)
-                    .setAddress(reserveAddress()));
+                    .setAddress(reserveAddress(portReservations)));
         }
         startWitnesses();
         restartCoordinator();
@@ -168,7 +168,7 @@ final class TestCatalog implements AutoCloseable {
         replacedReplicas.add(previous);
         Member member = clusterFile
                 .getMembersBuilder(index)
-                .setAddress(reserveAddress())
+                .setAddress(reserveAddress(portReservations))
                 .build();
         callUntilAnswered(CatalogRequest.newBuilder().setReplaceMember(member).build());
         start(index);
@@ -302,7 +302,7 @@ final class TestCatalog implements AutoCloseable {
      * Binds a socket that never listens, and keeps it until {@link #close}. With SO_REUSEADDR the replica can listen on
      * that port, but Linux assigns it to no other socket in any process, even while the replica is stopped.
      */
-    private String reserveAddress() throws IOException {
+    static String reserveAddress(List<Socket> portReservations) throws IOException {
         Socket reservation = new Socket();
         portReservations.add(reservation);
         reservation.setReuseAddress(true);

@@ -1,0 +1,200 @@
+package io.shunt.raft;
+
+import static io.shunt.raft.ScriptedGroup.createEntry;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.raft.ScriptedGroup.ScriptedPeer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rules of Raft, for orders of messages in which Ratis 3.3.1 alone breaks them. */
+class RaftRulesIT {
+    private static final LogEntryProto BASE = createEntry(1, 0, "base");
+    private static final LogEntryProto STALE = createEntry(1, 1, "stale");
+    private static final LogEntryProto STALE_TAIL = createEntry(1, 2, "stale tail");
+    private static final LogEntryProto BAN = createEntry(2, 1, "ban");
+
+    @TempDir
+    Path root;
+
+    private ScriptedGroup group;
+    private ScriptedPeer oldLeader;
+    private ScriptedPeer newLeader;
+
+    @BeforeEach
+    void startGroup() throws IOException {
+        group = new ScriptedGroup(root);
+        oldLeader = group.firstPeer;
+        newLeader = group.secondPeer;
+    }
+
+    @AfterEach
+    void stopGroup() throws IOException {
+        group.close();
+    }
+
+    @Test
+    void appendDoesNotCommitTheUnflushedEntryThatItReplaces() throws IOException {
+        oldLeader.replicate(1, null, -1, BASE);
+        group.restartWithBlockedDisk();
+        assertThat(oldLeader.append(1, BASE, 0, STALE)).isFalse();
+
+        assertThat(newLeader.append(2, BASE, 1, BAN)).isFalse();
+        group.releaseDisk();
+
+        group.waitUntil(() -> newLeader.append(2, BASE, 1, BAN) || group.appliedCommands.size() == 2);
+        group.assertAppliedCommands("base", "ban");
+    }
+
+    @Test
+    void heartbeatDoesNotCommitAnEntryWhoseReplacementIsQueued() throws IOException {
+        oldLeader.replicate(1, null, -1, BASE, STALE);
+        group.restartWithBlockedDisk();
+        assertThat(oldLeader.append(1, STALE, 0, STALE_TAIL)).isFalse();
+        assertThat(newLeader.append(2, BASE, 0, BAN)).isFalse();
+
+        assertThat(newLeader.append(2, BAN, 1)).isFalse();
+
+        group.releaseDisk();
+        group.waitUntil(() -> newLeader.append(2, BASE, 1, BAN) || group.appliedCommands.size() == 2);
+        group.assertAppliedCommands("base", "ban");
+    }
+
+    /** The flush index still covers the replaced entries. */
+    @Test
+    void repeatedAppendIsNotAcknowledgedBeforeItsFlush() throws IOException {
+        oldLeader.replicate(1, null, -1, BASE, STALE, STALE_TAIL);
+        group.restartWithBlockedDisk();
+
+        assertThat(newLeader.append(2, BASE, 0, BAN)).isFalse();
+        assertThat(newLeader.append(2, BASE, 0, BAN)).isFalse();
+
+        group.releaseDisk();
+        group.waitUntil(() -> newLeader.append(2, BASE, 0, BAN));
+    }
+
+    @Test
+    void appendFromTheStartOfTheLogCommitsOnlyItsOwnEntries() {
+        oldLeader.replicate(1, null, -1, BASE, STALE);
+
+        assertThat(newLeader.append(2, null, 1, BASE)).isTrue();
+
+        assertThat(newLeader.append(2, BASE, 1, BAN)).isTrue();
+        group.assertAppliedCommands("base", "ban");
+    }
+
+    /** Ratis admits an append, and stores its entries only after the replica's own candidacy has timed out. */
+    @Test
+    void candidateDoesNotAcknowledgeAnEntryAndVoteForALogWithoutIt() {
+        oldLeader.replicate(1, null, -1, BASE);
+        CompletableFuture<Boolean> candidacy = new CompletableFuture<>();
+        oldLeader.onRequest = _ -> candidacy.complete(true);
+        CompletableFuture<Boolean> append = candidacy.thenApplyAsync(_ -> newLeader.append(2, BASE, 0, BAN));
+        group.waitUntil(candidacy::isDone);
+        group.waitUntil(() -> !oldLeader.append(1, BASE, 0));
+
+        boolean hasVoted = oldLeader.requestVote(3, BASE);
+
+        assertThat(List.of(append.join(), hasVoted)).contains(false);
+    }
+
+    @Test
+    void snapshotDiscardsALogThatContradictsIt() throws IOException {
+        LogEntryProto snapshotEnd = createEntry(2, 2, "");
+        oldLeader.replicate(1, null, 0, BASE, STALE, STALE_TAIL, createEntry(1, 3, "stale end"));
+
+        assertThat(newLeader.installSnapshot(snapshotEnd, "base", "ban")).isTrue();
+
+        assertThat(newLeader.requestRejoin(false)).isEqualTo(TermIndex.valueOf(snapshotEnd));
+        newLeader.replicate(2, snapshotEnd, 3, createEntry(2, 3, "next"));
+        group.assertAppliedCommands("base", "ban", "next");
+        assertThat(group.listFileNames())
+                .containsExactlyInAnyOrder("current/log_inprogress_3", "sm/snapshot.2_2", "sm/snapshot.2_2.md5");
+    }
+
+    @Test
+    void snapshotOfAPrefixKeepsTheLaterEntries() throws IOException {
+        LogEntryProto later = createEntry(2, 2, "later");
+        newLeader.replicate(2, null, -1, BASE, BAN, later);
+
+        assertThat(newLeader.installSnapshot(BAN, "base", "ban")).isTrue();
+
+        newLeader.replicate(2, later, 3, createEntry(2, 3, "next"));
+        group.assertAppliedCommands("base", "ban", "later", "next");
+    }
+
+    @Test
+    void voteComparesASnapshotThatIsStillBeingLoaded() throws IOException {
+        newLeader.replicate(2, null, -1, BASE, BAN);
+        CompletableFuture<Boolean> applyStart = group.blockStateMachine();
+        assertThat(newLeader.append(2, BAN, 0)).isTrue();
+        group.waitUntil(applyStart::isDone);
+
+        assertThat(newLeader.installSnapshot(createEntry(2, 5, ""), "base", "ban"))
+                .isTrue();
+
+        assertThat(oldLeader.requestVote(3, BASE)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicaStopsWhenTheLeaderContradictsAnAppliedEntry(boolean isInSnapshot) throws IOException {
+        assertThat(
+                        isInSnapshot
+                                ? oldLeader.installSnapshot(STALE_TAIL, "base", "stale", "stale tail")
+                                : oldLeader.append(1, null, 2, BASE, STALE, STALE_TAIL))
+                .isTrue();
+        oldLeader.replicate(1, STALE_TAIL, 3, createEntry(1, 3, "stale end"));
+        group.assertAppliedCommands("base", "stale", "stale tail", "stale end");
+
+        assertThat(newLeader.append(2, BAN, 1)).isFalse();
+
+        group.waitUntilUnready("has applied another log entry at index=1");
+    }
+
+    @Test
+    void leaderWithoutAMajorityAppendsOneMarkerForRepeatedRequests() {
+        List<ScriptedPeer> peers = List.of(group.firstPeer, group.secondPeer);
+        peers.forEach(peer -> peer.onRequest = request -> peer.grantRequest(request, 0));
+        group.waitUntil(group::isLeader);
+        peers.forEach(peer -> peer.onRequest = request -> {
+            if (request.hasAppendEntries() && ScriptedPeer.getEntries(request).isEmpty()) {
+                peer.grantRequest(request, 0);
+            }
+        });
+        long initialIndex = group.firstPeer.requestRejoin(false).getIndex();
+
+        group.waitUntil(() -> {
+            // Ratis may still append its record of the first commit.
+            assertThat(group.firstPeer.requestRejoin(true).getIndex()).isLessThanOrEqualTo(initialIndex + 2);
+            return !group.isLeader();
+        });
+    }
+
+    @Test
+    void candidateWinsAlthoughEveryVoteTakesLongerThanTheInitialTimeout() {
+        for (ScriptedPeer peer : List.of(group.firstPeer, group.secondPeer)) {
+            peer.onRequest = request -> {
+                boolean needsDisk = request.hasRequestVote()
+                        && !ScriptedGroup.decode(
+                                        RequestVoteRequestProto.parser(),
+                                        request.getRequestVote().getInlineContent())
+                                .getPreVote();
+                peer.grantRequest(request, needsDisk ? 600 : 0);
+            };
+        }
+
+        group.waitUntil(group::isLeader);
+    }
+}
