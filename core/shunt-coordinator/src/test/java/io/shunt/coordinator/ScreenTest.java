@@ -227,6 +227,18 @@ class ScreenTest {
     }
 
     @Test
+    void startsNoScreenThatItsCancellationOvertook() {
+        long previousId = cluster.screen(createScans(1), 150);
+        cluster.await(previousId);
+        cluster.send(ClientMessage.newBuilder().setCancelRequestId(previousId + 1));
+
+        cluster.screen(createScans(5_000), 30_000);
+        cluster.scheduler.runFor(Duration.ofMillis(50));
+
+        assertWorkersAreIdle();
+    }
+
+    @Test
     void stopsTheWorkersWhenTheCoordinatorDiesSilently() {
         cluster.screen(createScans(5_000), 30_000);
         cluster.scheduler.runFor(Duration.ofMillis(50));

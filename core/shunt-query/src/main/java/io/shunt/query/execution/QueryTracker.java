@@ -12,12 +12,19 @@ import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.ProbeReply;
 import io.shunt.query.cost.SchedulerConfig;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 
 /** The running queries of a coordinator. It tells the observers when one ends. */
 public final class QueryTracker {
     private static final int MAX_RUNNING_QUERY_COUNT = 100_000;
+
+    private static final int MAX_EARLY_CANCELLATION_COUNT = 4_096;
+
+    /** A cancellation can overtake its request, because a large frame is parsed in the background. */
+    private final SequencedSet<ClientRequest.Key> earlyCancellations = new LinkedHashSet<>();
 
     private final NodeContext context;
     private final SchedulerConfig config;
@@ -73,12 +80,13 @@ public final class QueryTracker {
         return observers.stream().anyMatch(QueryObserver::isOverloaded);
     }
 
-    /** Starts a query, unless its request repeats one that is still running. */
+    /** Starts a query, unless its request was cancelled or repeats one that is still running. */
     public void startQuery(QueryExecution query) {
         if (queryByKey.size() >= MAX_RUNNING_QUERY_COUNT) {
             throw new ShuntException(ErrorCode.OVERLOADED, "cause=coordinator: running_queries=" + queryByKey.size());
         }
-        if (queryByKey.putIfAbsent(query.request.key(), query) == null) {
+        if (!earlyCancellations.contains(query.request.key())
+                && queryByKey.putIfAbsent(query.request.key(), query) == null) {
             ticks.addQuery(query);
             query.runStart();
         }
@@ -98,6 +106,10 @@ public final class QueryTracker {
         QueryExecution query = queryByKey.get(key);
         if (query != null) {
             query.cancel(delayNanos);
+        } else if (key.client().getTokenHash() != null
+                && earlyCancellations.add(key)
+                && earlyCancellations.size() > MAX_EARLY_CANCELLATION_COUNT) {
+            earlyCancellations.removeFirst();
         }
     }
 

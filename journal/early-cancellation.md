@@ -1,0 +1,9 @@
+# A cancellation overtook its screen (K48)
+
+**Found by** an independent tester (a model) of the clients. A cancelled screen of 5,000 scans kept every worker busy.
+
+**Cause.** A large frame is parsed in the background, so its cancellation can arrive first, and was forgotten.
+
+**Fix.** Each loop remembers the last 4,096 cancellations of clients that found no query. Delivering frames in order was rejected, because pings would wait behind large ones.
+
+**Test.** `ScreenTest.startsNoScreenThatItsCancellationOvertook`.
