@@ -43,11 +43,13 @@ public final class ScreenCommand implements Callable<Integer> {
             ScreenResult screened = client.screen(new ScreenRequest(
                             scans, options.getDeadline(), options.isExplained(), options.getOnScoreError()))
                     .join();
+            options.printResult(spec.commandLine().getOut(), screened.result(), screened.stored());
+            if (!screened.storeOutcome().isDone()) {
+                spec.commandLine()
+                        .getErr()
+                        .println("shunt: the scans are not stored yet; resending them for up to 10 minutes");
+            }
             // The client resends an unconfirmed write, so the process must outlive it.
-            boolean stored = screened.storeOutcome()
-                    .handle((_, failure) -> failure == null)
-                    .join();
-            options.printResult(spec.commandLine().getOut(), screened.result(), stored);
             screened.storeOutcome().join();
         }
         return 0;
