@@ -10,6 +10,7 @@ final class Attempt {
     private final long startNanos;
     private RoutedCall<?> call;
     private boolean running = true;
+    private long pageBytes;
 
     private @Nullable ResultAssembler assembler;
 
@@ -50,6 +51,20 @@ final class Attempt {
             assembler = new ResultAssembler(call.context.getCoordinators() instanceof LocalCoordinator);
         }
         return assembler;
+    }
+
+    /** Returns the size of the result pages that this attempt holds. */
+    long getPageBytes() {
+        return pageBytes;
+    }
+
+    void addPageBytes(int byteCount) {
+        pageBytes += byteCount;
+    }
+
+    void discardResult() {
+        assembler = null;
+        pageBytes = 0;
     }
 
     void stop() {

@@ -24,7 +24,7 @@ final class CallContext {
     static final Failure CLOSED = Failures.create(ErrorCode.DEADLINE_EXCEEDED, "the client was closed");
 
     private static final double LATENCY_GAIN = 1.0 / 16;
-    private static final long MAX_RESEND_BYTES = 128 << 20;
+    private static final long MAX_RESEND_BYTES = 256 << 20;
 
     private final EventLoop loop;
     private final @Nullable VersionSequencer sequencer;
@@ -35,6 +35,9 @@ final class CallContext {
     private final Map<AttemptReason, LongAdder> attemptCounts = new EnumMap<>(AttemptReason.class);
     private final LongAdder deniedRetryCount;
 
+    /** Unconfirmed scans and the pages of unfinished results each get this much. */
+    private final long bufferLimitBytes;
+
     private final RetryBudget retryBudget = new RetryBudget();
     /** Resends continue when no new calls come, so time refills their budget: one for each batch of calls. */
     private final RateLimiter resendLimiter =
@@ -44,15 +47,18 @@ final class CallContext {
     private long lastRequestId;
     private double screenLatencyNanos;
     private long resendBytes;
+    private long resultPageBytes;
     private boolean closed;
 
     CallContext(
             EventLoop loop,
             Metrics metrics,
             @Nullable VersionSequencer sequencer,
+            long maxHeapBytes,
             Function<CallContext, Coordinators> coordinatorsFactory) {
         this.loop = loop;
         this.sequencer = sequencer;
+        bufferLimitBytes = maxHeapBytes / 4;
         for (AttemptReason reason : AttemptReason.values()) {
             String label = reason.name().toLowerCase(Locale.ROOT);
             attemptCounts.put(reason, metrics.getCounter("client_attempts_total{reason=\"" + label + "\"}"));
@@ -73,6 +79,11 @@ final class CallContext {
     @Nullable
     VersionSequencer getSequencer() {
         return sequencer;
+    }
+
+    /** Returns 0 if results are not ordered by version. Any thread may call it. */
+    long getDeliveredVersion() {
+        return sequencer == null ? 0 : sequencer.getDeliveredVersion();
     }
 
     boolean isClosed() {
@@ -125,6 +136,32 @@ final class CallContext {
     void removeAttempt(Attempt attempt) {
         attemptById.remove(attempt.getId());
         attempt.stop();
+        discardResult(attempt);
+    }
+
+    /** Reserves memory for a page of the result of {@code attempt}, or returns why it cannot. */
+    @Nullable
+    Failure reserveResultPage(Attempt attempt, int byteCount) {
+        attempt.addPageBytes(byteCount);
+        resultPageBytes += byteCount;
+        // Inside a coordinator, pages are off the heap.
+        if (resultPageBytes <= bufferLimitBytes || coordinators instanceof LocalCoordinator) {
+            return null;
+        }
+        return attempt.getPageBytes() > bufferLimitBytes
+                ? Failures.create(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "the result has over %d MiB, a quarter of the client's heap; select fewer rows"
+                                .formatted(bufferLimitBytes >> 20))
+                : Failures.create(
+                        ErrorCode.OVERLOADED,
+                        "cause=memory: unfinished results hold %d MiB of the client's heap"
+                                .formatted(resultPageBytes >> 20));
+    }
+
+    void discardResult(Attempt attempt) {
+        resultPageBytes -= attempt.getPageBytes();
+        attempt.discardResult();
     }
 
     /** Returns the mean time in which the winning attempt of a small screen was answered. */
@@ -159,7 +196,8 @@ final class CallContext {
 
     /** Reserves memory to keep a screen's scans after its deadline. Half of the pending calls are left to new queries. */
     boolean tryReserveResend(int byteCount) {
-        if (activeCallCount >= ClientEngine.MAX_PENDING_CALL_COUNT / 2 || resendBytes + byteCount > MAX_RESEND_BYTES) {
+        if (activeCallCount >= ClientEngine.MAX_PENDING_CALL_COUNT / 2
+                || resendBytes + byteCount > Math.min(MAX_RESEND_BYTES, bufferLimitBytes)) {
             return false;
         }
         resendBytes += byteCount;

@@ -16,16 +16,16 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A request for the catalog. A rule change gets an idempotency key, which makes it safe to send more than once. */
-final class CatalogCall extends RoutedCall<CatalogResponse> {
+final class CatalogCall extends OrderedCall<CatalogResponse> {
     private final CatalogRequest catalogRequest;
     private final long deliveredVersion;
     private @Nullable Request keyedRequest;
+    private CatalogResponse result = CatalogResponse.getDefaultInstance();
 
     CatalogCall(CallContext context, CatalogRequest request, Deadline deadline) {
         super(context, Requests.build(Request.newBuilder().setCatalog(request)), deadline, null);
         catalogRequest = request;
-        VersionSequencer sequencer = context.getSequencer();
-        deliveredVersion = sequencer == null ? 0 : sequencer.getDeliveredVersion();
+        deliveredVersion = context.getDeliveredVersion();
     }
 
     @Override
@@ -82,15 +82,63 @@ final class CatalogCall extends RoutedCall<CatalogResponse> {
         CatalogResponse response = message.getResponse().getCatalog();
         if (response.hasFailure()) {
             onFailure(attempt, response.getFailure());
-        } else if (catalogRequest.hasGetActiveVersion() && response.getVersion() < deliveredVersion) {
+        } else if (readsActiveVersion() && getVersion(response) < deliveredVersion) {
             fail(Failures.create(
                     ErrorCode.CATALOG_UNAVAILABLE,
                     "the catalog has rule_version=%d, expected at least the delivered rule_version=%d"
-                            .formatted(response.getVersion(), deliveredVersion)));
+                            .formatted(getVersion(response), deliveredVersion)));
         } else {
             attempt.stop();
-            succeed(response);
+            cancelAttempts();
+            releaseResponse(response);
         }
+    }
+
+    private void releaseResponse(CatalogResponse response) {
+        VersionSequencer sequencer = context.getSequencer();
+        result = response;
+        if (sequencer == null || !(readsActiveVersion() || catalogRequest.hasChangeRules())) {
+            deliver();
+        } else if (getVersion(response) >= sequencer.getDeliveredVersion()) {
+            releaseInOrder(sequencer, getVersion(response));
+        } else if (catalogRequest.hasChangeRules()) {
+            // An acknowledgement names the version of its change, however old that is.
+            deliver();
+        } else if (catalogRequest.hasGetActiveVersion()) {
+            succeed(response.toBuilder()
+                    .setVersion(sequencer.getDeliveredVersion())
+                    .build());
+        } else {
+            dispatch(AttemptReason.VERSION);
+        }
+    }
+
+    @Override
+    void deliver() {
+        succeed(result);
+    }
+
+    @Override
+    void onFinished() {
+        super.onFinished();
+        VersionSequencer sequencer = context.getSequencer();
+        if (sequencer != null) {
+            sequencer.remove(this);
+        }
+    }
+
+    private boolean readsActiveVersion() {
+        return catalogRequest.hasGetActiveVersion()
+                || (catalogRequest.hasGetRules()
+                        && !catalogRequest.getGetRules().hasVersion())
+                || (catalogRequest.hasGetHistory()
+                        && catalogRequest.getGetHistory().getBeforeVersion() == 0);
+    }
+
+    private static long getVersion(CatalogResponse response) {
+        return response.getHistory().getVersionsCount() > 0
+                ? response.getHistory().getVersions(0).getVersion()
+                : response.getVersion();
     }
 
     /** Such a change is cheap to repeat, and delays no ping behind it. */

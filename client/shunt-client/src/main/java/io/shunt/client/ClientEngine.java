@@ -41,6 +41,8 @@ public final class ClientEngine implements Component {
     /** A backlog starts in parts, with a flush and a poll for replies between them. */
     static final int MAX_BATCH_SIZE = 256;
 
+    private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
     private final CallContext context;
     private final Coordinators coordinators;
     private final Metrics metrics;
@@ -65,12 +67,17 @@ public final class ClientEngine implements Component {
     /** Creates an engine that discovers coordinators from {@code seedAddresses}. */
     public static ClientEngine createForCluster(
             EventLoop loop, Network network, Metrics metrics, List<String> seedAddresses) {
+        return createForCluster(loop, network, metrics, seedAddresses, MAX_HEAP_BYTES);
+    }
 
+    static ClientEngine createForCluster(
+            EventLoop loop, Network network, Metrics metrics, List<String> seedAddresses, long maxHeapBytes) {
         return new ClientEngine(
                 new CallContext(
                         loop,
                         metrics,
                         new VersionSequencer(loop),
+                        maxHeapBytes,
                         context -> new CoordinatorPool(context, network, List.copyOf(seedAddresses))),
                 metrics,
                 BATCH_INTERVAL_NANOS);
@@ -82,13 +89,20 @@ public final class ClientEngine implements Component {
      */
     public static ClientEngine createForLocalCoordinator(EventLoop loop, Metrics metrics, Peer coordinator) {
         return new ClientEngine(
-                new CallContext(loop, metrics, null, _ -> new LocalCoordinator(coordinator)), metrics, 0);
+                new CallContext(loop, metrics, null, MAX_HEAP_BYTES, _ -> new LocalCoordinator(coordinator)),
+                metrics,
+                0);
     }
 
     /** Creates the engine of a {@link ScreenForwarder}. Each of its calls has another caller, so results are not ordered. */
     static ClientEngine createForForwarding(EventLoop loop, Network network, Metrics metrics) {
         return new ClientEngine(
-                new CallContext(loop, metrics, null, context -> new CoordinatorPool(context, network, List.of())),
+                new CallContext(
+                        loop,
+                        metrics,
+                        null,
+                        MAX_HEAP_BYTES,
+                        context -> new CoordinatorPool(context, network, List.of())),
                 metrics,
                 0);
     }
@@ -123,6 +137,10 @@ public final class ClientEngine implements Component {
         return context.getLoop().nanoTime();
     }
 
+    long getDeliveredVersion() {
+        return context.getDeliveredVersion();
+    }
+
     Executor getExecutor() {
         return context.getLoop()::execute;
     }
@@ -137,6 +155,10 @@ public final class ClientEngine implements Component {
 
     /** Creates a call on the caller's thread, and starts it on the event loop. */
     <T> CompletableFuture<T> submit(Function<CallContext, Call<T>> callFactory) {
+        if (closed) {
+            // Draining the queue here would recurse through each dependent action that submits a call.
+            return CompletableFuture.failedFuture(Failures.toException(CallContext.CLOSED));
+        }
         Call<T> call;
         try {
             call = callFactory.apply(context);

@@ -5,6 +5,7 @@ import static io.shunt.client.Timing.MAX_SILENCE_NANOS;
 
 import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.CoordinatorRouting.Penalty;
+import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.CoordinatorStatus;
@@ -52,6 +53,11 @@ final class CoordinatorLink {
 
     String getId() {
         return member == null ? peer.getId() : member.getId();
+    }
+
+    /** Returns the id that the event loops of one coordinator share. */
+    String getNodeId() {
+        return LoopIds.getNodeId(getId());
     }
 
     /** Returns null for a seed address that no discovered coordinator has. */

@@ -12,6 +12,7 @@ import io.shunt.protocol.Failures;
 import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.Network;
 import io.shunt.protocol.Peer;
+import io.shunt.protocol.Tokens;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.ClusterState;
@@ -110,20 +111,45 @@ final class CoordinatorPool implements Coordinators {
     }
 
     @Override
+    public List<CoordinatorLink> listMemberLinks() {
+        return linkByPeerId.values().stream()
+                .filter(link -> link.getMember() != null)
+                .toList();
+    }
+
+    /**
+     * A coordinator's refusal of the token holds for the cluster. Any other failed handshake may concern only its address,
+     * unless every seed of a client that never connected has one.
+     */
+    @Override
     public @Nullable Failure findConnectionFailure() {
-        Failure refusal = null;
+        List<Failure> refusals = new ArrayList<>();
+        Failure tokenRefusal = null;
         for (CoordinatorLink link : linkByPeerId.values()) {
             if (link.getConnection() != CoordinatorLink.Connection.DISCONNECTED) {
                 return null;
             }
-            refusal = refusal == null ? link.getRefusal() : refusal;
+            Failure refusal = link.getRefusal();
+            if (refusal != null) {
+                refusals.add(refusal);
+                if ((topologyEpoch < 0 || link.getMember() != null)
+                        && refusal.getMessage()
+                                .equals(Tokens.createUnknownTokenError().getMessage())) {
+                    tokenRefusal = refusal;
+                }
+            }
         }
-        return refusal != null
-                ? refusal
+        if (tokenRefusal != null) {
+            return tokenRefusal;
+        }
+        return topologyEpoch < 0 && !refusals.isEmpty() && refusals.size() == linkByPeerId.size()
+                ? refusals.getFirst()
                 : Failures.create(
                         ErrorCode.CATALOG_UNAVAILABLE,
-                        "cannot connect to any of coordinators=" + linkByPeerId.keySet()
-                                + "; check the addresses, and whether the cluster uses TLS");
+                        "cannot connect to any of coordinators=" + linkByPeerId.keySet() + "; "
+                                + (refusals.isEmpty()
+                                        ? "check the addresses, and whether the cluster uses TLS"
+                                        : refusals.getFirst().getMessage()));
     }
 
     /** On a node, a connection that another coordinator has opened has that coordinator's id too. */

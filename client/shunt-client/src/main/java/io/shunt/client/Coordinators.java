@@ -2,6 +2,7 @@ package io.shunt.client;
 
 import io.shunt.protocol.Component;
 import io.shunt.protocol.wire.Failure;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinators that calls can be sent to. */
@@ -19,4 +20,9 @@ interface Coordinators extends Component {
     boolean allowsResends();
 
     default void close() {}
+
+    /** Returns the links to the discovered coordinators. */
+    default List<CoordinatorLink> listMemberLinks() {
+        return List.of();
+    }
 }

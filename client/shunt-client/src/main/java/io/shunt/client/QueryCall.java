@@ -3,24 +3,21 @@ package io.shunt.client;
 import static io.shunt.client.Timing.MAX_SILENCE_NANOS;
 import static io.shunt.client.Timing.MIN_SILENCE_NANOS;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Progress;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ResultSummary;
 import org.jspecify.annotations.Nullable;
 
 /** A screen or sweep. Its first complete result passes through the {@link VersionSequencer} to the application. */
-abstract class QueryCall<T> extends RoutedCall<T> {
+abstract class QueryCall<T> extends OrderedCall<T> {
     /** A query may wait in a queue for most of its time, so only its progress reports tell that its coordinator lives. */
     private static final int HEDGE_DELAYS_PER_TIMEOUT = 8;
-
-    /** A result waits at most this long for queries that may return an older version. A rebase takes less. */
-    private static final long MAX_HOLD_NANOS = MILLISECONDS.toNanos(100);
 
     private final @Nullable VersionSequencer sequencer;
     private @Nullable QueryResult result;
@@ -59,12 +56,16 @@ abstract class QueryCall<T> extends RoutedCall<T> {
                 + estimateTransferNanos();
     }
 
-    /** An attempt that reports progress has taken over, so the earlier ones are no longer needed. */
+    /** An attempt that reports progress has taken over, so the earlier ones are no longer needed, unless their result is arriving. */
     @Override
     void onProgress(Attempt attempt, Progress progress) {
         scheduleHedge();
         if (attempt.equals(getAttempts().getLast())) {
-            getAttempts().subList(0, getAttempts().size() - 1).forEach(Attempt::cancel);
+            for (Attempt earlier : getAttempts().subList(0, getAttempts().size() - 1)) {
+                if (earlier.getPageBytes() == 0) {
+                    earlier.cancel();
+                }
+            }
             newestAttemptVersion = Math.max(newestAttemptVersion, progress.getRuleVersion());
             if (sequencer != null) {
                 sequencer.setLowestVersion(this, newestAttemptVersion);
@@ -75,6 +76,19 @@ abstract class QueryCall<T> extends RoutedCall<T> {
     @Override
     final void onReply(Attempt attempt, ClientMessage message) {
         isFinishing = true;
+        if (message.hasResultPage()) {
+            Failure refusal = context.reserveResultPage(attempt, message.getSerializedSize());
+            if (refusal != null) {
+                attempt.cancel();
+                context.removeAttempt(attempt);
+                if (!hasRunningAttempt()) {
+                    fail(refusal);
+                }
+                return;
+            }
+            // On a slow link, progress reports wait behind the pages.
+            scheduleHedge();
+        }
         ResultAssembler assembler = attempt.getAssembler();
         assembler.add(message);
         ResultSummary summary = assembler.findCompleteSummary();
@@ -102,23 +116,14 @@ abstract class QueryCall<T> extends RoutedCall<T> {
 
     /** Delivers the result as soon as the order of versions allows. */
     final void release() {
-        long version = requireNonNull(result).ruleVersion();
         if (sequencer == null) {
             deliver();
-            return;
-        }
-        sequencer.offer(this, version);
-        if (!getFuture().isDone()) {
-            long holdEndNanos = Math.min(nanoTime() + MAX_HOLD_NANOS, getReleaseLimitNanos());
-            setTimer(holdEndNanos, () -> sequencer.advanceTo(version));
+        } else {
+            releaseInOrder(sequencer, requireNonNull(result).ruleVersion());
         }
     }
 
-    /** Returns when a complete result stops waiting for anything, which leaves room for a pause of the client. */
-    final long getReleaseLimitNanos() {
-        return deadline.endNanos() - MIN_SILENCE_NANOS;
-    }
-
+    @Override
     final void deliver() {
         succeed(createAnswer(requireNonNull(result)));
     }

@@ -56,10 +56,13 @@ final class Requests {
                 .setListFailedRows(request.onScoreError() == OnScoreError.LIST)
                 .setExplain(request.explain());
         if (request.stations() != null) {
+            // Like a large where, this list would make the coordinator close the connection that other calls share.
+            requireAtMost("station_count", request.stations().size(), Limits.MAX_SCANS_PER_REQUEST);
             sweep.addAllStations(request.stations());
         }
         if (request.where() != null) {
             sweep.setWhere(RuleCodec.encode(request.where()));
+            requireAtMost("where has byte_count", sweep.getWhere().getSerializedSize(), Limits.MAX_FILTER_BYTES);
         }
         return build(Request.newBuilder().setSweep(sweep));
     }
@@ -117,14 +120,17 @@ final class Requests {
     }
 
     private static List<ByteString> encodeScans(List<Scan> scans) {
-        if (scans.size() > Limits.MAX_SCANS_PER_REQUEST) {
-            throw new ShuntException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "scan_count=%d, expected at most %d".formatted(scans.size(), Limits.MAX_SCANS_PER_REQUEST));
-        }
+        requireAtMost("scan_count", scans.size(), Limits.MAX_SCANS_PER_REQUEST);
         List<ByteString> payloads = new ArrayList<>(scans.size());
         scans.forEach(scan -> payloads.add(ScanCodec.encode(scan)));
         return payloads;
+    }
+
+    private static void requireAtMost(String name, int value, int limit) {
+        if (value > limit) {
+            throw new ShuntException(
+                    ErrorCode.LIMIT_EXCEEDED, "%s=%d, expected at most %d".formatted(name, value, limit));
+        }
     }
 
     private static void validateDeadline(Duration deadline) {

@@ -244,6 +244,10 @@ abstract class RoutedCall<T> extends Call<T> {
         return true;
     }
 
+    boolean canUseLink(CoordinatorLink link) {
+        return true;
+    }
+
     boolean canAttempt() {
         return failureCount < MAX_RETRY_COUNT && context.getCoordinators().allowsResends();
     }
@@ -306,6 +310,7 @@ abstract class RoutedCall<T> extends Call<T> {
     /** Moves a running attempt of {@code previousCall} to this call. */
     final void adoptAttempt(RoutedCall<?> previousCall, Attempt attempt) {
         previousCall.attempts.remove(attempt);
+        context.discardResult(attempt);
         attempt.setCall(this);
         attempts.add(attempt);
         attemptCount++;
@@ -324,6 +329,10 @@ abstract class RoutedCall<T> extends Call<T> {
     }
 
     private void send(CoordinatorLink link, AttemptReason reason) {
+        if (getFuture().isCancelled()) {
+            // The task that finishes the call is still queued.
+            return;
+        }
         if (attempts.size() > MAX_RETRY_COUNT) {
             forgetOldestAttempt();
         }

@@ -76,7 +76,7 @@ final class Router {
     }
 
     private static double estimateRetryLoad(RoutedCall<?> call, CoordinatorLink link) {
-        double addedLoad = 0;
+        double addedLoad = call.canUseLink(link) ? 0 : Double.POSITIVE_INFINITY;
         for (Attempt attempt : call.getAttempts()) {
             if (attempt.getLink().equals(link)) {
                 addedLoad =

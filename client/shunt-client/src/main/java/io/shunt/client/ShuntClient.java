@@ -31,9 +31,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +44,9 @@ import org.jspecify.annotations.Nullable;
  * An asynchronous, thread-safe client of a Shunt cluster. One instance serves a whole process.
  *
  * <p>Every future completes by its deadline, with a complete answer or a {@link ShuntException}. Cancelling a future
- * ends its work. Futures complete on the client's event loop, so a dependent action must not block. Query results are
- * delivered in non-decreasing order of rule version, except a recall that {@linkplain RecallRequest#allowsOlderVersion opts out}.
+ * ends its work, although a write that was already sent may still take effect. Futures complete on the client's event
+ * loop, so a dependent action must not block. No query or read of the active rules delivers a rule version below one that
+ * any call has delivered, except a recall that {@linkplain RecallRequest#allowsOlderVersion opts out}.
  *
  * <p>The client moves requests away from a coordinator that is silent, slow or unavailable. Each request is sent and
  * validated on its own, so invalid input fails only the request that holds it.
@@ -172,7 +175,10 @@ public final class ShuntClient implements AutoCloseable {
      * retries apply it once. Supply a key in order to repeat the change safely after {@code OUTCOME_UNKNOWN}.
      */
     public CompletableFuture<Long> changeRules(RuleChange change, Duration timeout) {
-        return callCatalog(CatalogCodec.encodeChange(change), timeout).thenApply(CatalogResponse::getVersion);
+        Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
+        return mapResult(
+                engine.submit(context -> new CatalogCall(context, CatalogCodec.encodeChange(change), deadline)),
+                CatalogResponse::getVersion);
     }
 
     /** Reads the active version. The future completes on the common pool, which decodes the rules. */
@@ -195,8 +201,8 @@ public final class ShuntClient implements AutoCloseable {
                 .setGetHistory(
                         GetHistory.newBuilder().setBeforeVersion(beforeVersion).setLimit(limit))
                 .build();
-        return callCatalog(request, timeout)
-                .thenApply(response -> response.getHistory().getVersionsList());
+        return mapResult(
+                callCatalog(request, timeout), response -> response.getHistory().getVersionsList());
     }
 
     /**
@@ -230,8 +236,10 @@ public final class ShuntClient implements AutoCloseable {
      * majority, and if this client has delivered a higher version.
      */
     public CompletableFuture<Long> getActiveVersion(Duration timeout) {
-        return callCatalog(CatalogRequest.newBuilder().setGetActiveVersion(true).build(), timeout)
-                .thenApply(CatalogResponse::getVersion);
+        return mapResult(
+                callCatalog(
+                        CatalogRequest.newBuilder().setGetActiveVersion(true).build(), timeout),
+                CatalogResponse::getVersion);
     }
 
     /**
@@ -247,9 +255,11 @@ public final class ShuntClient implements AutoCloseable {
         if (from != null) {
             request.setFrom(ScanCodec.encodeTime(from));
         }
-        return callAdmin(AdminRequest.newBuilder().setDecisions(request).build(), timeout)
-                .thenApplyAsync(response ->
-                        DecisionCodec.mergeReports(response.getDecisions().getReportsList()));
+        var call = callAdmin(AdminRequest.newBuilder().setDecisions(request).build(), timeout);
+        return propagateCancellation(
+                call.thenApplyAsync(response ->
+                        DecisionCodec.mergeReports(response.getDecisions().getReportsList())),
+                call);
     }
 
     /** Reads status, metrics or traces. */
@@ -315,8 +325,23 @@ public final class ShuntClient implements AutoCloseable {
         return engine.submit(context -> new CatalogCall(context, request, deadline));
     }
 
+    private static <T, R> CompletableFuture<R> mapResult(CompletableFuture<T> call, Function<T, R> mapper) {
+        return propagateCancellation(call.thenApply(mapper), call);
+    }
+
+    /** Returns {@code outcome}. A dependent future does not cancel its source by itself. */
+    private static <R> CompletableFuture<R> propagateCancellation(
+            CompletableFuture<R> outcome, CompletableFuture<?> source) {
+        var _ = outcome.whenComplete((_, _) -> {
+            if (outcome.isCancelled()) {
+                source.cancel(false);
+            }
+        });
+        return outcome;
+    }
+
     private static <T> void runStep(CompletableFuture<?> outcome, CompletableFuture<T> step, Consumer<T> onSuccess) {
-        var _ = outcome.whenComplete((_, _) -> step.cancel(false));
+        var _ = propagateCancellation(outcome, step);
         var _ = step.whenComplete((value, failure) -> {
             if (failure == null) {
                 onSuccess.accept(value);
@@ -330,12 +355,26 @@ public final class ShuntClient implements AutoCloseable {
         Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
         CatalogRequest request =
                 CatalogRequest.newBuilder().setGetRules(selection).build();
-        return submitCatalogCall(request, deadline).thenApplyAsync(response -> {
-            RuleSet rules = CatalogCodec.decodeRuleSet(response);
-            if (engine.nanoTime() > deadline.endNanos()) {
-                throw new ShuntException(ErrorCode.DEADLINE_EXCEEDED, deadline.describeTimeout());
+        CompletableFuture<RuleSet> outcome = new CompletableFuture<>();
+        completeWithRules(outcome, request, deadline);
+        return outcome;
+    }
+
+    private void completeWithRules(CompletableFuture<RuleSet> outcome, CatalogRequest request, Deadline deadline) {
+        var call = submitCatalogCall(request, deadline);
+        var _ = propagateCancellation(outcome, call);
+        var _ = call.thenApplyAsync(CatalogCodec::decodeRuleSet).whenCompleteAsync((rules, failure) -> {
+            if (failure != null) {
+                outcome.completeExceptionally(failure);
+            } else if (engine.nanoTime() > deadline.endNanos()) {
+                outcome.completeExceptionally(new CompletionException(
+                        new ShuntException(ErrorCode.DEADLINE_EXCEEDED, deadline.describeTimeout())));
+            } else if (!request.getGetRules().hasVersion() && rules.version() < engine.getDeliveredVersion()) {
+                // A newer version was delivered during the decoding.
+                completeWithRules(outcome, request, deadline);
+            } else {
+                outcome.complete(rules);
             }
-            return rules;
         });
     }
 }

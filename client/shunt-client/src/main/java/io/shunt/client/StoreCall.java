@@ -8,14 +8,26 @@ import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Request;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A write of scans, which is resent with exponential backoff until it is confirmed. A resend counts once. */
 final class StoreCall extends RoutedCall<Void> {
     private static final Duration RESEND_TIMEOUT = Duration.ofMinutes(10);
 
-    /** The screen whose write this call continues. */
+    /** The heap that a call, and each of its scans, holds besides the encoded request. */
+    private static final int CALL_OVERHEAD_BYTES = 1_536;
+
+    private static final int SCAN_OVERHEAD_BYTES = 48;
+
+    /** The coordinators that have refused a screen's scans. */
+    private final Set<String> refusingNodeIds = new HashSet<>();
+
+    /** The screen whose write this call continues, until that has ended. */
     private @Nullable ScreenCall screen;
+
+    private boolean continuesScreen;
 
     private long backoffNanos;
     private boolean holdsReservation;
@@ -38,7 +50,8 @@ final class StoreCall extends RoutedCall<Void> {
                 : screen.deadline;
         StoreCall call = new StoreCall(context, request, deadline, screen.getStation());
         call.screen = screen;
-
+        call.continuesScreen = true;
+        var _ = screen.getFuture().whenComplete((_, _) -> context.getLoop().execute(() -> call.screen = null));
         return call;
     }
 
@@ -46,7 +59,7 @@ final class StoreCall extends RoutedCall<Void> {
     void startFromAttempt(Attempt attempt, @Nullable Failure failure) {
         context.addCall(this);
         adoptAttempt(requireNonNull(screen), attempt);
-        holdsReservation = context.tryReserveResend(getRequest().getSerializedSize());
+        holdsReservation = context.tryReserveResend(estimateHeapBytes());
         if (!holdsReservation) {
             attempt.stop();
             fail(Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the client's buffer of unconfirmed scans is full"));
@@ -68,12 +81,12 @@ final class StoreCall extends RoutedCall<Void> {
     /** A screen with a scan outside the retention reports that cause, although its other scans are stored. */
     @Override
     boolean isRefusalFinal(ErrorCode code) {
-        return super.isRefusalFinal(code) || (screen != null && code == ErrorCode.OUTSIDE_RETENTION);
+        return super.isRefusalFinal(code) || (continuesScreen && code == ErrorCode.OUTSIDE_RETENTION);
     }
 
     @Override
     boolean failsWhenUnreachable() {
-        return screen == null;
+        return !continuesScreen;
     }
 
     @Override
@@ -95,16 +108,45 @@ final class StoreCall extends RoutedCall<Void> {
     @Override
     void onFailure(Attempt attempt, Failure failure) {
         context.removeAttempt(attempt);
-        if (findRetryReason(failure) == null || !canAttempt()) {
-            failWithRefusal(failure);
+        if (findRetryReason(failure) != null && canAttempt()) {
+            return;
         }
+        refusingNodeIds.add(attempt.getLink().getNodeId());
+        if (!continuesScreen || !hasAlternativeCoordinator()) {
+            failWithRefusal(failure);
+        } else if (!hasRunningAttempt()) {
+            dispatch(AttemptReason.RESEND);
+        }
+    }
+
+    /**
+     * A refusal can come from one coordinator's clock or heap, and a gateway cannot pass it on. So it is final only from a
+     * second coordinator, even if that is down now, and from a third if one is connected.
+     */
+    private boolean hasAlternativeCoordinator() {
+        return refusingNodeIds.size() < MAX_RETRY_COUNT
+                && context.getCoordinators().listMemberLinks().stream()
+                        .filter(this::canUseLink)
+                        .anyMatch(link -> refusingNodeIds.size() == 1
+                                || link.getConnection() == CoordinatorLink.Connection.CONNECTED);
+    }
+
+    @Override
+    boolean canUseLink(CoordinatorLink link) {
+        return refusingNodeIds.isEmpty() || !refusingNodeIds.contains(link.getNodeId());
+    }
+
+    private int estimateHeapBytes() {
+        return CALL_OVERHEAD_BYTES
+                + getRequest().getSerializedSize()
+                + SCAN_OVERHEAD_BYTES * getRequest().getStore().getScansCount();
     }
 
     @Override
     void onFinished() {
         super.onFinished();
         if (holdsReservation) {
-            context.releaseResend(getRequest().getSerializedSize());
+            context.releaseResend(estimateHeapBytes());
         }
     }
 
@@ -119,7 +161,7 @@ final class StoreCall extends RoutedCall<Void> {
     @Override
     long getHedgeDelayNanos() {
         long delayNanos = backoffNanos + context.getLoop().random().nextLong(backoffNanos);
-        return screen != null ? delayNanos : Math.min(delayNanos, getMaxHedgeDelayNanos());
+        return continuesScreen ? delayNanos : Math.min(delayNanos, getMaxHedgeDelayNanos());
     }
 
     @Override

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Delivers query results in non-decreasing order of rule version.
+ * Delivers results in non-decreasing order of rule version.
  *
  * <p>An attempt returns at least the newest version that the client had received when it was sent. So a result with a
  * new version only has to wait for the queries that were already running, and none of them is run twice. When it cannot
@@ -21,9 +21,9 @@ final class VersionSequencer {
     private final EventLoop loop;
 
     /** The queries that are not ready for delivery, by the lowest version that they may deliver. */
-    private final VersionIndex unreadyCalls = new VersionIndex();
+    private final VersionIndex<QueryCall<?>> unreadyCalls = new VersionIndex<>();
 
-    private final VersionIndex readyCalls = new VersionIndex();
+    private final VersionIndex<OrderedCall<?>> readyCalls = new VersionIndex<>();
     private long newestVersion;
     /** The highest version that has been ready for delivery. */
     private long awaitedVersion;
@@ -53,7 +53,8 @@ final class VersionSequencer {
     }
 
     /** Delivers the result of {@code call} once no other query may deliver a lower version. */
-    void offer(QueryCall<?> call, long version) {
+    void offer(OrderedCall<?> call, long version) {
+        newestVersion = Math.max(newestVersion, version);
         unreadyCalls.remove(call);
         if (version == deliveredVersion) {
             call.deliver();
@@ -68,7 +69,7 @@ final class VersionSequencer {
         }
     }
 
-    void remove(QueryCall<?> call) {
+    void remove(OrderedCall<?> call) {
         unreadyCalls.remove(call);
         readyCalls.remove(call);
         if (!readyCalls.isEmpty()) {
@@ -98,9 +99,9 @@ final class VersionSequencer {
     }
 
     /** Calls in order of version, and within a version in order of insertion. */
-    private static final class VersionIndex {
-        private final NavigableMap<Long, SequencedSet<QueryCall<?>>> callsByVersion = new TreeMap<>();
-        private final Map<QueryCall<?>, Long> versionByCall = new HashMap<>();
+    private static final class VersionIndex<C extends OrderedCall<?>> {
+        private final NavigableMap<Long, SequencedSet<C>> callsByVersion = new TreeMap<>();
+        private final Map<C, Long> versionByCall = new HashMap<>();
 
         boolean isEmpty() {
             return callsByVersion.isEmpty();
@@ -110,7 +111,7 @@ final class VersionSequencer {
             return isEmpty() ? Long.MAX_VALUE : callsByVersion.firstKey();
         }
 
-        void put(QueryCall<?> call, long version) {
+        void put(C call, long version) {
             Long previousVersion = versionByCall.get(call);
             if (previousVersion == null || previousVersion != version) {
                 remove(call);
@@ -121,7 +122,7 @@ final class VersionSequencer {
             }
         }
 
-        void remove(QueryCall<?> call) {
+        void remove(OrderedCall<?> call) {
             Long version = versionByCall.remove(call);
             if (version != null) {
                 callsByVersion.computeIfPresent(
@@ -129,13 +130,13 @@ final class VersionSequencer {
             }
         }
 
-        QueryCall<?> removeFirst() {
-            QueryCall<?> call = callsByVersion.firstEntry().getValue().getFirst();
+        C removeFirst() {
+            C call = callsByVersion.firstEntry().getValue().getFirst();
             remove(call);
             return call;
         }
 
-        List<QueryCall<?>> listBelow(long version) {
+        List<C> listBelow(long version) {
             return callsByVersion.headMap(version).values().stream()
                     .flatMap(Set::stream)
                     .toList();

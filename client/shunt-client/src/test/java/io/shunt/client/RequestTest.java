@@ -6,14 +6,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.Conditions;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ResultRow;
+import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.ShuntException;
+import io.shunt.api.SweepRequest;
 import io.shunt.api.Verdict;
 import io.shunt.client.ScriptedCoordinator.Exchange;
 import io.shunt.protocol.Metrics;
@@ -26,9 +29,11 @@ import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultPage;
 import io.shunt.protocol.wire.RowVerdict;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -136,6 +141,55 @@ class RequestTest {
                         .screen(new ScreenRequest(List.of(), Duration.ofSeconds(61)))
                         .exceptionNow())
                 .hasMessage("deadline_ms=61000, expected more than 0 and at most 60000");
+    }
+
+    @Test
+    void refusesASweepWithMoreFieldsThanAConnectionAccepts() {
+        List<String> names =
+                IntStream.range(0, 300_000).mapToObj(index -> "n" + index).toList();
+        Conditions where =
+                Conditions.builder().parcel(names.toArray(String[]::new)).build();
+        Duration deadline = Duration.ofSeconds(1);
+
+        for (SweepRequest request : List.of(
+                new SweepRequest(Instant.EPOCH, Instant.EPOCH, null, where, true, deadline, false),
+                new SweepRequest(Instant.EPOCH, Instant.EPOCH, names, null, true, deadline, false))) {
+            assertThat(getErrorCode(cluster.client.sweep(request))).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+        }
+    }
+
+    @Test
+    void refusesARuleWithoutAnAction() {
+        Rule rule = new Rule(
+                "ivory", null, "", Conditions.builder().keyword("ivory").build());
+
+        var future = cluster.client.changeRules(RuleChange.of(List.of(rule), List.of()), Duration.ofSeconds(1));
+
+        assertThat(getErrorCode(future)).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    }
+
+    @Test
+    void neverSendsARuleChangeThatWasCancelledFirst() {
+        cluster.client.changeRules(CHANGE, Duration.ofSeconds(5)).cancel(true);
+
+        cluster.runFor(1_000);
+
+        assertThat(cluster.exchanges).isEmpty();
+    }
+
+    @Test
+    void receivesASlowlyArrivingResultFromOneAttempt() {
+        cluster.setHandler(exchange -> {
+            exchange.reportProgress();
+            exchange.answerInPages(20, 1, 500);
+        });
+
+        var future = cluster.client.sweep(
+                new SweepRequest(Instant.EPOCH, Instant.EPOCH, null, null, true, Duration.ofSeconds(30), false));
+        cluster.waitFor(future);
+
+        assertThat(future.resultNow().rows()).hasSize(20);
+        assertThat(cluster.exchanges).hasSize(1);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.shunt.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.protocol.Component;
 import io.shunt.protocol.Failures;
@@ -13,6 +14,7 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Progress;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
+import io.shunt.protocol.wire.ResultPage;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.StoreOutcome;
 import io.shunt.testkit.SimulatedNode;
@@ -117,6 +119,24 @@ final class ScriptedCoordinator implements Component {
                             .setCatalog(CatalogResponse.newBuilder().setVersion(ruleVersion)));
                 } else if (!isCancelled()) {
                     respond(Response.newBuilder().setResult(createSummary().setStored(true)));
+                }
+            });
+        }
+
+        /** Sends pages of one row, which cannot be decoded, and then the summary. */
+        void answerInPages(int pageCount, int rowBytes, long intervalMillis) {
+            for (int index = 0; index < pageCount; index++) {
+                ResultPage.Builder page = ResultPage.newBuilder()
+                        .setRequestId(request.getId())
+                        .setPageIndex(index)
+                        .addRows(ByteString.copyFrom(new byte[rowBytes]));
+                runAfter(
+                        index * intervalMillis,
+                        () -> send(ClientMessage.newBuilder().setResultPage(page)));
+            }
+            runAfter(pageCount * intervalMillis, () -> {
+                if (!isCancelled()) {
+                    respond(Response.newBuilder().setResult(createSummary().setPageCount(pageCount)));
                 }
             });
         }

@@ -4,6 +4,7 @@ import static io.shunt.client.TestCluster.getErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.api.ScreenRequest;
 import io.shunt.client.ScriptedCoordinator.Exchange;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.wire.Response;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,6 +86,19 @@ class StoreTest {
     }
 
     @Test
+    void deliversUnstoredVerdictsAlthoughTheClientPausesShortlyBeforeADistantDeadline() {
+        cluster.setHandler(Exchange::answerUnstored);
+        var future =
+                cluster.client.screen(new ScreenRequest(List.of(TestCluster.createScan(0)), Duration.ofSeconds(5)));
+        cluster.runAfter(4_900, cluster.clientNode.getLoop()::pause);
+        cluster.runAfter(5_010, cluster.clientNode.getLoop()::resume);
+
+        cluster.waitFor(future);
+
+        assertThat(future.resultNow().stored()).isFalse();
+    }
+
+    @Test
     void confirmsWriteElsewhereWhenCoordinatorPausesAfterItsVerdicts() {
         cluster.get(0).handler = Exchange::answerUnstored;
         cluster.runAfter(10, cluster.get(0).node.getLoop()::pause);
@@ -95,9 +110,10 @@ class StoreTest {
 
     @Test
     void exposesRefusedWriteWithTheVerdicts() {
-        cluster.setHandler(exchange -> exchange.respond(Response.newBuilder()
-                .setResult(exchange.createSummary()
-                        .setStoreFailure(Failures.create(ErrorCode.OUTSIDE_RETENTION, "old")))));
+        cluster.setHandler(exchange -> exchange.fail(ErrorCode.OUTSIDE_RETENTION));
+        cluster.get(0).handler = exchange -> exchange.respond(Response.newBuilder()
+                .setResult(
+                        exchange.createSummary().setStoreFailure(Failures.create(ErrorCode.OUTSIDE_RETENTION, "old"))));
         var future = cluster.screen(0);
 
         assertThat(cluster.waitFor(future)).isZero();
@@ -129,6 +145,22 @@ class StoreTest {
 
         assertThat(cluster.waitFor(future)).isLessThan(520);
         assertThat(future).isCompleted();
+    }
+
+    @Test
+    void closeFailsABacklogWhoseFailuresSubmitFurtherCalls() {
+        var futures = Stream.generate(() -> cluster.screen(0).exceptionallyCompose(_ -> cluster.screen(0)))
+                .limit(50_000)
+                .toList();
+
+        cluster.client.close();
+
+        assertThat(futures.stream()
+                        .map(future -> future.isDone() ? future.exceptionNow().toString() : "pending")
+                        .distinct())
+                .singleElement()
+                .asString()
+                .endsWith("the client was closed");
     }
 
     @Test

@@ -37,23 +37,29 @@ final class TestCluster {
     final List<ScriptedCoordinator> coordinators = new ArrayList<>();
     final List<Exchange> exchanges = new ArrayList<>();
     final SimulatedNode clientNode = network.addClient("client", ByteString.copyFromUtf8("hash"));
+    final ClientEngine engine;
     final ShuntClient client;
     ClusterState topology = ClusterState.getDefaultInstance();
     long ruleVersion = 1;
     LongSupplier clockOffsetNanos = () -> 0;
 
     TestCluster(int coordinatorCount) {
+        this(coordinatorCount, 1 << 30);
+    }
+
+    TestCluster(int coordinatorCount, long clientHeapBytes) {
         for (int index = 0; index < STATION_COUNT; index++) {
             topology = topology.toBuilder()
                     .addGroups(ReplicaGroup.newBuilder().setId(index).addStations("s" + index))
                     .build();
         }
         IntStream.range(0, coordinatorCount).forEach(_ -> addCoordinator());
-        ClientEngine engine = ClientEngine.createForCluster(
+        engine = ClientEngine.createForCluster(
                 new OffsetEventLoop(clientNode.getLoop(), () -> clockOffsetNanos.getAsLong()),
                 clientNode,
                 clientNode.getContext().metrics(),
-                List.of("host-0:1"));
+                List.of("host-0:1"),
+                clientHeapBytes);
         clientNode.start(engine);
         client = new ShuntClient(engine);
         runFor(10);

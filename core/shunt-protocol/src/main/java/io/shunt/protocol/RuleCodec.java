@@ -3,6 +3,7 @@ package io.shunt.protocol;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
+import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.RuleRecord;
 import java.util.List;
@@ -13,6 +14,10 @@ public final class RuleCodec {
     private RuleCodec() {}
 
     public static RuleRecord encode(Rule rule) {
+        if (rule.action() == null) {
+            // It would otherwise be published as inspect.
+            throw ShuntException.invalidArgument("rule \"" + rule.id() + "\": action is required");
+        }
         return RuleRecord.newBuilder()
                 .setId(rule.id())
                 .setBlocks(rule.action() == Action.BLOCK)

@@ -14,13 +14,16 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Phaser;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 
 /** Decides the lane of each parcel before the belt carries it from the scanner to the diverter. */
 public final class SortController {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration STORE_TIMEOUT = Duration.ofMinutes(1);
+
+    /** Input waits at this backlog, which the client's buffer of unconfirmed scans can hold. */
+    private static final int MAX_PENDING_WRITE_COUNT = 20_000;
 
     private final ShuntClient client;
     private final Duration travelTime;
@@ -80,7 +83,7 @@ public final class SortController {
 
     /** Sorts each line's parcel without waiting for the previous one, and returns when every write has ended. */
     private void sortLines(BufferedReader input, String station) throws IOException {
-        Phaser pendingWrites = new Phaser(1);
+        Semaphore pendingWrites = new Semaphore(MAX_PENDING_WRITE_COUNT);
         long scanCount = 0;
         for (String line = input.readLine(); line != null; line = input.readLine()) {
             if (line.isBlank()) {
@@ -90,15 +93,15 @@ public final class SortController {
             Scan scan = Scan.builder(station, Long.toString(++scanCount), Instant.now(), fields[0])
                     .description(fields.length > 1 ? fields[1] : null)
                     .build();
-            pendingWrites.register();
+            pendingWrites.acquireUninterruptibly();
             var _ = sortParcel(scan, System.nanoTime()).whenComplete((_, error) -> {
                 if (error != null) {
                     System.err.println("parcel=" + scan.parcel() + " is not stored: " + error.getMessage());
                 }
-                pendingWrites.arriveAndDeregister();
+                pendingWrites.release();
             });
         }
-        pendingWrites.arriveAndAwaitAdvance();
+        pendingWrites.acquireUninterruptibly(MAX_PENDING_WRITE_COUNT);
     }
 
     private static Lane selectLane(ScreenResult screened) {

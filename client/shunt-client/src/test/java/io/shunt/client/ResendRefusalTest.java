@@ -1,0 +1,77 @@
+package io.shunt.client;
+
+import static io.shunt.client.TestCluster.getErrorCode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.client.ScriptedCoordinator.Exchange;
+import io.shunt.protocol.Failures;
+import io.shunt.protocol.Peer;
+import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.Response;
+import org.junit.jupiter.api.Test;
+
+/** One coordinator's refusal does not end the resending of a screen's scans. */
+class ResendRefusalTest {
+    private final TestCluster cluster = new TestCluster(2);
+
+    @Test
+    void storesElsewhereWhatOneCoordinatorsClockRefuses() {
+        cluster.get(0).handler = ResendRefusalTest::refuseWrite;
+
+        var future = cluster.screen(0);
+        cluster.waitFor(future);
+
+        assertThat(cluster.get(0).exchanges).hasSize(1);
+        assertThat(future.resultNow().stored()).isTrue();
+    }
+
+    @Test
+    void endsOnceEveryCoordinatorHasRefused() {
+        cluster.setHandler(ResendRefusalTest::refuseWrite);
+
+        var future = cluster.screen(0);
+        cluster.waitFor(future);
+
+        assertThat(getErrorCode(future.resultNow().storeOutcome())).isEqualTo(ErrorCode.OUTSIDE_RETENTION);
+        assertThat(cluster.exchanges).map(Exchange::getCoordinator).containsExactlyElementsOf(cluster.coordinators);
+    }
+
+    @Test
+    void takesOneFailedHandshakeDuringAnOutageForUnavailability() {
+        cluster.setHandler(Exchange::answerUnstored);
+        var answered = cluster.screen(0);
+        cluster.waitFor(answered);
+        cluster.network.drop((_, _, _) -> true);
+        cluster.runFor(20);
+        Peer seed = cluster.clientNode.getPeer("host-0:1");
+        Response.Builder refusal =
+                Response.newBuilder().setFailure(Failures.create(ErrorCode.UNAUTHENTICATED, "expired certificate"));
+        cluster.engine.onMessage(
+                seed,
+                Envelope.newBuilder()
+                        .setClient(ClientMessage.newBuilder().setResponse(refusal))
+                        .build(),
+                0);
+        cluster.engine.onDisconnect(seed);
+        cluster.engine.onDisconnect(cluster.clientNode.getPeer("coordinator-1"));
+
+        var refused = cluster.screen(0);
+        cluster.runFor(60_000);
+
+        assertThat(getErrorCode(refused)).isEqualTo(ErrorCode.CATALOG_UNAVAILABLE);
+        assertThat(refused.exceptionNow()).hasMessageContaining("expired certificate");
+        assertThat(answered.resultNow().storeOutcome()).isNotDone();
+    }
+
+    private static void refuseWrite(Exchange exchange) {
+        if (exchange.request.hasScreen()) {
+            exchange.respond(Response.newBuilder()
+                    .setResult(exchange.createSummary()
+                            .setStoreFailure(Failures.create(ErrorCode.OUTSIDE_RETENTION, "ahead"))));
+        } else {
+            exchange.fail(ErrorCode.OUTSIDE_RETENTION);
+        }
+    }
+}
