@@ -47,7 +47,8 @@ final class CellText {
         boolean isFormula = field.getType() != RuleField.Type.INTEGER
                 && !text.isEmpty()
                 && FORMULA_PREFIXES.indexOf(text.charAt(0)) >= 0;
-        return isFormula || isEscaped(text) || SpreadsheetValues.mayConvert(text) ? "'" + text : text;
+        String cell = isFormula || isEscaped(text) || SpreadsheetValues.mayConvert(text) ? "'" + text : text;
+        return SpreadsheetValues.hasTruncatedLength(cell) ? cell + "|" : cell;
     }
 
     private static boolean isEscaped(String text) {
@@ -58,6 +59,12 @@ final class CellText {
     /** Throws {@link io.shunt.api.ShuntException} if {@code cell} is not escaped, and a spreadsheet may have written it. */
     static void requireUnconverted(RuleField field, String cell) {
         String text = RuleField.strip(cell);
+        if (SpreadsheetValues.hasTruncatedLength(cell)) {
+            throw field.createError(
+                    text,
+                    "has length=%d, a spreadsheet's limit, so it may be truncated; edit long lists as JSON or text, or append | if it is complete"
+                            .formatted(cell.length()));
+        }
         if (SpreadsheetValues.isConverted(field, text)) {
             throw field.createError(
                     text, "looks like a spreadsheet's error, date or rounded number; if it is meant, write '" + text);

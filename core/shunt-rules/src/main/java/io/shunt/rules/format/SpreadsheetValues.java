@@ -92,6 +92,11 @@ final class SpreadsheetValues {
         };
     }
 
+    /** Returns whether {@code cell} has the length to which Excel or LibreOffice cuts a longer one. */
+    static boolean hasTruncatedLength(String cell) {
+        return cell.length() == 32_767 || cell.length() == 65_535;
+    }
+
     private static boolean isErrorOrNumeric(String cell) {
         return ERROR.matcher(cell).matches()
                 || ROUNDED_NUMBER.matcher(cell).matches()

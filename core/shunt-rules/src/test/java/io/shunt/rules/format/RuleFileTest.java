@@ -176,6 +176,16 @@ class RuleFileTest {
                 .containsExactly(name);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {32_767, 65_535})
+    void rejectsAListThatFillsASpreadsheetsCellButImportsItsExport(int length) throws IOException {
+        String cell = "Velmatek Trading|".repeat(4_000).substring(0, length);
+        assertRejected(createCsv("party", cell), "may be truncated");
+
+        List<Rule> rules = parse(createCsv("party", cell + "|"));
+        assertThat(parse(exportCsv(rules))).isEqualTo(rules);
+    }
+
     @Test
     void splitsItemsAtAFullWidthBar() {
         assertThat(parse(createCsv("keyword", "象牙｜犀角")).getFirst().conditions().keyword())
