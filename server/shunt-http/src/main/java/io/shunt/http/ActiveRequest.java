@@ -42,7 +42,7 @@ final class ActiveRequest {
     private boolean handlerRunning;
     private boolean replyWritten;
     private boolean ended;
-    private long reservedReplyBytes;
+    private Runnable releaseReplyBytes = () -> {};
 
     ActiveRequest(HttpConnection connection, Channel channel, ServerContext server, HttpRequest head) {
         this.connection = connection;
@@ -157,10 +157,22 @@ final class ActiveRequest {
     }
 
     private void reserveReplyBytes(Reply reply) {
-        if (reply.heldBytes() > SMALL_REPLY_BYTES) {
-            server.replyBudget().replaceReservation(0, reply.heldBytes());
-            reservedReplyBytes = reply.heldBytes();
+        long heldBytes = reply.heldBytes();
+        if (heldBytes <= SMALL_REPLY_BYTES) {
+            return;
         }
+        // A slow reader of a sweep must not hold parcels.
+        boolean isScreen = query != null && !query.isSweep();
+        ByteBudget budget = isScreen ? server.screenReplyBudget() : server.replyBudget();
+        try {
+            budget.replaceReservation(0, heldBytes);
+        } catch (ShuntException refusal) {
+            // OVERLOADED would promise that the screen stored nothing.
+            throw isScreen
+                    ? new ShuntException(ErrorCode.DEADLINE_EXCEEDED, "cause=http: " + refusal.getMessage())
+                    : refusal;
+        }
+        releaseReplyBytes = () -> budget.release(heldBytes);
     }
 
     /** Refuses a request whose body will not arrive, or cannot be told from the next request. */
@@ -223,9 +235,7 @@ final class ActiveRequest {
         if (!ended) {
             ended = true;
             server.activeRequestCount().decrement();
-            if (reservedReplyBytes > 0) {
-                server.replyBudget().release(reservedReplyBytes);
-            }
+            releaseReplyBytes.run();
         }
     }
 

@@ -15,9 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One admitted request, as its {@link Route.Handler} sees it. */
 final class Exchange {
+    static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
+
     private final Route route;
     private final @Nullable ShuntClient client;
     private final Map<String, List<String>> parameters;
+    private final @Nullable String idempotencyKey;
     private final RequestBody body;
     private final Executor bulkExecutor;
     private final long arrivalNanos;
@@ -28,12 +31,14 @@ final class Exchange {
             Route route,
             @Nullable ShuntClient client,
             Map<String, List<String>> parameters,
+            @Nullable String idempotencyKey,
             RequestBody body,
             Executor bulkExecutor,
             long arrivalNanos) {
         this.route = route;
         this.client = client;
         this.parameters = parameters;
+        this.idempotencyKey = idempotencyKey;
         this.body = body;
         this.bulkExecutor = bulkExecutor;
         this.arrivalNanos = arrivalNanos;
@@ -64,6 +69,11 @@ final class Exchange {
 
     long getQueryId() {
         return queryId;
+    }
+
+    @Nullable
+    String findIdempotencyKey() {
+        return idempotencyKey;
     }
 
     RequestBody getBody() {

@@ -27,7 +27,7 @@ record HttpQuery(long id, boolean isSweep, long arrivalNanos, OutcomeRecorder re
 
     /** The repetitions of one query have one id, so they share the work that is running. */
     private static long createIdBits(HttpRequest head) {
-        String key = head.headers().get("Idempotency-Key");
+        String key = head.headers().get(Exchange.IDEMPOTENCY_KEY_HEADER);
         return key == null
                 ? ThreadLocalRandom.current().nextLong()
                 : Sha256.hash(ByteString.copyFromUtf8(key))

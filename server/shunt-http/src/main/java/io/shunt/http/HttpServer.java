@@ -63,6 +63,7 @@ public final class HttpServer implements AutoCloseable {
                 new LoadShedder(backend.getExecutor(), System::nanoTime),
                 backend.getOutcomeRecorder(),
                 new ByteBudget(limits.maxBufferedBytes()),
+                new ByteBudget(limits.maxBufferedBytes() / 2),
                 new LongAdder(),
                 metrics);
         metrics.registerGauge("http_connections", connectionCount::get);

@@ -86,7 +86,14 @@ final class Router {
             // Only a caller with a token can make the server hold a body.
             RequestBody body = new RequestBody(client == null ? 0 : limits.maxBodyBytes(), bodyBudget);
             body.checkDeclaredSize(HttpUtil.getContentLength(request, 0L));
-            return new Admitted(new Exchange(route, client, uri.parameters(), body, bulkExecutor, arrivalNanos));
+            return new Admitted(new Exchange(
+                    route,
+                    client,
+                    uri.parameters(),
+                    request.headers().get(Exchange.IDEMPOTENCY_KEY_HEADER),
+                    body,
+                    bulkExecutor,
+                    arrivalNanos));
         } catch (ShuntException e) {
             return new Refused(Reply.ofFailure(e));
         }

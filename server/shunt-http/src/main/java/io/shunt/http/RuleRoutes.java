@@ -62,7 +62,15 @@ final class RuleRoutes {
     }
 
     private static CompletableFuture<Reply> changeRules(Exchange exchange) {
-        RuleChange change = exchange.readBody(RequestJson::readRuleChange);
+        RuleChange body = exchange.readBody(RequestJson::readRuleChange);
+        var change = new RuleChange(
+                body.upsert(),
+                body.delete(),
+                body.replaceAll(),
+                body.comment(),
+                body.baseVersion(),
+                body.idempotencyKey() != null ? body.idempotencyKey() : exchange.findIdempotencyKey(),
+                body.allowMassDelete());
         Duration timeout = TIMEOUT.plus(
                 TIMEOUT_PER_CHANGED_RULE.multipliedBy(change.upsert().size()));
         return exchange.call(client -> client.changeRules(change, timeout))

@@ -11,6 +11,7 @@ record ServerContext(
         LoadShedder shedder,
         OutcomeRecorder outcomes,
         ByteBudget replyBudget,
+        ByteBudget screenReplyBudget,
         LongAdder activeRequestCount,
         Metrics metrics) {
     void countResponse(int status) {

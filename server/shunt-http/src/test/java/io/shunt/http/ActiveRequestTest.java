@@ -83,6 +83,7 @@ class ActiveRequestTest {
                 shedder,
                 OutcomeRecorder.NONE,
                 new ByteBudget(0),
+                new ByteBudget(0),
                 new LongAdder(),
                 server.metrics);
         var channel = new EmbeddedChannel();

@@ -378,6 +378,37 @@ class HttpServerTest {
     }
 
     @Test
+    void answersScreensBesideASlowSweepReaderAndNeverRefusesOneThatIsStored() throws Exception {
+        RawConnection sweepReader = start(new HttpLimits(1_000, 1_000, 100, 10, LONG_TIMEOUT, LONG_TIMEOUT));
+        sweepReader.send(formatPost("/v1/sweep", SWEEP_BODY));
+        server.respond(createResult(400_000));
+        assertThat(sweepReader.readHead().status()).isEqualTo(200);
+        Response.Builder storedResult = createResult(400_000);
+        storedResult.getResultBuilder().setStored(true);
+
+        RawConnection screenReader = connect().send(formatPost("/v1/screen", STORE_BODY));
+        server.respond(storedResult);
+        assertThat(screenReader.readHead().status()).isEqualTo(200);
+
+        RawConnection other = connect().send(formatPost("/v1/screen", STORE_BODY));
+        server.respond(storedResult);
+        assertError(other.readResponse(), 504, "DEADLINE_EXCEEDED");
+    }
+
+    @Test
+    void takesTheIdempotencyKeyOfARuleChangeFromItsHeader() throws Exception {
+        start(TestServer.LIMITS)
+                .send(formatPostHead("/v1/rules/changes", "Idempotency-Key: call-1\r\nContent-Length: 2") + "{}");
+
+        assertThat(server.takeMessage()
+                        .getRequest()
+                        .getCatalog()
+                        .getChangeRules()
+                        .getIdempotencyKey())
+                .isEqualTo("call-1");
+    }
+
+    @Test
     void reportsWhyItIsNotReady() throws Exception {
         RawConnection connection = start(TestServer.LIMITS);
         server.unreadyReason = "waiting for the catalog";
