@@ -12,11 +12,9 @@ import io.shunt.query.execution.Decisions;
 import io.shunt.query.execution.EndedQuery;
 import io.shunt.query.execution.QueryObserver;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -33,30 +31,19 @@ public final class DecisionLog implements QueryObserver {
 
     private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** The batches of several event loops overlap in time, by the batch delay and the duration of a write. */
-    private static final Duration MAX_DISORDER = Duration.ofSeconds(2);
-
-    /** Retaining small screens would make young collections the coordinator's largest cost. See journal/roofline.md. */
-    private static final int MAX_INLINE_ROW_COUNT = 32;
-
     private final String nodeId;
     private final Path directory;
-    private final long maxScreenBacklogBytes;
-    private final AtomicLong screenBacklogBytes;
-    private final AtomicLong largeBacklogBytes;
+    private final Backlog backlog;
     private final LoopGroup<DecisionLog> loopLogs;
 
     // Confined to the event loop.
     private final EventLoop loop;
     private final BackgroundExecutor executor;
-    private final RecordEncoder inlineEncoder = new RecordEncoder();
-    /** What the writer does before its next write. */
-    private List<Consumer<LogWriter>> batch = new ArrayList<>();
+
     /** They run once the batch is on the executor's queue. */
     private final List<Runnable> followers = new ArrayList<>();
 
-    private long droppedRecordCount;
-    private long firstDropMillis;
+    private boolean hasUnflushedRecords;
     private boolean isFlushPending;
     private boolean hasWriteFailed;
     private boolean closed;
@@ -77,16 +64,13 @@ public final class DecisionLog implements QueryObserver {
             long maxScreenBacklogBytes) {
         this.nodeId = context.nodeId();
         this.directory = directory;
-        this.maxScreenBacklogBytes = maxScreenBacklogBytes;
         this.loop = context.loop();
         this.executor = executor;
-        screenBacklogBytes = new AtomicLong();
-        largeBacklogBytes = new AtomicLong();
         loopLogs = new LoopGroup<>();
         loopLogs.add(loop, this);
         writer = new LogWriter(context, directory, maxBytes);
-        context.metrics()
-                .registerGauge("decision_log_backlog_bytes", () -> screenBacklogBytes.get() + largeBacklogBytes.get());
+        backlog = new Backlog(loop, maxScreenBacklogBytes, writer.droppedCount);
+        context.metrics().registerGauge("decision_log_backlog_bytes", backlog::getByteCount);
         isFlushPending = true;
         flush();
     }
@@ -100,9 +84,7 @@ public final class DecisionLog implements QueryObserver {
         this.executor = executor;
         nodeId = first.nodeId;
         directory = first.directory;
-        maxScreenBacklogBytes = first.maxScreenBacklogBytes;
-        screenBacklogBytes = first.screenBacklogBytes;
-        largeBacklogBytes = first.largeBacklogBytes;
+        backlog = first.backlog;
         writer = first.writer;
         loopLogs = first.loopLogs;
         loopLogs.add(loop, this);
@@ -111,37 +93,21 @@ public final class DecisionLog implements QueryObserver {
     @Override
     public void onQueryEnded(EndedQuery query) {
         Decisions decisions = query.findDecisions();
-        if (decisions == null) {
-            return;
+        if (decisions != null) {
+            backlog.addDecisions(decisions);
+            hasUnflushedRecords = true;
+            scheduleFlush();
         }
-        long nowMillis = loop.wallTimeMillis();
-        if (decisions.isSweep() || decisions.heapBytes() > MemoryBudget.MAX_SMALL_SCREEN_BYTES) {
-            queueDecisions(nowMillis, decisions, largeBacklogBytes);
-        } else if (screenBacklogBytes.get() >= maxScreenBacklogBytes) {
-            firstDropMillis = droppedRecordCount == 0 ? nowMillis : firstDropMillis;
-            droppedRecordCount += decisions.count();
-            writer.droppedCount.add(decisions.count());
-        } else if (decisions.count() > MAX_INLINE_ROW_COUNT) {
-            queueDecisions(nowMillis, decisions, screenBacklogBytes);
-        } else {
-            for (Decisions.Decision decision : decisions.items()) {
-                inlineEncoder.addDecision(nowMillis, decisions, decision);
-            }
-            if (inlineEncoder.getBufferedByteCount() >= LogWriter.WRITE_SIZE_BYTES) {
-                queueInlineRecords();
-            }
-        }
-        scheduleFlush();
     }
 
     @Override
     public long getBacklogBytes() {
-        return largeBacklogBytes.get();
+        return backlog.getLargeQueryBytes();
     }
 
     @Override
     public boolean isOverloaded() {
-        return hasWriteFailed || screenBacklogBytes.get() > maxScreenBacklogBytes / 2;
+        return hasWriteFailed || backlog.isHalfFull();
     }
 
     /** Writes what every event loop has queued, marks the log as complete and runs {@code onClosed}. Only the event loop calls it. */
@@ -172,9 +138,6 @@ public final class DecisionLog implements QueryObserver {
                                     directory,
                                     request.getParcel(),
                                     request.hasFrom() ? ScanCodec.decodeTime(request.getFrom()) : null);
-                            if (loopLogs.getLoopCount() > 1) {
-                                search.setMaxDisorder(MAX_DISORDER);
-                            }
                             if (writer.hasFailed()) {
                                 search.addGap("the newest records are waiting for a disk that fails");
                             }
@@ -189,26 +152,6 @@ public final class DecisionLog implements QueryObserver {
         scheduleFlush();
     }
 
-    private void queueDecisions(long atMillis, Decisions decisions, AtomicLong backlogBytes) {
-        queueInlineRecords();
-        Runnable onWritten = holdBytes(backlogBytes, decisions.heapBytes());
-        batch.add(target -> target.addDecisions(atMillis, decisions, onWritten));
-    }
-
-    private void queueInlineRecords() {
-        if (inlineEncoder.getRecordCount() > 0) {
-            Runnable onWritten = holdBytes(screenBacklogBytes, inlineEncoder.getBufferedByteCount());
-            LogWriter.Lines lines = LogWriter.Lines.takeFrom(inlineEncoder);
-            batch.add(target -> target.addLines(lines, onWritten));
-        }
-    }
-
-    /** Returns the action that releases the bytes. */
-    private static Runnable holdBytes(AtomicLong backlogBytes, long bytes) {
-        backlogBytes.addAndGet(bytes);
-        return () -> backlogBytes.addAndGet(-bytes);
-    }
-
     private void scheduleFlush() {
         if (!isFlushPending && !closed) {
             isFlushPending = true;
@@ -217,20 +160,14 @@ public final class DecisionLog implements QueryObserver {
     }
 
     private void flush() {
-        queueInlineRecords();
-        List<Consumer<LogWriter>> flushedBatch = batch;
-        batch = new ArrayList<>();
-        long lostRecordCount = droppedRecordCount;
-        droppedRecordCount = 0;
-        long lossMillis = firstDropMillis;
-        long nowMillis = loop.wallTimeMillis();
+        hasUnflushedRecords = false;
         executor.submit(
                 () -> {
-                    flushedBatch.forEach(action -> action.accept(writer));
+                    Backlog.Batch batch = backlog.takeBatch();
+                    batch.actions().forEach(action -> action.accept(writer));
                     // The list must not retain the records that are written.
-                    flushedBatch.clear();
-                    writer.addLoss(lossMillis, lostRecordCount);
-                    return writer.writeQueue(nowMillis);
+                    batch.actions().clear();
+                    return writer.writeQueue(batch.endMillis());
                 },
                 this::onFlushEnded,
                 _ -> onFlushEnded(false));
@@ -241,10 +178,7 @@ public final class DecisionLog implements QueryObserver {
     private void onFlushEnded(boolean isWritten) {
         isFlushPending = false;
         hasWriteFailed = !isWritten;
-        if (hasWriteFailed
-                || !batch.isEmpty()
-                || !followers.isEmpty()
-                || inlineEncoder.getRecordCount() + droppedRecordCount > 0) {
+        if (hasWriteFailed || !followers.isEmpty() || hasUnflushedRecords) {
             scheduleFlush();
         }
     }

@@ -13,24 +13,34 @@ import io.shunt.protocol.wire.DecisionReport;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Finds one parcel's decisions in one log, oldest first. Not thread-safe. */
 public final class DecisionSearch {
-    /** A search ends after the block with which its findings pass this size. */
+    /** A search keeps the earliest findings up to this size, and ends after as many bytes of gaps. */
     static final int MAX_REPORT_BYTES = 256 << 10;
+
+    /** A search continues by time. Past this many findings with one time, each further such group is a nanosecond later. */
+    private static final int MAX_FINDINGS_PER_TIME = 100;
 
     private final DecisionReport.Builder report = DecisionReport.newBuilder();
     private final String pattern;
     private final Instant from;
     private final LogReader reader;
-    private int reportBytes;
-    private Duration maxDisorder = Duration.ZERO;
+    private final NavigableMap<Instant, List<DecisionReport.Entry>> entriesByTime = new TreeMap<>();
+    private long maxEntryBytes = MAX_REPORT_BYTES;
+    private long entryBytes;
+    private long gapBytes;
+
+    /** The time of the earliest finding that did not fit. */
+    private Instant omittedFrom = Instant.MAX;
 
     /** With a null {@code from}, it searches the whole log. */
     DecisionSearch(String coordinator, Path directory, String parcel, @Nullable Instant from) throws IOException {
@@ -40,7 +50,7 @@ public final class DecisionSearch {
                 ("\"parcel\":" + JsonOutput.format(json -> json.writeString(parcel))).getBytes(UTF_8), ISO_8859_1);
         this.from = Objects.requireNonNullElse(from, Instant.MIN);
         this.reader = new LogReader(directory, new Collector());
-        reader.skipFilesBefore(this.from);
+        reader.skipFilesBefore(this.from.truncatedTo(ChronoUnit.MILLIS));
     }
 
     /** Searches log directories on this machine, with no limit on time or size. Each path stands for its coordinator. */
@@ -49,7 +59,15 @@ public final class DecisionSearch {
         List<DecisionReport> reports = new ArrayList<>();
         for (Path directory : directories) {
             var search = new DecisionSearch(directory.toString(), directory, parcel, from);
+            search.maxEntryBytes = Long.MAX_VALUE;
             while (search.reader.readBlock()) {}
+            if (search.reader.getFirstTime() != null
+                    && (!search.reader.endsWithStop() || UnloggedRunMarker.hasMarker(directory))) {
+                search.report.addGaps(DecisionCodec.encodeGap(
+                        search.reader.getLastTime(),
+                        null,
+                        "the last run has no stop record, so it crashed, could not write or is still running"));
+            }
             reports.add(search.createReport().build());
         }
         return DecisionCodec.mergeReports(reports);
@@ -60,36 +78,43 @@ public final class DecisionSearch {
         report.addGaps(DecisionCodec.encodeGap(null, null, reason));
     }
 
-    /** Sets how much older than an earlier line a record can be. An unfinished search ends that much earlier. */
-    void setMaxDisorder(Duration newMaxDisorder) {
-        maxDisorder = newMaxDisorder;
-    }
-
     /** Searches one more block, and returns all findings so far. */
     DecisionReport searchBlock() {
-        if (!reader.readBlock()) {
-            return createReport().setFinished(true).build();
+        Instant unreadFrom = reader.readBlock() ? reader.getUnreadFrom() : Instant.MAX;
+        boolean isComplete = unreadFrom != null && !unreadFrom.isBefore(omittedFrom);
+        DecisionReport.Builder findings = createReport().setFinished(isComplete || gapBytes > MAX_REPORT_BYTES);
+        if (!isComplete || omittedFrom.isBefore(Instant.MAX)) {
+            String reason = findings.getFinished()
+                    ? "the findings reached their size limit"
+                    : "the search did not finish in time";
+            findings.addGaps(DecisionCodec.encodeGap(
+                    isComplete ? omittedFrom : unreadFrom, null, reason + "; search again from the gap's start"));
         }
-        boolean isFull = reportBytes > MAX_REPORT_BYTES;
-        String reason = isFull ? "the findings reached their size limit" : "the search did not finish in time";
-        Instant lastTime = reader.getLastTime();
-        return createReport()
-                .setFinished(isFull)
-                .addGaps(DecisionCodec.encodeGap(
-                        lastTime == null ? null : lastTime.minus(maxDisorder),
-                        null,
-                        reason + "; search again from the gap's start"))
-                .build();
+        return findings.build();
     }
 
     private DecisionReport.Builder createReport() {
+        DecisionReport.Builder findings = report.clone();
+        entriesByTime.values().forEach(findings::addAllEntries);
         Instant firstTime = reader.getFirstTime();
         return firstTime == null
-                ? report.clone()
-                : report.clone().setFrom(ScanCodec.encodeTime(firstTime.isBefore(from) ? from : firstTime));
+                ? findings
+                : findings.setFrom(ScanCodec.encodeTime(firstTime.isBefore(from) ? from : firstTime));
+    }
+
+    private void addEntry(Instant time, DecisionReport.Entry entry) {
+        entriesByTime.computeIfAbsent(time, _ -> new ArrayList<>()).add(entry);
+        entryBytes += entry.getSerializedSize();
+        while (entryBytes > maxEntryBytes && entriesByTime.size() > 1) {
+            omittedFrom = entriesByTime.lastKey();
+            entriesByTime.pollLastEntry().getValue().forEach(omitted -> entryBytes -= omitted.getSerializedSize());
+        }
     }
 
     private final class Collector implements LogReader.Listener {
+        private Instant previousTime = Instant.MIN;
+        private int sameTimeCount;
+
         @Override
         public void onRecord(String line, int matchingVersion) {
             if (!line.contains(pattern)) {
@@ -98,10 +123,15 @@ public final class DecisionSearch {
             Decision decision = JsonInput.readDocument(
                     new ByteArrayInputStream(line.getBytes(ISO_8859_1)),
                     input -> RecordDecoder.readDecision(input, report.getCoordinator(), matchingVersion));
-            if (!decision.at().isBefore(from)) {
-                DecisionReport.Entry entry = DecisionCodec.encode(decision);
-                report.addEntries(entry);
-                reportBytes += entry.getSerializedSize();
+            sameTimeCount = decision.at().equals(previousTime) ? sameTimeCount + 1 : 0;
+            previousTime = decision.at();
+            Instant time = decision.at().plusNanos(sameTimeCount / MAX_FINDINGS_PER_TIME);
+            if (!time.isBefore(from) && time.isBefore(omittedFrom)) {
+                addEntry(
+                        time,
+                        DecisionCodec.encode(decision).toBuilder()
+                                .setAt(ScanCodec.encodeTime(time))
+                                .build());
             }
         }
 
@@ -110,7 +140,7 @@ public final class DecisionSearch {
             if (gapTo == null || !gapTo.isBefore(from)) {
                 DecisionReport.Gap gap = DecisionCodec.encodeGap(gapFrom, gapTo, reason);
                 report.addGaps(gap);
-                reportBytes += gap.getSerializedSize();
+                gapBytes += gap.getSerializedSize();
             }
         }
     }

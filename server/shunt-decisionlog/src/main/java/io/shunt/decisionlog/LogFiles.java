@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import io.shunt.json.JsonBuffer;
+import io.shunt.protocol.DurableFiles;
 import io.shunt.storage.BulkFileWriter;
 import java.io.Closeable;
 import java.io.IOException;
@@ -30,6 +31,7 @@ final class LogFiles implements Closeable {
     private @Nullable BulkFileWriter writer;
     private LineChecksums checksums = new LineChecksums();
     private long previousFileSize;
+    private boolean isDirectorySynced;
 
     /** {@code header} returns the first line of a file, given the previous file's size or 0. */
     LogFiles(Path directory, long maxBytes, LongFunction<byte[]> header) {
@@ -82,9 +84,13 @@ final class LogFiles implements Closeable {
         }
     }
 
-    private static void forceChannel(BulkFileWriter target) throws SyncFailedException {
+    private void forceChannel(BulkFileWriter target) throws SyncFailedException {
         try {
             target.getChannel().force(false);
+            if (!isDirectorySynced) {
+                DurableFiles.sync(directory);
+                isDirectorySynced = true;
+            }
         } catch (IOException e) {
             throw new SyncFailedException(e.toString());
         }
@@ -108,7 +114,8 @@ final class LogFiles implements Closeable {
     }
 
     private BulkFileWriter createFile() throws IOException {
-        Files.createDirectories(directory);
+        DurableFiles.createDirectories(directory);
+        isDirectorySynced = false;
         List<Path> files = list(directory);
         previousFileSize = files.isEmpty() ? 0 : Files.size(files.getLast());
         long totalBytes = maxBytes / FILES_PER_LOG;

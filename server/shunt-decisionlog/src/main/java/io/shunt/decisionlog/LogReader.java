@@ -14,10 +14,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogReader {
     private static final int BLOCK_BYTES = 1 << 20;
+    private static final int HEAD_BYTES = 1 << 10;
+    private static final int TAIL_BYTES = 64 << 10;
+    private static final int UNORDERED_FORMAT = 2;
     private static final Pattern TIME = Pattern.compile("\\{\"type\":\"\\w+\",\"at\":\"([^\"]*)\"");
     private static final Pattern HEADER =
             Pattern.compile("\\{\"type\":\"header\",\"at\":\"[^\"]*\",\"format\":(?<format>\\d{1,9}),"
@@ -40,11 +46,15 @@ final class LogReader {
         /** Gets an intact line as Latin-1 text. A {@link ShuntException} becomes a gap. */
         void onRecord(String line, int matchingVersion);
 
-        /** The bounds are the times of the adjacent intact lines, or null where there is none. */
+        /** A bound is null where it is unknown. */
         void onGap(@Nullable Instant from, @Nullable Instant to, String reason);
     }
 
-    private record LogFile(Path path, long size) {}
+    private record LogFile(
+            Path path,
+            long size,
+            @Nullable Instant headerTime,
+            @Nullable Instant firstRecordTime) {}
 
     private final Listener listener;
     private final List<LogFile> files = new ArrayList<>();
@@ -56,6 +66,9 @@ final class LogReader {
     private int matchingVersion = RowMatcher.MATCHING_VERSION;
     private @Nullable Instant firstTime;
     private String lastIntactLine = "";
+    private boolean isFileOrdered;
+    private boolean isLastLineOrdered;
+    private @Nullable Instant runStartTime;
 
     /** The first problem since {@link #lastIntactLine}. */
     private @Nullable String gapReason;
@@ -63,27 +76,49 @@ final class LogReader {
     LogReader(Path directory, Listener listener) throws IOException {
         this.listener = listener;
         for (Path file : LogFiles.list(directory)) {
-            files.add(new LogFile(file, file.toFile().length()));
+            List<Instant> times = readTimes(file, 0, HEAD_BYTES);
+            files.add(new LogFile(
+                    file,
+                    file.toFile().length(),
+                    times.isEmpty() ? null : times.getFirst(),
+                    times.size() < 2 ? null : times.get(1)));
         }
         if (files.isEmpty()) {
             gapReason = "there is no decision log file";
         }
     }
 
+    static boolean isStopRecord(String line) {
+        return line.startsWith("{\"type\":\"stop\"");
+    }
+
     /** Skips the files whose records are all earlier than {@code time}. It must precede the first read. */
-    void skipFilesBefore(Instant time) throws IOException {
-        while (fileIndex + 1 < files.size()
-                && isCreatedBefore(files.get(fileIndex + 1).path(), time)) {
-            fileIndex++;
+    void skipFilesBefore(Instant time) {
+        for (; fileIndex + 1 < files.size(); fileIndex++) {
+            Instant endTime = files.get(fileIndex + 1).headerTime();
+            if (endTime == null || !endTime.isBefore(time)) {
+                return;
+            }
+            LogFile file = files.get(fileIndex);
+            List<Instant> lastTimes = readTimes(file.path(), Math.max(0, file.size() - TAIL_BYTES), TAIL_BYTES);
+            // The clock may have stepped back before the next file.
+            if (lastTimes.isEmpty() || Collections.max(lastTimes).isAfter(endTime)) {
+                return;
+            }
         }
     }
 
-    private static boolean isCreatedBefore(Path file, Instant time) throws IOException {
+    /** Returns the times of the lines that start in a range of {@code file}. */
+    private static List<Instant> readTimes(Path file, long offset, int byteCount) {
         try (InputStream input = Files.newInputStream(file)) {
-            Instant headerTime = parseTime(new String(input.readNBytes(256), ISO_8859_1));
-            return headerTime != null && headerTime.isBefore(time);
-        } catch (NoSuchFileException _) {
-            return false;
+            input.skipNBytes(offset);
+            return new String(input.readNBytes(byteCount), ISO_8859_1)
+                    .lines()
+                    .flatMap(line -> Stream.ofNullable(parseTime(line)))
+                    .toList();
+        } catch (IOException _) {
+            // Reading the file's lines reports that as a gap.
+            return List.of();
         }
     }
 
@@ -107,9 +142,26 @@ final class LogReader {
         return firstTime;
     }
 
+    /** Returns a time that no line after the last intact one precedes, unless the clock stepped back, or null. */
     @Nullable
     Instant getLastTime() {
-        return parseTime(lastIntactLine);
+        return isLastLineOrdered ? parseTime(lastIntactLine) : runStartTime;
+    }
+
+    /** Returns a time that no unread record precedes, or null. */
+    @Nullable
+    Instant getUnreadFrom() {
+        Instant lastTime = getLastTime();
+        return lastTime == null
+                ? null
+                : files.stream()
+                        .skip(lineNumber == 0 ? fileIndex : fileIndex + 1)
+                        .flatMap(file -> Stream.ofNullable(file.firstRecordTime()))
+                        .reduce(lastTime, BinaryOperator.minBy(Instant::compareTo));
+    }
+
+    boolean endsWithStop() {
+        return isStopRecord(lastIntactLine);
     }
 
     /** Returns whether {@code file} has further lines. */
@@ -156,7 +208,7 @@ final class LogReader {
             }
         }
         if (gapReason != null) {
-            closeGap(parseTime(record));
+            closeGap(findGapEnd(record));
         }
         if (record.startsWith("{\"type\":\"gap\"")) {
             readGap(record);
@@ -164,12 +216,30 @@ final class LogReader {
         if (firstTime == null) {
             firstTime = parseTime(record);
         }
+        if (startsRun(record)) {
+            runStartTime = parseTime(record);
+        }
         lastIntactLine = record;
+        isLastLineOrdered = isFileOrdered || isStopRecord(record);
         try {
             listener.onRecord(record, matchingVersion);
         } catch (ShuntException e) {
             openGap(e.getMessage());
         }
+    }
+
+    private boolean startsRun(String record) {
+        return lineNumber == 2
+                && (record.startsWith("{\"type\":\"start\"")
+                        || (record.startsWith("{\"type\":\"gap\"") && record.contains("crashed")));
+    }
+
+    /** Returns a time that no line before {@code record} exceeds, or null. A header is later than the file before it. */
+    private @Nullable Instant findGapEnd(String record) {
+        if (isFileOrdered || startsRun(record)) {
+            return parseTime(record);
+        }
+        return fileIndex + 1 < files.size() ? files.get(fileIndex + 1).headerTime() : null;
     }
 
     private void readGap(String record) {
@@ -179,8 +249,8 @@ final class LogReader {
             return;
         }
         // Dropped records can be older than the previous line, so only a crash, which starts a file, is bounded by it.
-        Instant defaultFrom = lineNumber == 2 && record.contains("crashed") ? getLastTime() : null;
-        listener.onGap(
+        Instant defaultFrom = startsRun(record) ? getLastTime() : null;
+        reportGap(
                 gap.group("from") == null ? defaultFrom : Rfc3339.parseTime(gap.group("from")),
                 parseTime(record),
                 gap.group("reason"));
@@ -195,6 +265,7 @@ final class LogReader {
             throw new IOException(
                     "format=%s, expected at most %d".formatted(header.group("format"), RecordEncoder.FORMAT));
         }
+        isFileOrdered = Integer.parseInt(header.group("format")) != UNORDERED_FORMAT;
         matchingVersion = Integer.parseInt(Objects.requireNonNullElse(header.group("matching"), "1"));
         long sequenceNumber = LogFiles.parseSequenceNumber(files.get(fileIndex).path());
         if (fileIndex == 0) {
@@ -220,9 +291,14 @@ final class LogReader {
 
     private void closeGap(@Nullable Instant to) {
         if (gapReason != null) {
-            listener.onGap(getLastTime(), to, gapReason);
+            reportGap(getLastTime(), to, gapReason);
             gapReason = null;
         }
+    }
+
+    private void reportGap(@Nullable Instant from, @Nullable Instant to, String reason) {
+        boolean hasClockSteppedBack = from != null && to != null && to.isBefore(from);
+        listener.onGap(hasClockSteppedBack ? to : from, hasClockSteppedBack ? null : to, reason);
     }
 
     private static @Nullable Instant parseTime(String line) {

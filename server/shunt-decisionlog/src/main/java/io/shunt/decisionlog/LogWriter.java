@@ -35,6 +35,8 @@ final class LogWriter {
     /** {@code source} returns null after its last lines. */
     private record Entry(Supplier<@Nullable Lines> source, Runnable onWritten) {}
 
+    private static final Entry FILE_BREAK = new Entry(() -> null, () -> {});
+
     /** Any thread may add to it. */
     final LongAdder droppedCount;
 
@@ -44,8 +46,10 @@ final class LogWriter {
     private final RecordEncoder encoder = new RecordEncoder();
     private final Queue<Entry> queue = new ArrayDeque<>();
     private final long startMillis;
+    private final boolean followsUnloggedRun;
     private @Nullable Lines unwrittenLines;
     private boolean hasWrittenStart;
+    private boolean hasSyncedStart;
     private boolean failed;
     private long unsyncedRecordCount;
     private long syncedMillis;
@@ -56,6 +60,8 @@ final class LogWriter {
         this.directory = directory;
         startMillis = context.loop().wallTimeMillis();
         syncedMillis = startMillis;
+        followsUnloggedRun = UnloggedRunMarker.hasMarker(directory);
+        UnloggedRunMarker.createMarker(directory);
         writtenCount = context.metrics().getCounter("decision_log_records_total");
         droppedCount = context.metrics().getCounter("decision_log_dropped_total");
         files = new LogFiles(
@@ -85,6 +91,11 @@ final class LogWriter {
                 onWritten));
     }
 
+    /** Makes the following records start a new file. */
+    void addFileBreak() {
+        queue.add(FILE_BREAK);
+    }
+
     /** Makes the next write report that up to {@code recordCount} records since {@code fromMillis} are missing. */
     void addLoss(long fromMillis, long recordCount) {
         if (recordCount > 0) {
@@ -110,6 +121,10 @@ final class LogWriter {
             files.sync();
             unsyncedRecordCount = 0;
             syncedMillis = nowMillis;
+            if (!hasSyncedStart) {
+                UnloggedRunMarker.deleteMarker(directory);
+                hasSyncedStart = true;
+            }
             failed = false;
         } catch (IOException | RuntimeException e) {
             if (e instanceof SyncFailedException) {
@@ -143,19 +158,22 @@ final class LogWriter {
             return;
         }
         String lastLine = Files.isDirectory(directory) ? LogFiles.readLastLine(directory) : null;
-        boolean isComplete = lastLine == null || lastLine.startsWith("{\"type\":\"stop\"");
+        boolean isComplete = !followsUnloggedRun && (lastLine == null || LogReader.isStopRecord(lastLine));
+        String reason = followsUnloggedRun
+                ? "an earlier run crashed at its start, or wrote no log"
+                : "the previous run crashed, and may have lost its last records";
         files.append(ByteBuffer.wrap(
                 isComplete
                         ? RecordEncoder.encodeEvent("start", startMillis, _ -> {})
                         : RecordEncoder.encodeEvent(
-                                "gap",
-                                startMillis,
-                                json -> json.writeStringProperty(
-                                        "reason", "the previous run crashed, and may have lost its last records"))));
+                                "gap", startMillis, json -> json.writeStringProperty("reason", reason))));
         hasWrittenStart = true;
     }
 
     private void writeEntry(Entry entry) throws IOException {
+        if (entry.equals(FILE_BREAK)) {
+            files.close();
+        }
         if (unwrittenLines == null) {
             unwrittenLines = entry.source().get();
         }

@@ -26,8 +26,8 @@ import tools.jackson.core.JsonGenerator;
  * the scan's own UTF-8, and uses a generator only for text that needs escapes. Not thread-safe.
  */
 final class RecordEncoder {
-    /** Format 1 has no checksums and no scorer digests. */
-    static final int FORMAT = 2;
+    /** Format 1 has no checksums and no scorer digests. The lines of format 2 can be out of order. */
+    static final int FORMAT = 3;
 
     private static final byte[] SCREEN = encode("{\"type\":\"screen\",\"at\":");
     private static final byte[] SWEEP = encode("{\"type\":\"sweep\",\"at\":");

@@ -161,7 +161,7 @@ class DecisionLogTest {
         });
         for (int index = 280; index < 300; index++) {
             Decision decision = search("P" + index).decisions().getFirst();
-            DecisionHistory recent = DecisionSearch.findByParcel(List.of(directory), "P" + index, decision.at());
+            DecisionHistory recent = search("P" + index, decision.at());
             assertThat(recent.decisions()).containsExactly(decision);
             assertThat(recent.gaps()).isEmpty();
             assertThat(DecisionSearch.findByParcel(
@@ -445,7 +445,18 @@ class DecisionLogTest {
     }
 
     private DecisionHistory search(String parcel) throws IOException {
-        return DecisionSearch.findByParcel(List.of(directory), parcel, null);
+        return search(parcel, null);
+    }
+
+    /** Omits the gap at the end of a log that is still open, which {@link DecisionGapTest} covers. */
+    private DecisionHistory search(String parcel, Instant from) throws IOException {
+        DecisionHistory history = DecisionSearch.findByParcel(List.of(directory), parcel, from);
+        return new DecisionHistory(
+                history.decisions(),
+                history.logs(),
+                history.gaps().stream()
+                        .filter(gap -> !gap.reason().contains("has no stop record"))
+                        .toList());
     }
 
     private List<String> listGapReasons(String parcel) throws IOException {
@@ -460,7 +471,7 @@ class DecisionLogTest {
         return Scan.builder("intake-0", "1", Instant.EPOCH, parcel).build();
     }
 
-    private record Query(boolean isSweep, Scan scan, Match match, int getJoinedRowCount) implements EndedQuery {
+    record Query(boolean isSweep, Scan scan, Match match, int getJoinedRowCount) implements EndedQuery {
         void encodeInto(RecordEncoder encoder, long atMillis) {
             findDecisions().items().forEach(decision -> encoder.addDecision(atMillis, findDecisions(), decision));
         }
