@@ -35,12 +35,16 @@ public final class BlobTransfers {
     /** Replaces the chunk timeout once the sender has confirmed that the request is queued. */
     private static final long QUEUED_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
-    private static final long CHUNK_TIMEOUT_NANOS = MILLISECONDS.toNanos(100);
+    /** For all attempts together. */
+    private static final long CHUNK_TIMEOUT_NANOS = MILLISECONDS.toNanos(800);
+
     private static final int MAX_CHUNK_ATTEMPTS = 8;
     private static final long OFFER_LIFETIME_NANOS = SECONDS.toNanos(3);
     private static final int MAX_OFFER_COUNT = 256;
 
     private final EventLoop loop;
+    private final int chunkBytes;
+    private final int attemptCount;
     private final Map<Long, Offer> offerById = new LinkedHashMap<>();
     private final Map<Long, Download> downloadById = new HashMap<>();
 
@@ -54,7 +58,21 @@ public final class BlobTransfers {
     private record Upload(Peer receiver, long blobId) {}
 
     public BlobTransfers(EventLoop loop) {
+        this(loop, CHUNK_BYTES, MAX_CHUNK_ATTEMPTS);
+    }
+
+    private BlobTransfers(EventLoop loop, int chunkBytes, int attemptCount) {
         this.loop = loop;
+        this.chunkBytes = chunkBytes;
+        this.attemptCount = attemptCount;
+    }
+
+    /**
+     * For callers that repeat a failed transfer themselves. It sends smaller chunks and requests each only once, because
+     * on a slow link the copies of one chunk make the next one time out.
+     */
+    public static BlobTransfers createWithoutRetries(EventLoop loop) {
+        return new BlobTransfers(loop, CHUNK_BYTES / 4, 1);
     }
 
     /** Serves {@code content} until it has been idle for a few seconds. Equal ids must have equal content. */
@@ -132,7 +150,7 @@ public final class BlobTransfers {
             }
             int offset = request.getValue();
             ByteString data =
-                    offer.content().substring(offset, Math.min(offer.content().size(), offset + CHUNK_BYTES));
+                    offer.content().substring(offset, Math.min(offer.content().size(), offset + chunkBytes));
             sendChunk(request.getKey(), offset, data);
             if (intervalSentBytes == 0) {
                 loop.schedule(SEND_INTERVAL_NANOS, () -> {
@@ -194,7 +212,8 @@ public final class BlobTransfers {
                     ChunkRequest.newBuilder().setBlobId(blob.getId()).setOffset(content.size());
             CatalogMessages.send(source, CatalogMessage.newBuilder().setChunkRequest(request));
             timeout = loop.schedule(
-                    CHUNK_TIMEOUT_NANOS, attempt < MAX_CHUNK_ATTEMPTS ? () -> requestChunk(attempt + 1) : this::fail);
+                    CHUNK_TIMEOUT_NANOS / attemptCount,
+                    attempt < attemptCount ? () -> requestChunk(attempt + 1) : this::fail);
         }
 
         void fail() {

@@ -38,6 +38,9 @@ public interface ReplicatedLog extends Component {
         onFinished.run();
     }
 
+    /** Asks the leader to hand its leadership to this replica. It may ignore the request. */
+    default void requestLeadership() {}
+
     /** Ends this replica's part in the log until the process restarts, so that it passes its state to no other. */
     default void halt(String reason) {}
 

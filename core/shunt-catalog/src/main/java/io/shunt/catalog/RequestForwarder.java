@@ -42,6 +42,9 @@ final class RequestForwarder {
     /** A request fails when no majority, or no replica that accepts it, has answered for this long. */
     private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
+    /** A leader that has failed is replaced sooner than this, so one that is silent for longer still reaches its peers. */
+    private static final long LEADER_SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
     private final NodeContext context;
     private final EventLoop loop;
     private final QuorumPinner pinner;
@@ -109,6 +112,8 @@ final class RequestForwarder {
         private boolean isSent;
         private boolean isRedirected;
         private boolean hasResponse;
+        private String silentLeaderId = "";
+        private long leaderSilentSinceNanos;
         private int responseBytes;
         private Cancellable timeout = () -> {};
 
@@ -167,6 +172,7 @@ final class RequestForwarder {
         }
 
         void onReply(Peer sender, ForwardedReply reply) {
+            updateSilentLeader(sender.getId(), reply.getRedirect());
             if (reply.hasResponse()) {
                 onResponse(sender, reply);
             } else if (reply.hasRedirect()) {
@@ -185,6 +191,19 @@ final class RequestForwarder {
                 recordProgress();
                 schedulePoll(POLL_INTERVAL_NANOS);
             }
+        }
+
+        /** Only the leader serves writes, so the other replicas are told if this coordinator cannot reach it. */
+        private void updateSilentLeader(String senderId, String namedLeaderId) {
+            if (senderId.equals(silentLeaderId)) {
+                silentLeaderId = "";
+            } else if (!namedLeaderId.isEmpty() && !namedLeaderId.equals(silentLeaderId)) {
+                silentLeaderId = namedLeaderId;
+                leaderSilentSinceNanos = loop.nanoTime();
+            }
+            boolean isUnreachable = CatalogCodec.isWrite(request)
+                    && loop.nanoTime() - leaderSilentSinceNanos >= LEADER_SILENCE_TIMEOUT_NANOS;
+            forwarded.setUnreachableLeaderId(isUnreachable ? silentLeaderId : "");
         }
 
         void onResponse(Peer sender, ForwardedReply reply) {

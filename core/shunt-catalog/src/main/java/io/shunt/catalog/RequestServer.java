@@ -86,6 +86,9 @@ final class RequestServer {
             call.coordinator = coordinator;
         } else if (!isAccepted && !isDeferred) {
             reply.setRedirect(Objects.requireNonNullElse(replica.log().getLeaderId(), ""));
+            if (forwarded.getUnreachableLeaderId().equals(replica.log().getLeaderId()) && replica.isCurrent()) {
+                replica.log().requestLeadership();
+            }
         }
         sendReply(coordinator, reply.build());
         if (isAccepted) {

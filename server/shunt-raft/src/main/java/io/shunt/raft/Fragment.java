@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
  * import in one entry would cause an election.
  */
 record Fragment(long commandId, int offset, int commandSize, ByteString data) {
-    /** With its headers, an entry fits in two chunks of a blob, and in half of Ratis's append buffer. */
+    /** With its headers, an entry fits in eight chunks of a blob, and in half of Ratis's append buffer. */
     private static final int MAX_DATA_BYTES = 496 << 10;
 
     private static final byte FORMAT_VERSION = 1;

@@ -73,7 +73,7 @@ final class RaftChannel implements AutoCloseable {
         this.context = context;
         this.topology = topology;
         loop = context.loop();
-        blobs = new BlobTransfers(loop);
+        blobs = BlobTransfers.createWithoutRetries(loop);
         ownAddress = CatalogMessages.getAddress(topology, context.nodeId());
         peerIds = CatalogMessages.getReplicaIds(topology).stream()
                 .filter(id -> !id.equals(context.nodeId()))

@@ -117,6 +117,18 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     @Override
+    public void requestLeadership() {
+        String leaderId = getLeaderId();
+        if (leaderId != null && !leaderId.equals(context.nodeId())) {
+            requireNonNull(environment)
+                    .channel()
+                    .send(
+                            context.network().getPeer(leaderId),
+                            RaftMessage.newBuilder().setRequestLeadership(true));
+        }
+    }
+
+    @Override
     public void halt(String reason) {
         if (haltReason == null) {
             LOG.error("this catalog replica has stopped: {}", reason);

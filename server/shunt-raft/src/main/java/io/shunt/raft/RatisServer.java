@@ -31,9 +31,12 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A configured Ratis server with one group, whose members are fixed and are identified by node id. Thread-safe. */
 final class RatisServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RatisServer.class);
     private static final long SNAPSHOT_TIMEOUT_MILLIS = 60_000;
     private static final long TRANSFER_TIMEOUT_MILLIS = 1_000;
 
@@ -68,6 +71,7 @@ final class RatisServer implements AutoCloseable {
                 .setStateMachine(stateMachine)
                 .setProperties(properties)
                 .setParameters(parameters)
+                .setThreadGroup(createThreadGroup(nodeId, stateMachine))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
         try {
@@ -78,6 +82,21 @@ final class RatisServer implements AutoCloseable {
             server.close();
             throw e;
         }
+    }
+
+    /** A node halts on an uncaught exception, but Ratis's threads throw one whenever a failed write has closed the log. */
+    private static ThreadGroup createThreadGroup(String nodeId, RatisStateMachine stateMachine) {
+        return new ThreadGroup(nodeId) {
+            @Override
+            public void uncaughtException(Thread thread, Throwable failure) {
+                if (failure instanceof Exception) {
+                    LOG.error("the Raft thread {} failed", thread.getName(), failure);
+                    stateMachine.notifyLogFailed(failure, null);
+                } else {
+                    super.uncaughtException(thread, failure);
+                }
+            }
+        };
     }
 
     private static RaftProperties createProperties(Path directory, long snapshotIntervalBytes) {

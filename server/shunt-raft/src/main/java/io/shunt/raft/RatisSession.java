@@ -39,6 +39,7 @@ final class RatisSession {
 
     private static final long CHECK_TIMEOUT_NANOS = SECONDS.toNanos(5);
     private static final long MAX_IDLE_CANDIDACY_NANOS = MILLISECONDS.toNanos(Elections.MAX_TIMEOUT_MILLIS + 1_000);
+    private static final long MIN_LEADERSHIP_NANOS = SECONDS.toNanos(2);
     private static final long REWRITE_INTERVAL_NANOS = SECONDS.toNanos(3);
 
     private final Environment environment;
@@ -63,6 +64,7 @@ final class RatisSession {
     private final long rejoinId;
 
     private Cancellable witnessRead = () -> {};
+    private long leaderChangeNanos;
     private boolean isRewritingSnapshot;
     private boolean hasFailed;
 
@@ -153,8 +155,20 @@ final class RatisSession {
     }
 
     void transferLeadership(Runnable onFinished) {
+        transferLeadership(rpc.findSuccessor(), onFinished);
+    }
+
+    /** A transfer would restart a change in progress, and coordinators may disagree on which replica they cannot reach. */
+    private void answerLeadershipRequest(String peerId) {
+        if (isLeader() && appendByCommandId.isEmpty() && loop.nanoTime() - leaderChangeNanos >= MIN_LEADERSHIP_NANOS) {
+            LOG.warn("a coordinator reaches {}, but not this leader", peerId);
+            leaderChangeNanos = loop.nanoTime();
+            transferLeadership(RaftPeerId.valueOf(peerId), () -> {});
+        }
+    }
+
+    private void transferLeadership(@Nullable RaftPeerId successorId, Runnable onFinished) {
         RatisServer running = getRunningServer();
-        RaftPeerId successorId = rpc.findSuccessor();
         if (running == null || successorId == null) {
             onFinished.run();
             return;
@@ -179,6 +193,8 @@ final class RatisSession {
             guard.onLogEnd(sender.getId(), message.getLogEnd());
         } else if (message.hasMarker() && message.getCallId() == rejoinId) {
             onMarker(message.getMarker());
+        } else if (message.hasRequestLeadership()) {
+            answerLeadershipRequest(sender.getId());
         } else if (message.hasRejoin()) {
             answerRejoin(sender, message);
         } else {
@@ -365,7 +381,10 @@ final class RatisSession {
             } catch (IOException e) {
                 fail(e.toString());
             }
-            loop.execute(environment.onStatusChanged());
+            loop.execute(() -> {
+                leaderChangeNanos = loop.nanoTime();
+                environment.onStatusChanged().run();
+            });
         }
 
         @Override

@@ -136,9 +136,10 @@ class RaftRulesIT {
 
     @Test
     void voteComparesASnapshotThatIsStillBeingLoaded() throws IOException {
-        newLeader.replicate(2, null, -1, BASE, BAN);
+        assertThat(oldLeader.installSnapshot(BASE, "base")).isTrue();
+        group.assertAppliedCommands("base");
         CompletableFuture<Boolean> applyStart = group.blockStateMachine();
-        assertThat(newLeader.append(2, BAN, 0)).isTrue();
+        newLeader.replicate(2, BASE, 1, BAN);
         group.waitUntil(applyStart::isDone);
 
         assertThat(newLeader.installSnapshot(createEntry(2, 5, ""), "base", "ban"))
@@ -180,6 +181,16 @@ class RaftRulesIT {
             assertThat(group.firstPeer.requestRejoin(true).getIndex()).isLessThanOrEqualTo(initialIndex + 2);
             return !group.isLeader();
         });
+    }
+
+    @Test
+    void followerOnASlowLinkRequestsEachChunkOnceAndReportsProgress() {
+        oldLeader.hasSlowLink = true;
+
+        oldLeader.replicate(1, null, 0, createEntry(1, 0, "x".repeat(400_000)));
+
+        assertThat(oldLeader.chunkRequests).doesNotHaveDuplicates();
+        assertThat(oldLeader.progressReportCount).hasPositiveValue();
     }
 
     @Test

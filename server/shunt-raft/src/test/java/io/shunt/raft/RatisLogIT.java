@@ -59,6 +59,45 @@ class RatisLogIT {
         assertThat(catalog.addRules("second", 1)).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"coordinator-0", "coordinator-0|witness-.*"})
+    void changeSucceedsWhileTheLeaderReachesItsPeersButNotTheCoordinator(String unreachableIds) throws IOException {
+        startCatalog(3);
+        Predicate<String> isUnreachable = id -> id.matches(unreachableIds);
+
+        catalog.getNode(catalog.findLeader()).faults.setPartition(isUnreachable, isUnreachable);
+
+        assertThat(catalog.addRules("second", 1)).isEqualTo(2);
+    }
+
+    /** The leader's event thread throws if a failed write closes the log just before its periodic check. */
+    @Test
+    void uncaughtExceptionInARatisThreadReopensTheLog() throws IOException {
+        startCatalog(1);
+
+        Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().endsWith("LeaderStateImpl"))
+                .forEach(thread -> thread.getUncaughtExceptionHandler()
+                        .uncaughtException(thread, new IllegalStateException("the log is closed")));
+
+        waitUntilFailed(0);
+        assertThat(catalog.addRules("second", 1)).isEqualTo(2);
+    }
+
+    /** The eight chunks of one entry take longer than a call's timeout, and than any initial election timeout. */
+    @Test
+    void largeChangeCommitsOverSlowLinksBetweenReplicas() throws IOException {
+        startCatalog(3);
+        for (int index = 0; index < 3; index++) {
+            catalog.getNode(index)
+                    .faults
+                    .setRoundTrip(id ->
+                            id.startsWith("catalog-") ? Duration.ofMillis(130).toNanos() : 0);
+        }
+
+        assertThat(catalog.addRules("import", 20_000)).isEqualTo(2);
+    }
+
     @Test
     void firstStartWaitsForEveryReplica() throws IOException {
         catalog = new TestCatalog(root, 3);

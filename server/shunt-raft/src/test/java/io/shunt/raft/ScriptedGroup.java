@@ -13,6 +13,7 @@ import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Blob;
 import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.ChunkRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Member;
@@ -203,6 +204,13 @@ final class ScriptedGroup implements AutoCloseable {
         /** Receives the replica's requests on the peer's event loop. */
         volatile Consumer<RaftMessage> onRequest = _ -> {};
 
+        /** If set, the replica downloads this peer's requests, and each chunk takes 200 ms. */
+        volatile boolean hasSlowLink;
+
+        final List<ChunkRequest> chunkRequests = new CopyOnWriteArrayList<>();
+        final AtomicLong progressReportCount = new AtomicLong();
+
+        private final Map<Long, ByteString> contentByBlobId = new ConcurrentHashMap<>();
         private final String id;
         private final TestNode peerNode;
         private final AtomicLong lastCallId = new AtomicLong();
@@ -308,7 +316,11 @@ final class ScriptedGroup implements AutoCloseable {
         @Override
         public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
             RaftMessage message = CatalogMessages.unwrap(sender, envelope).getRaft();
-            if (message.hasRejoin()) {
+            if (envelope.getCatalog().hasChunkRequest()) {
+                sendDelayedChunk(envelope.getCatalog().getChunkRequest());
+            } else if (message.hasProgress()) {
+                progressReportCount.incrementAndGet();
+            } else if (message.hasRejoin()) {
                 replica = sender;
                 RaftMessage.Builder reply = RaftMessage.newBuilder().setCallId(message.getCallId());
                 send(reply.setLogEnd(LogPositions.LOWEST));
@@ -326,11 +338,26 @@ final class ScriptedGroup implements AutoCloseable {
 
         private ByteString call(
                 BiFunction<RaftMessage.Builder, Blob, RaftMessage.Builder> kindSetter, MessageLite request) {
+            ByteString content = ByteString.copyFrom(request.toByteArray());
             Blob blob = Blob.newBuilder()
-                    .setSize(request.getSerializedSize())
-                    .setInlineContent(ByteString.copyFrom(request.toByteArray()))
+                    .setId(lastCallId.incrementAndGet())
+                    .setSize(content.size())
+                    .setInlineContent(hasSlowLink ? ByteString.EMPTY : content)
                     .build();
+            contentByBlobId.put(blob.getId(), content);
             return call(kindSetter.apply(RaftMessage.newBuilder(), blob)).getReply();
+        }
+
+        private void sendDelayedChunk(ChunkRequest request) {
+            chunkRequests.add(request);
+            ByteString content = contentByBlobId.get(request.getBlobId());
+            CatalogMessage.Builder message = CatalogMessage.newBuilder();
+            message.getChunkBuilder()
+                    .setBlobId(request.getBlobId())
+                    .setOffset(request.getOffset())
+                    .setData(content.substring(
+                            request.getOffset(), Math.min(content.size(), request.getOffset() + (64 << 10))));
+            peerNode.context.loop().schedule(MILLISECONDS.toNanos(200), () -> CatalogMessages.send(replica, message));
         }
 
         private RaftMessage call(RaftMessage.Builder request) {
