@@ -34,6 +34,8 @@ final class Lineages {
                         .setHighestVersion(version)
                         .setHighestEpoch(lostTopology.getEpoch())
                         .setVersionFloor(version == 0 ? 0 : version + SAFETY_MARGIN));
+        // A group may have started in a lost epoch.
+        topology.clearEmptyGroupIds();
     }
 
     static VersionInfo.Builder createNextVersionInfo(long headVersion, ClusterState topology) {

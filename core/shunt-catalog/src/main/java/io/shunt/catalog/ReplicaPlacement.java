@@ -35,6 +35,11 @@ public final class ReplicaPlacement {
             }
         }
 
+        /** Returns whether one of several disks would confirm a scan alone, and so could lose it. */
+        public boolean confirmsSingleCopy() {
+            return writeQuorum == 1 && replicaCount > 1;
+        }
+
         /** Returns 4, 3, 2, or majority writes to all nodes if there are fewer than 4. */
         public static Quorums getDefault(int intakeNodeCount) {
             int replicaCount = Math.clamp(intakeNodeCount, 1, DEFAULT_REPLICA_COUNT);
@@ -71,7 +76,9 @@ public final class ReplicaPlacement {
             ReplicaGroup last = groups.getLast();
             Quorums previous = new Quorums(last.getReplicasCount(), last.getWriteQuorum(), last.getReadQuorum());
             if (!previous.equals(Quorums.getDefault(placement.assignedStations.size()))) {
-                quorums = previous;
+                quorums = previous.confirmsSingleCopy()
+                        ? new Quorums(previous.replicaCount(), 2, previous.readQuorum())
+                        : previous;
             }
         }
         return placement.assignStations(quorums);

@@ -100,6 +100,10 @@ final class TopologyChanges {
                 role);
         topology.addMembers(member);
         placeNewStations(topology);
+        // Any other station without a group has lost it with an earlier catalog, and may have scans.
+        topology.getGroupsList().stream()
+                .filter(group -> group.getStationsList().equals(List.of(member.getId())))
+                .forEach(group -> topology.addEmptyGroupIds(group.getId()));
     }
 
     /** Gives a replica group to each intake node that has none. */

@@ -65,6 +65,15 @@ class ReplicaPlacementTest {
                 .hasMessageContaining("N=5 exceeds");
     }
 
+    @Test
+    void addedStationsDoNotInheritAWriteQuorumOfOne() {
+        List<ReplicaGroup> groups = ReplicaPlacement.createGroups(createIntakeNodes(2, 2), new Quorums(2, 1, 2));
+
+        groups = ReplicaPlacement.addGroups(createIntakeNodes(3, 2), groups);
+
+        assertThat(groups).extracting(ReplicaGroup::getWriteQuorum).containsExactly(1, 2);
+    }
+
     private static List<Member> createIntakeNodes(int nodeCount, int rackCount) {
         return IntStream.range(0, nodeCount)
                 .mapToObj(index -> TestCluster.createMember("intake-" + index, NodeRole.INTAKE, index % rackCount))

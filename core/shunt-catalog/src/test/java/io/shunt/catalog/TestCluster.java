@@ -61,6 +61,7 @@ final class TestCluster {
     final Map<String, CatalogClient> clientById = new TreeMap<>();
     final Map<String, CatalogReplica> replicaById = new TreeMap<>();
     final Map<String, WitnessStore> witnessStoreById = new TreeMap<>();
+    final Map<String, Set<Integer>> readyGroupIdsByNodeId = new TreeMap<>();
     final ClusterState.Builder clusterFile =
             ClusterState.newBuilder().addScorerNames("risk").addTokens(ADMIN);
 
@@ -153,6 +154,7 @@ final class TestCluster {
                 var replicaLog = new ScriptedLog(log, context);
                 replicaById.put(nodeId, new CatalogReplica(context, replicaLog, background, onTopology));
                 components.add(replicaById.get(nodeId));
+                components.add(new GroupAdoption(context, replicaLog));
                 components.add(new ScorerAdoption(context, replicaLog));
             }
             case COORDINATOR -> {
@@ -163,6 +165,12 @@ final class TestCluster {
         }
         if (role != NodeRole.CATALOG) {
             components.add(createWitness(context));
+        }
+        if (role == NodeRole.INTAKE) {
+            components.add(new GroupRegistration(
+                    context,
+                    groupId ->
+                            readyGroupIdsByNodeId.getOrDefault(nodeId, Set.of()).contains(groupId)));
         }
         if (role == NodeRole.RULE) {
             workerById.put(nodeId, new RuleSubscription(context, background, indexCache));

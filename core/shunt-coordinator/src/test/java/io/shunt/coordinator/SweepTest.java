@@ -147,12 +147,32 @@ class SweepTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"UNAVAILABLE,INPUT_UNAVAILABLE", "BUSY,OVERLOADED", "OUTSIDE_RETENTION,OUTSIDE_RETENTION"})
+    @CsvSource({
+        "UNAVAILABLE,INPUT_UNAVAILABLE",
+        "BUSY,OVERLOADED",
+        "OUTSIDE_RETENTION,OUTSIDE_RETENTION",
+        "PURGED_EARLY,INPUT_UNAVAILABLE"
+    })
     void refusesWithoutAReadQuorum(ScanPage.Status status, String expectedCode) {
         cluster.storeEverywhere(createScans(20));
         List.of("intake-0", "intake-1", "intake-2").forEach(id -> cluster.workers.get(id).refusal = status);
 
         assertThat(cluster.await(cluster.sweep(300)).getFailure().getCode()).isEqualTo(expectedCode);
+    }
+
+    @Test
+    void readsNoEmptyGroup() {
+        addGroups(1);
+        cluster.topology = new Topology(
+                cluster.topology.getState().toBuilder().addEmptyGroupIds(1).build());
+        cluster.storeEverywhere(createScans(20));
+        Set<Integer> readGroupIds = observeReadGroupIds();
+        SweepQuery.Builder emptySweep =
+                TestCluster.createSweep().setAllStations(false).clearStations().addStations("station-1");
+
+        assertExactResult(cluster.await(cluster.sweep(300)), createScans(20), 1);
+        assertExactResult(cluster.await(cluster.submit(Request.newBuilder().setSweep(emptySweep), 300)), List.of(), 1);
+        assertThat(readGroupIds).containsExactly(0);
     }
 
     @Test

@@ -1,12 +1,15 @@
 package io.shunt.protocol;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.shunt.api.RowKey;
 import io.shunt.api.Scan;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.ScanRecord;
 import io.shunt.protocol.wire.Time;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -68,6 +71,17 @@ public final class ScanCodec {
     /** {@link ScanParser#locateFields} for a single scan. */
     public static ScanFields locateFields(ByteString payload) {
         return new ScanParser().locateFields(payload);
+    }
+
+    /** Returns the station of a payload that {@link #encode} produced, in which it is the first field. */
+    public static String decodeStation(ByteString payload) {
+        try {
+            CodedInputStream input = payload.newCodedInput();
+            input.readTag();
+            return input.readString();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     static Scan decodeRecord(ByteString payload) {

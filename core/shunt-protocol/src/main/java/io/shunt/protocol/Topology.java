@@ -69,6 +69,16 @@ public final class Topology {
         return groupByStation.get(station);
     }
 
+    /** Returns whether a read quorum of the group has ever been ready. */
+    public boolean isGroupStarted(int groupId) {
+        return state.getStartedGroupIdsList().contains(groupId);
+    }
+
+    /** Returns whether the group is known to have no confirmed scan. No write to it is confirmed under this topology. */
+    public boolean isGroupEmpty(int groupId) {
+        return state.getEmptyGroupIdsList().contains(groupId);
+    }
+
     /** Throws {@code INVALID_ARGUMENT} for an unknown station. */
     public ReplicaGroup requireGroup(String station) {
         ReplicaGroup group = findGroup(station);

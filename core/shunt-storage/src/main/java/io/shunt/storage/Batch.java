@@ -43,6 +43,7 @@ final class Batch {
 
     int retryCount;
 
+    private final int writeQuorum;
     private final RowBuffer rows;
     private final List<Part> parts = new ArrayList<>();
     private final long[] highestIncarnations;
@@ -53,6 +54,9 @@ final class Batch {
         this.rows = new RowBuffer(expectedBytes + expectedBytes / 4);
         this.id = id;
         this.group = group;
+        // Earlier releases accepted write_quorum=1 for several replicas, with which one lost disk loses confirmed
+        // scans.
+        this.writeQuorum = Math.max(group.getWriteQuorum(), Math.min(2, group.getReplicasCount()));
         this.sendNanos = new long[group.getReplicasCount()];
         this.highestIncarnations = new long[group.getReplicasCount()];
     }
@@ -113,9 +117,9 @@ final class Batch {
         if (ack.hasAcceptedRange()) {
             parts.forEach(part -> recordRefusal(part, replicaIndex, ack.getAcceptedRange()));
         }
-        if (Integer.bitCount(acknowledgingReplicas) >= group.getWriteQuorum()) {
+        if (Integer.bitCount(acknowledgingReplicas) >= writeQuorum) {
             for (Part part : parts) {
-                if (Integer.bitCount(acknowledgingReplicas & ~part.refusingReplicas) >= group.getWriteQuorum()) {
+                if (Integer.bitCount(acknowledgingReplicas & ~part.refusingReplicas) >= writeQuorum) {
                     part.confirmed = true;
                     part.write.confirmPart();
                 }
@@ -134,7 +138,7 @@ final class Batch {
                                 .formatted(
                                         Integer.bitCount(acknowledgingReplicas & ~part.refusingReplicas),
                                         group.getId(),
-                                        group.getWriteQuorum())));
+                                        writeQuorum)));
             }
         }
         parts.removeIf(Part::isDone);
@@ -144,7 +148,7 @@ final class Batch {
         Failure refusal = RetentionWindow.check(acceptedRange, part.minEpochNanos, part.maxEpochNanos);
         if (refusal != null) {
             part.refusingReplicas |= 1 << replicaIndex;
-            if (Integer.bitCount(part.refusingReplicas) > group.getReplicasCount() - group.getWriteQuorum()) {
+            if (Integer.bitCount(part.refusingReplicas) > group.getReplicasCount() - writeQuorum) {
                 part.write.end(refusal);
             }
         }

@@ -3,10 +3,7 @@ package io.shunt.storage;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.wire.GroupState;
-import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.StoreState;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +20,16 @@ final class DurableState {
     /** Whoever changes it calls {@link #markDirty}. */
     final SegmentManifest manifest = new SegmentManifest();
 
+    /** Whoever changes it calls {@link #markDirty}. */
+    final Watermark watermark = new Watermark();
+
     private final EventLoop loop;
     private final StateFiles files;
     private final BackgroundExecutor writeExecutor;
     private final Runnable onSaved;
-    private final Map<Integer, List<Long>> incarnationsByGroup = new TreeMap<>();
+    private final Map<Integer, IncarnationHistory> historyByGroupId = new TreeMap<>();
     private final Set<Integer> groupIdsWithLostRows = new HashSet<>();
-    private long watermarkSecond;
+    private boolean isRestored;
     private boolean dirty;
     private boolean saving;
     private @Nullable String failure;
@@ -42,18 +42,19 @@ final class DurableState {
         this.onSaved = onSaved;
     }
 
-    /** Merges the copies that {@link StateFiles#read} returned, and rewrites both. */
+    /** Merges the copies that {@link StateFiles#read} returned, and rewrites both. At a reload, they have nothing new. */
     void restore(List<StoreState> copies) {
-        for (StoreState copy : copies) {
-            watermarkSecond = Math.max(watermarkSecond, copy.getWatermarkSecond());
+        for (StoreState copy : isRestored ? List.<StoreState>of() : copies) {
+            watermark.merge(copy);
             manifest.merge(copy);
             for (GroupState group : copy.getGroupsList()) {
-                mergeIncarnations(group.getGroupId(), group.getIncarnationsList());
+                getHistory(group.getGroupId()).merge(group);
                 if (group.getLostRows()) {
                     groupIdsWithLostRows.add(group.getGroupId());
                 }
             }
         }
+        isRestored = true;
         markDirty();
     }
 
@@ -69,29 +70,17 @@ final class DurableState {
 
     /** Returns the epoch second before which this node may lack confirmed rows. */
     long getWatermarkSecond() {
-        return watermarkSecond;
+        return watermark.getSecond();
     }
 
-    void raiseWatermark(long epochSecond) {
-        if (epochSecond > watermarkSecond) {
-            watermarkSecond = epochSecond;
-            markDirty();
-        }
+    /** Whoever changes the result calls {@link #markDirty}. */
+    IncarnationHistory getHistory(int groupId) {
+        return historyByGroupId.computeIfAbsent(groupId, _ -> new IncarnationHistory());
     }
 
-    /** Returns an immutable list with the highest known incarnation of each replica; 0 means none. */
-    List<Long> getIncarnations(ReplicaGroup group) {
-        List<Long> incarnations = incarnationsByGroup.get(group.getId());
-        return incarnations != null && incarnations.size() == group.getReplicasCount()
-                ? incarnations
-                : Collections.nCopies(group.getReplicasCount(), 0L);
-    }
-
-    /** Raises each incarnation of a group to at least the given one. */
-    void raiseIncarnations(int groupId, List<Long> incarnations) {
-        if (mergeIncarnations(groupId, incarnations)) {
-            markDirty();
-        }
+    /** Returns the groups of which this disk has been a replica, whether or not the topology has them. */
+    Set<Integer> getGroupIds() {
+        return historyByGroupId.keySet();
     }
 
     boolean hasLostRows(int groupId) {
@@ -104,16 +93,6 @@ final class DurableState {
         }
     }
 
-    private boolean mergeIncarnations(int groupId, List<Long> incarnations) {
-        List<Long> known = incarnationsByGroup.getOrDefault(groupId, List.of());
-        List<Long> merged = new ArrayList<>(incarnations);
-        for (int index = 0; index < Math.min(known.size(), merged.size()); index++) {
-            merged.set(index, Math.max(merged.get(index), known.get(index)));
-        }
-        incarnationsByGroup.put(groupId, List.copyOf(merged));
-        return !merged.equals(known);
-    }
-
     void markDirty() {
         if (isSaved()) {
             loop.execute(this::save);
@@ -124,13 +103,10 @@ final class DurableState {
     private void save() {
         dirty = false;
         saving = true;
-        StoreState.Builder builder = StoreState.newBuilder()
-                .setFormatVersion(StateFiles.FORMAT_VERSION)
-                .setWatermarkSecond(watermarkSecond);
-        incarnationsByGroup.forEach((groupId, incarnations) -> builder.addGroups(GroupState.newBuilder()
-                .setGroupId(groupId)
-                .addAllIncarnations(incarnations)
-                .setLostRows(hasLostRows(groupId))));
+        StoreState.Builder builder = StoreState.newBuilder().setFormatVersion(StateFiles.FORMAT_VERSION);
+        historyByGroupId.forEach((groupId, history) ->
+                history.writeTo(builder.addGroupsBuilder().setGroupId(groupId).setLostRows(hasLostRows(groupId))));
+        watermark.writeTo(builder);
         manifest.writeTo(builder);
         StoreState state = builder.build();
         writeExecutor.submit(

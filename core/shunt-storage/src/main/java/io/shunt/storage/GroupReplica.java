@@ -11,6 +11,7 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.RepairReply;
 import io.shunt.protocol.wire.RepairRequest;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.ReplicaStatus;
 import io.shunt.protocol.wire.RowDigest;
 import io.shunt.protocol.wire.RowPage;
 import io.shunt.protocol.wire.RowQuery;
@@ -48,6 +49,7 @@ final class GroupReplica implements Merge.Owner {
     private final PageReader reader;
     private final Runnable onReady;
     private final int ownIndex;
+    private final IncarnationHistory history;
     private final LongAdder repairedRowCounter;
     private final List<NavigableMap<Long, RowDigest>> mergedDigestsByPeer = new ArrayList<>();
     /** The latest request of each peer that awaits a durable state. */
@@ -60,10 +62,12 @@ final class GroupReplica implements Merge.Owner {
     private boolean announced;
     private boolean ready;
     private boolean suspect;
-    /** Whether neither this disk nor any peer so far knows an earlier incarnation. */
-    private boolean isFirstIncarnation;
-    /** Whether the group was added while the node was serving another, so that a lack of state is expected. */
-    private boolean isAddedGroup;
+    /** Whether the group was just added, and neither this disk nor any peer so far knows an earlier incarnation. */
+    private boolean isNewGroup;
+
+    private boolean isClosed;
+    /** The replicas, this one included, that have rows which sweeps cannot find, as a bit mask. */
+    private int replicasWithMisplacedRows;
 
     private long mergedRowCount;
     private @Nullable Merge merge;
@@ -81,6 +85,7 @@ final class GroupReplica implements Merge.Owner {
         this.group = group;
         this.onReady = onReady;
         this.ownIndex = group.getReplicasList().indexOf(context.nodeId());
+        this.history = store.state.getHistory(group.getId());
         this.lastPeerIndex = ownIndex;
         this.recovery = new Recovery(group, loop.nanoTime());
         this.repairedRowCounter = context.metrics().getCounter("storage_repaired_rows_total");
@@ -90,16 +95,44 @@ final class GroupReplica implements Merge.Owner {
     /**
      * Starts a new incarnation on a store that was just opened, or for a group that was just learned.
      *
-     * @param isNodeServing whether the node has recovered another group
+     * @param isStarted whether the catalog has recorded that the group has served
+     * @param isAdded whether the group was just added, so that a lack of state is expected
      */
-    void open(boolean isNodeServing) {
-        isAddedGroup = isNodeServing;
-        isFirstIncarnation = getIncarnations().get(ownIndex) == 0;
-        if (isFirstIncarnation) {
-            suspect = true;
-            restartRecovery();
-        } else {
+    void open(boolean isStarted, boolean isAdded) {
+        history.initialize(group.getReplicasCount(), ownIndex);
+        boolean hasState = getIncarnations().get(ownIndex) != 0;
+        isNewGroup = isAdded && !isStarted && !hasState;
+        if (hasState) {
             startIncarnation();
+            return;
+        }
+        // Peers with empty disks remember no earlier incarnation, so only the catalog can reveal this loss.
+        if (isStarted) {
+            store.state.setLostRows(group.getId(), true);
+        }
+        suspect = true;
+        restartRecovery();
+    }
+
+    /** Ends the membership, because a recovered catalog has removed or redefined the group. */
+    void close() {
+        isClosed = true;
+        restartRecovery();
+        timer.cancel();
+    }
+
+    /** While any replica has misplaced rows, all refuse reads, because the rows may belong to this group's stations. */
+    void setMisplacedRows(boolean hasMisplacedRows) {
+        if (hasMisplacedRows != hasMisplacedRows(ownIndex)) {
+            replicasWithMisplacedRows ^= 1 << ownIndex;
+            exchangeStatus();
+        }
+    }
+
+    /** Sends this replica's status to every peer, which replies with its own. */
+    void exchangeStatus() {
+        if (announced) {
+            sendStatus(_ -> true);
         }
     }
 
@@ -123,7 +156,7 @@ final class GroupReplica implements Merge.Owner {
     }
 
     List<Long> getIncarnations() {
-        return store.state.getIncarnations(group);
+        return history.getHighestIncarnations();
     }
 
     boolean canAcknowledge() {
@@ -132,6 +165,10 @@ final class GroupReplica implements Merge.Owner {
 
     boolean isReady() {
         return ready && store.isLoaded();
+    }
+
+    boolean canAnswerReads() {
+        return isReady() && replicasWithMisplacedRows == 0;
     }
 
     String describeRecovery() {
@@ -188,7 +225,7 @@ final class GroupReplica implements Merge.Owner {
     }
 
     void onRequest(String senderId, RepairRequest request) {
-        int peerIndex = learnIncarnations(senderId, request.getIncarnationsList());
+        int peerIndex = learnStatus(senderId, request.getStatus());
         if (peerIndex >= 0) {
             deferredRequests.put(peerIndex, request);
             if (announced
@@ -203,7 +240,7 @@ final class GroupReplica implements Merge.Owner {
     }
 
     void onReply(String senderId, RepairReply reply) {
-        int peerIndex = learnIncarnations(senderId, reply.getIncarnationsList());
+        int peerIndex = learnStatus(senderId, reply.getStatus());
         if (peerIndex < 0 || reply.getIncarnations(ownIndex) != incarnation) {
             return;
         }
@@ -216,7 +253,7 @@ final class GroupReplica implements Merge.Owner {
 
     /** Takes every step whose conditions hold. */
     void advance() {
-        if (!store.isOpen() || !store.state.isSaved()) {
+        if (isClosed || !store.isOpen() || !store.state.isSaved()) {
             return;
         }
         while (!deferredRequests.isEmpty()) {
@@ -227,7 +264,6 @@ final class GroupReplica implements Merge.Owner {
             announced = true;
             announceIncarnation();
         }
-        boolean isNewGroup = isAddedGroup && isFirstIncarnation;
         if (incarnation == 0 && (isNewGroup ? recovery.knowsEarlierIncarnations() : recovery.isRegistered())) {
             startIncarnation();
             return;
@@ -237,7 +273,7 @@ final class GroupReplica implements Merge.Owner {
         }
         boolean lostRows = hasLostRows() && !isLossAccepted();
         // A first incarnation has acknowledged nothing, so no read quorum relies on it for any row.
-        if (!isNewGroup && !recovery.isComplete(lostRows, loop.nanoTime())) {
+        if (!isNewGroup && !(recovery.isComplete(lostRows, loop.nanoTime()) && tryInheritWatermark(lostRows))) {
             startMerge(peerIndex -> recovery.needsMerge(peerIndex, lostRows) && (failedPeers & (1 << peerIndex)) == 0);
         } else if (store.state.hasLostRows(group.getId())) {
             store.state.setLostRows(group.getId(), false);
@@ -245,10 +281,28 @@ final class GroupReplica implements Merge.Owner {
             LOG.info("Recovered group {} with {} rows copied from peers", group.getId(), mergedRowCount);
             ready = true;
             suspect = false;
-            isAddedGroup = false;
+            isNewGroup = false;
             scheduleTimer();
             onReady.run();
         }
+    }
+
+    /**
+     * This disk may be old without knowing it, so it cannot vouch for rows that its merged peers have purged. Returns false
+     * if their retention has not ended, and a further peer may still have them.
+     */
+    private boolean tryInheritWatermark(boolean lostRows) {
+        long watermarkSecond = recovery.getSupportedWatermarkSecond(lostRows);
+        if (watermarkSecond > store.state.getWatermarkSecond() && store.purgePolicy.isPremature(watermarkSecond)) {
+            if (store.acceptsLoss()) {
+                return true;
+            }
+            if (recovery.hasUnmergedPeer()) {
+                return false;
+            }
+        }
+        store.raiseWatermark(watermarkSecond);
+        return true;
     }
 
     private boolean hasLostRows() {
@@ -269,7 +323,10 @@ final class GroupReplica implements Merge.Owner {
 
     @Override
     public void sendRequest(int peerIndex, RepairRequest.Builder request) {
-        request.setGroupId(group.getId()).clearIncarnations().addAllIncarnations(getIncarnations());
+        request.setGroupId(group.getId())
+                .clearIncarnations()
+                .addAllIncarnations(getIncarnations())
+                .setStatus(createStatus());
         send(peerIndex, StorageMessage.newBuilder().setRepairRequest(request));
     }
 
@@ -282,47 +339,73 @@ final class GroupReplica implements Merge.Owner {
     @Override
     public void onMergeEnded(Merge endedMerge, boolean succeeded) {
         merge = null;
-        if (succeeded) {
+        // A peer lowers a watermark in the future at its next start or write.
+        boolean isUsable = succeeded
+                && (store.acceptsLoss() || !store.purgePolicy.isInFuture(endedMerge.getPeerWatermarkSecond()));
+        if (isUsable) {
             recovery.recordMerge(endedMerge);
         }
-        if (!succeeded || endedMerge.wasPeerSuspect()) {
+        if (!isUsable || endedMerge.wasPeerSuspect()) {
             failedPeers |= 1 << endedMerge.peerIndex;
         }
         advance();
     }
 
     private void startIncarnation() {
-        List<Long> incarnations = new ArrayList<>(getIncarnations());
-        long counter = (incarnations.get(ownIndex) >>> NONCE_BITS) + 1;
+        boolean lostRows = history.hasForgottenIncarnation(ownIndex);
+        if (lostRows) {
+            isNewGroup = false;
+            store.state.setLostRows(group.getId(), true);
+        }
+        long counter = (getIncarnations().get(ownIndex) >>> NONCE_BITS) + 1;
         incarnation = (counter << NONCE_BITS) | loop.random().nextLong(1L << NONCE_BITS);
-        incarnations.set(ownIndex, incarnation);
-        store.state.raiseIncarnations(group.getId(), incarnations);
+        history.addOwnIncarnation(ownIndex, incarnation, lostRows);
+        store.state.markDirty();
         restartRecovery();
     }
 
-    /** Merges a peer's incarnations, and returns its index, or -1 if its message must be ignored. */
-    private int learnIncarnations(String senderId, List<Long> incarnations) {
+    /** Merges a peer's status, and returns its index, or -1 if its message must be ignored. */
+    private int learnStatus(String senderId, ReplicaStatus status) {
         int peerIndex = group.getReplicasList().indexOf(senderId);
         if (peerIndex < 0
                 || peerIndex == ownIndex
-                || incarnations.size() != group.getReplicasCount()
-                || !store.isOpen()) {
+                || !store.isOpen()
+                || status.getRecentIncarnationsCount()
+                        != history.getRecentIncarnations().size()) {
             return -1;
         }
-        store.state.raiseIncarnations(group.getId(), incarnations);
-        long rememberedIncarnation = incarnations.get(ownIndex);
-        if (rememberedIncarnation > incarnation
-                || (isFirstIncarnation && rememberedIncarnation != 0 && rememberedIncarnation != incarnation)) {
-            isFirstIncarnation = false;
-            store.state.setLostRows(group.getId(), true);
+        store.clocks.recordTime(senderId, status.getWallTimeMillis());
+        if (status.getHasMisplacedRows() != hasMisplacedRows(peerIndex)) {
+            replicasWithMisplacedRows ^= 1 << peerIndex;
+        }
+        if (history.addRecentIncarnations(status.getRecentIncarnationsList())) {
+            store.state.markDirty();
+        }
+        if (history.hasForgottenIncarnation(ownIndex)) {
             startIncarnation();
         }
         return peerIndex;
     }
 
+    private boolean hasMisplacedRows(int replicaIndex) {
+        return (replicasWithMisplacedRows & (1 << replicaIndex)) != 0;
+    }
+
+    private ReplicaStatus createStatus() {
+        return ReplicaStatus.newBuilder()
+                .setWallTimeMillis(loop.wallTimeMillis())
+                .addAllRecentIncarnations(history.getRecentIncarnations())
+                .setHasMisplacedRows(hasMisplacedRows(ownIndex))
+                .build();
+    }
+
     private void announceIncarnation() {
+        sendStatus(peerIndex -> !recovery.isRegisteredWith(peerIndex));
+    }
+
+    private void sendStatus(IntPredicate isReceiver) {
         for (int peerIndex = 0; peerIndex < group.getReplicasCount(); peerIndex++) {
-            if (peerIndex != ownIndex && !recovery.isRegisteredWith(peerIndex)) {
+            if (peerIndex != ownIndex && isReceiver.test(peerIndex)) {
                 sendRequest(peerIndex, RepairRequest.newBuilder());
             }
         }
@@ -332,6 +415,7 @@ final class GroupReplica implements Merge.Owner {
         RepairReply.Builder reply = RepairReply.newBuilder()
                 .setGroupId(group.getId())
                 .addAllIncarnations(getIncarnations())
+                .setStatus(createStatus())
                 .setRequestId(request.getRequestId())
                 .setReady(isReady())
                 .setSuspect(!isReady() && (suspect || hasLostRows()));
@@ -395,6 +479,9 @@ final class GroupReplica implements Merge.Owner {
     private void onTimer() {
         scheduleTimer();
         failedPeers = 0;
+        if (replicasWithMisplacedRows != 0) {
+            exchangeStatus();
+        }
         if (isStarting()) {
             if (announced) {
                 announceIncarnation();

@@ -34,9 +34,19 @@ record IndexDelta(Segment segment, Map<Bucket.Id, Bucket> buckets) {
         long maxEpochNanos = 0;
         Bucket.Id bucketId = null;
         Bucket bucket = null;
+        // A group has at most 32 stations.
+        int decodedStations = 0;
         for (int offset = start + Blocks.HEADER_BYTES; offset < end; offset += Rows.getLength(data, offset)) {
             long epochSecond = Rows.getEpochSecond(data, offset);
             int groupId = Rows.getGroupId(data, offset);
+            if (bucketId != null && bucketId.groupId() != groupId) {
+                decodedStations = 0;
+            }
+            int stationBit = 1 << Rows.getStationIndex(data, offset);
+            if ((decodedStations & stationBit) == 0) {
+                decodedStations |= stationBit;
+                segment.stations.add(StoredStation.decode(data, offset));
+            }
             if (bucket == null
                     || bucketId == null
                     || bucketId.epochSecond() != epochSecond

@@ -77,13 +77,14 @@ final class Merge {
     private long peerIncarnation = -1;
     private boolean peerReady = true;
     private boolean peerSuspect;
+    private long peerWatermarkSecond;
     private Cancellable timer = () -> {};
     private boolean ended;
 
     /**
      * Prepares a merge.
      *
-     * @param recovery whether to include the seconds that are being written, and to inherit the peer's watermark
+     * @param recovery whether to include the seconds that are being written
      */
     Merge(
             EventLoop loop,
@@ -124,6 +125,10 @@ final class Merge {
         return peerSuspect;
     }
 
+    long getPeerWatermarkSecond() {
+        return peerWatermarkSecond;
+    }
+
     /** Returns a lower bound on the rows that this merge has yet to copy. */
     long countMissingRows() {
         return Stream.concat(runDigests.stream(), remainingDigests.stream())
@@ -147,9 +152,7 @@ final class Merge {
         peerIncarnation = incarnation;
         peerReady &= reply.getReady();
         peerSuspect |= reply.getSuspect();
-        if (recovery) {
-            store.state.raiseWatermark(reply.getWatermarkSecond());
-        }
+        peerWatermarkSecond = Math.max(peerWatermarkSecond, reply.getWatermarkSecond());
         switch (reply.getResultCase()) {
             case DIGEST_PAGE -> onDigestPage(reply.getDigestPage());
             case ROW_PAGE -> onPeerPage(requireNonNull(peerRead), reply.getRowPage());

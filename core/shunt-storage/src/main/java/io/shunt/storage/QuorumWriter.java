@@ -13,6 +13,7 @@ import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.ScanWriter;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.ReplicaGroup;
@@ -69,6 +70,9 @@ public final class QuorumWriter implements Component, ScanWriter {
     /** Starts at random, so that an acknowledgement to this coordinator's previous process matches no batch. */
     private long nextBatchId;
 
+    /** A majority of the catalog has it, so no later sweep uses an older one. */
+    private Topology topology = new Topology(ClusterState.getDefaultInstance());
+
     private long pendingBytes;
     private boolean timerScheduled;
 
@@ -81,16 +85,23 @@ public final class QuorumWriter implements Component, ScanWriter {
         context.metrics().registerGauge("storage_unconfirmed_bytes", () -> pendingBytes);
     }
 
+    /** Ignores the cluster file, whose groups and retention may differ from the catalog's. */
     @Override
-    public void onTopology(Topology topology) {
+    public void onTopology(Topology newTopology) {
+        if (newTopology.getEpoch() == 0) {
+            return;
+        }
+        topology = newTopology;
         window.update(topology);
+        // A recovered catalog can redefine a group.
+        stationByName.clear();
         for (ReplicaGroup group : topology.getState().getGroupsList()) {
             List<ReplicaLink> links = group.getReplicasList().stream()
                     .map(nodeId -> linkByNodeId.computeIfAbsent(nodeId, _ -> new ReplicaLink(network.getPeer(nodeId))))
                     .toList();
             var route = new Route(group, links);
             for (int index = 0; index < group.getStationsCount(); index++) {
-                stationByName.putIfAbsent(group.getStations(index), new Station(route, index));
+                stationByName.put(group.getStations(index), new Station(route, index));
             }
         }
     }
@@ -166,14 +177,16 @@ public final class QuorumWriter implements Component, ScanWriter {
         for (WriteAck ack : envelope.getStorage().getWriteReply().getAcksList()) {
             RoutedBatch routed = sentBatchById.get(ack.getBatchId());
             int replicaIndex = routed == null ? -1 : routed.route().links.indexOf(link);
+            // Sweeps skip an empty group, so its batches are retried until the catalog has recorded its start.
             if (routed != null
                     && replicaIndex >= 0
+                    && !topology.isGroupEmpty(routed.route().group.getId())
                     && ack.getIncarnationsCount() == routed.route().links.size()) {
                 routed.batch().acknowledge(replicaIndex, ack);
                 releaseIfDone(routed.batch());
             }
         }
-        link.flush(nowNanos);
+        link.flush(nowNanos, loop.wallTimeMillis());
     }
 
     private @Nullable Failure checkAdmission(List<EncodedScan> scans) {
@@ -212,7 +225,7 @@ public final class QuorumWriter implements Component, ScanWriter {
     private void flushLinks() {
         long nowNanos = loop.nanoTime();
         busyLinks.removeIf(link -> {
-            link.flush(nowNanos);
+            link.flush(nowNanos, loop.wallTimeMillis());
             return !link.hasQueuedBatches();
         });
         if (!timerScheduled && !(sentBatchById.isEmpty() && busyLinks.isEmpty())) {

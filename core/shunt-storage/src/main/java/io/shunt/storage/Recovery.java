@@ -3,6 +3,7 @@ package io.shunt.storage;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.wire.ReplicaGroup;
+import java.util.stream.IntStream;
 
 /**
  * Decides when one incarnation of a replica may acknowledge writes and when it may answer reads. Sets of peers are bit
@@ -21,6 +22,7 @@ final class Recovery {
     private final int registrationQuorum;
 
     private final long startNanos;
+    private final long[] watermarkSecondByPeer;
     private int registeredPeers;
     private int mergedPeers;
     private int mergedReadyPeers;
@@ -32,6 +34,7 @@ final class Recovery {
         this.mergeQuorum = Math.min(peerCount, intersectingPeerCount);
         this.registrationQuorum = Math.min(peerCount, Math.max(mergeQuorum, peerCount / 2 + 1));
         this.startNanos = startNanos;
+        this.watermarkSecondByPeer = new long[group.getReplicasCount()];
     }
 
     void recordRegistration(int peerIndex) {
@@ -41,6 +44,7 @@ final class Recovery {
     void recordMerge(Merge merge) {
         int peer = 1 << merge.peerIndex;
         mergedPeers |= peer;
+        watermarkSecondByPeer[merge.peerIndex] = merge.getPeerWatermarkSecond();
         mergedReadyPeers |= merge.wasPeerReady() ? peer : 0;
         mergedSuspectPeers = merge.wasPeerSuspect() ? mergedSuspectPeers | peer : mergedSuspectPeers & ~peer;
     }
@@ -81,10 +85,29 @@ final class Recovery {
      */
     boolean isComplete(boolean lostRows, long nowNanos) {
         return isRegistered()
-                && Integer.bitCount(getTrustedPeers(lostRows)) >= (lostRows ? intersectingPeerCount : mergeQuorum)
+                && Integer.bitCount(getTrustedPeers(lostRows)) >= getRequiredPeerCount(lostRows)
                 && (Integer.bitCount(mergedPeers) == peerCount
                         || Integer.bitCount(mergedReadyPeers) >= mergeQuorum
                         || getElapsedNanos(nowNanos) >= GRACE_NANOS);
+    }
+
+    /** Returns the lowest watermark above which enough of the merged peers had all their rows for {@link #isComplete}. */
+    long getSupportedWatermarkSecond(boolean lostRows) {
+        return IntStream.range(0, watermarkSecondByPeer.length)
+                .filter(peerIndex -> (getTrustedPeers(lostRows) & (1 << peerIndex)) != 0)
+                .mapToLong(peerIndex -> watermarkSecondByPeer[peerIndex])
+                .sorted()
+                .limit(getRequiredPeerCount(lostRows))
+                .max()
+                .orElse(0);
+    }
+
+    boolean hasUnmergedPeer() {
+        return (registeredPeers & ~mergedPeers) != 0;
+    }
+
+    private int getRequiredPeerCount(boolean lostRows) {
+        return lostRows ? intersectingPeerCount : mergeQuorum;
     }
 
     private int getTrustedPeers(boolean lostRows) {

@@ -57,9 +57,9 @@ final class ReplicaLink {
     }
 
     /** Sends the queued batches while the connection accepts them. */
-    void flush(long nowNanos) {
+    void flush(long nowNanos, long wallTimeMillis) {
         while (!queue.isEmpty() && peer.isWritable()) {
-            WriteRequest.Builder request = WriteRequest.newBuilder();
+            WriteRequest.Builder request = WriteRequest.newBuilder().setWallTimeMillis(wallTimeMillis);
             for (int size = 0; !queue.isEmpty() && size < MAX_MESSAGE_BYTES; ) {
                 QueuedBatch queued = queue.removeFirst();
                 Batch batch = queued.batch();

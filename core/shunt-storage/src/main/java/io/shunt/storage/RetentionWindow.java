@@ -26,7 +26,6 @@ final class RetentionWindow {
     private final EventLoop loop;
     private final long startOffsetMillis;
     private long retentionMillis;
-    private boolean isFromCatalog;
 
     RetentionWindow(EventLoop loop) {
         this.loop = loop;
@@ -39,12 +38,11 @@ final class RetentionWindow {
             throw new IllegalArgumentException("retention_millis=" + millis + ", expected a positive value");
         }
         retentionMillis = millis;
-        isFromCatalog = topology.getEpoch() > 0;
     }
 
-    /** Returns false while the retention is that of the cluster file, which may have been edited. */
+    /** Returns false until the first {@link #update}. The cluster file's retention may have been edited, and is never used. */
     boolean isFromCatalog() {
-        return isFromCatalog;
+        return retentionMillis > 0;
     }
 
     long getRetentionMillis() {
@@ -56,9 +54,14 @@ final class RetentionWindow {
         return Math.min(retentionMillis / RETENTION_TO_GRACE_RATIO, Limits.MAX_DEADLINE.toMillis());
     }
 
+    /** Returns the wall time at start plus the monotonic time since. */
+    long getSteadyMillis() {
+        return startOffsetMillis + NANOSECONDS.toMillis(loop.nanoTime());
+    }
+
     TimeRange getRange() {
         long wallMillis = loop.wallTimeMillis();
-        long steadyMillis = startOffsetMillis + NANOSECONDS.toMillis(loop.nanoTime());
+        long steadyMillis = getSteadyMillis();
         return TimeRange.newBuilder()
                 .setFromNanos(MILLISECONDS.toNanos(Math.min(wallMillis, steadyMillis) - retentionMillis))
                 .setToNanos(MILLISECONDS.toNanos(Math.max(wallMillis, steadyMillis) + MAX_FUTURE_MILLIS))

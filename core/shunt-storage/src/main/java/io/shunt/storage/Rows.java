@@ -69,6 +69,14 @@ final class Rows {
         return true;
     }
 
+    static long findMinEpochSecond(RowBuffer buffer) {
+        long minEpochSecond = Long.MAX_VALUE;
+        for (int offset = 0; offset < buffer.getSize(); offset += getLength(buffer.getArray(), offset)) {
+            minEpochSecond = Math.min(minEpochSecond, getEpochSecond(buffer.getArray(), offset));
+        }
+        return minEpochSecond;
+    }
+
     static int getLength(byte[] rows, int offset) {
         return Bytes.getInt(rows, offset);
     }

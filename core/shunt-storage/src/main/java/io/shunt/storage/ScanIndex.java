@@ -8,7 +8,9 @@ import io.shunt.protocol.EventLoop;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The buckets of every group, and the cache of their rows. A bucket is cached from its creation until it is evicted, and
@@ -37,6 +39,16 @@ final class ScanIndex {
     /** Returns the buckets of a group by epoch second. */
     NavigableMap<Long, Bucket> getBuckets(int groupId) {
         return bucketsByGroup.computeIfAbsent(groupId, _ -> new TreeMap<>());
+    }
+
+    /** Returns the seconds from {@code fromSecond} and before {@code toSecond} in which any group has rows. */
+    SortedSet<Long> listSeconds(long fromSecond, long toSecond) {
+        SortedSet<Long> seconds = new TreeSet<>();
+        bucketsByGroup
+                .values()
+                .forEach(buckets ->
+                        seconds.addAll(buckets.subMap(fromSecond, toSecond).keySet()));
+        return seconds;
     }
 
     long getRowCount() {

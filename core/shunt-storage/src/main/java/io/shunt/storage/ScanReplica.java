@@ -14,6 +14,7 @@ import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.SliceSource;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.Member;
@@ -35,6 +36,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -62,6 +65,11 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     private final LongAdder writtenRowCounter;
     private final LongAdder droppedBatchCounter;
     private @Nullable String address;
+    /** Empty until the node has a topology from the catalog. */
+    private Topology topology = new Topology(ClusterState.getDefaultInstance());
+
+    private @Nullable StoredStation misplacedStation;
+    private boolean hasRuleVersion;
 
     /**
      * Creates a replica that touches {@code disk} only from the two executors.
@@ -74,7 +82,15 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         this.store = new ScanStore(context, disk, writeExecutor, readExecutor, new ScanStore.Listener() {
             @Override
             public void onOpened() {
-                replicaByGroupId.values().forEach(replica -> replica.open(/* isNodeServing= */ false));
+                replicaByGroupId.values().forEach(ScanReplica.this::openReplica);
+                checkStations();
+            }
+
+            @Override
+            public void onStationsChanged(Set<StoredStation> stations) {
+                if (stations.stream().anyMatch(ScanReplica.this::isMisplaced)) {
+                    checkStations();
+                }
             }
 
             @Override
@@ -102,31 +118,78 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         scrubber.scheduleNextSegment();
     }
 
+    /** The cluster file's groups and retention may differ from the catalog's, so epoch 0 supplies only the address. */
     @Override
-    public void onTopology(Topology topology) {
-        store.window.update(topology);
-        Member member = topology.findMember(context.nodeId());
+    public void onTopology(Topology newTopology) {
+        Member member = newTopology.findMember(context.nodeId());
         String newAddress = member == null ? "" : member.getAddress();
         if (address != null && !address.equals(newAddress)) {
             LOG.warn("The topology moved this node from address={} to address={}", address, newAddress);
             replicaByGroupId.values().forEach(GroupReplica::restartRecovery);
         }
         address = newAddress;
-        for (ReplicaGroup group : topology.getState().getGroupsList()) {
+        if (newTopology.getEpoch() == 0) {
+            return;
+        }
+        List<ReplicaGroup> previousGroups = topology.getState().getGroupsList();
+        topology = newTopology;
+        store.window.update(topology);
+        if (!topology.getState().getGroupsList().equals(previousGroups)) {
+            updateReplicas(topology.getState().getGroupsList());
+            checkStations();
+        }
+    }
+
+    private void updateReplicas(List<ReplicaGroup> groups) {
+        for (GroupReplica replica : List.copyOf(replicaByGroupId.values())) {
+            if (!groups.contains(replica.group)) {
+                replicaByGroupId.remove(replica.group.getId());
+                replica.close();
+            }
+        }
+        for (ReplicaGroup group : groups) {
             if (group.getReplicasList().contains(context.nodeId()) && !replicaByGroupId.containsKey(group.getId())) {
                 var replica = new GroupReplica(context, store, reader, group, this::onReplicaReady);
                 replicaByGroupId.put(group.getId(), replica);
                 if (store.isOpen()) {
-                    replica.open(replicaByGroupId.values().stream().anyMatch(GroupReplica::isReady));
+                    openReplica(replica);
                 }
             }
         }
     }
 
+    private void openReplica(GroupReplica replica) {
+        replica.open(topology.isGroupStarted(replica.group.getId()), topology.isGroupEmpty(replica.group.getId()));
+    }
+
+    /** A catalog that has lost its state must guess the groups of added stations, and can guess wrong. */
+    private void checkStations() {
+        StoredStation previous = misplacedStation;
+        misplacedStation = store.findStation(this::isMisplaced);
+        if (previous == null && misplacedStation != null) {
+            LOG.error("Refusing reads, because {}", describeMisplacement(misplacedStation));
+        }
+        replicaByGroupId.values().forEach(replica -> replica.setMisplacedRows(misplacedStation != null));
+    }
+
+    private boolean isMisplaced(StoredStation station) {
+        return topology.getEpoch() > 0 && !station.matches(topology, context.nodeId());
+    }
+
+    private static String describeMisplacement(StoredStation station) {
+        return ("this disk has scans of station=%s in group %d, where the catalog's groups do not place them; restore "
+                        + "the catalog that stored them, or create the file scans/%s and restart to accept their loss")
+                .formatted(station.name(), station.groupId(), ScanStore.ACCEPT_LOSS_FILE_NAME);
+    }
+
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
-        if (!envelope.hasStorage() || sender.getTokenHash() != null) {
+        if (sender.getTokenHash() != null) {
             return;
+        }
+        if (envelope.hasCatalog()) {
+            hasRuleVersion |=
+                    envelope.getCatalog().getAnnouncement().getPosition().getActiveVersion() > 0;
         }
         StorageMessage message = envelope.getStorage();
         if (message.hasWriteRequest()) {
@@ -147,13 +210,22 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
 
     @Override
     public @Nullable String getUnreadyReason() {
-        String reason = store.getUnreadyReason();
-        return reason != null
-                ? reason
-                : streamRecoveringReplicas()
-                        .findFirst()
-                        .map(GroupReplica::describeRecovery)
-                        .orElse(null);
+        if (topology.getEpoch() == 0) {
+            return Objects.requireNonNullElse(
+                    store.getUnreadyReason(), "waiting for the topology from a catalog replica");
+        }
+        return Stream.of(
+                        store.getUnreadyReason(),
+                        streamRecoveringReplicas()
+                                .findFirst()
+                                .map(GroupReplica::describeRecovery)
+                                .orElse(null),
+                        // Until the first rule version no sweep runs, and a restore can still correct the groups.
+                        hasRuleVersion && misplacedStation != null ? describeMisplacement(misplacedStation) : null,
+                        store.purgePolicy.getUnreadyReason())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     @Override
@@ -165,7 +237,8 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     @Override
     public void readPage(ScanSlice slice, @Nullable RowVisitor visitor, Consumer<ScanPage> onPage) {
         GroupReplica replica = replicaByGroupId.get(slice.getRange().getGroupId());
-        RowQuery.Builder query = replica == null || !replica.isReady() ? null : createQuery(slice.getRange(), replica);
+        RowQuery.Builder query =
+                replica == null || !replica.canAnswerReads() ? null : createQuery(slice.getRange(), replica);
         if (replica == null || query == null) {
             onPage.accept(createEmptyPage(ScanPage.Status.UNAVAILABLE));
             return;
@@ -180,14 +253,18 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             onPage.accept(createEmptyPage(ScanPage.Status.OUTSIDE_RETENTION));
             return;
         }
+        TimeRange requestedRange = query.getRange();
         query.setPartitionMask(slice.getPartitionMask())
                 .setPartitionIndex(slice.getPartitionIndex())
                 .getRangeBuilder()
                 .setFromNanos(fromNanos);
         replica.readPage(query.build(), visitor, page -> {
-            if (Rows.toEpochSecond(fromNanos) < store.state.getWatermarkSecond()) {
+            ScanPage.Status refusal = store.purgePolicy.checkRange(requestedRange, slice.getSkipsExpiredRows());
+            if (refusal != null) {
+                onPage.accept(createEmptyPage(refusal));
+            } else if (Rows.toEpochSecond(fromNanos) < store.state.getWatermarkSecond()) {
                 onPage.accept(createEmptyPage(ScanPage.Status.OUTSIDE_RETENTION));
-            } else if (page == null || !replica.isReady()) {
+            } else if (page == null || !replica.canAnswerReads()) {
                 onPage.accept(createEmptyPage(
                         replica.isBusy(query.build()) ? ScanPage.Status.BUSY : ScanPage.Status.UNAVAILABLE));
             } else {
@@ -205,7 +282,8 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         ScanRange range = slice.getRange();
         GroupReplica replica = replicaByGroupId.get(range.getGroupId());
         if (replica == null
-                || !replica.isReady()
+                || !replica.canAnswerReads()
+                || store.purgePolicy.checkRange(toTimeRange(range), /* skipsExpiredRows= */ false) != null
                 || slice.getPartitionMask() != 0
                 || range.getFrom().getNano() != 0
                 || range.getTo().getNano() != 0
@@ -236,14 +314,24 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 slice, store.index.getBuckets(slice.getRange().getGroupId()), maxRowCount);
     }
 
+    /** Returns whether this node has recovered its replica of a group. */
+    public boolean isGroupReady(int groupId) {
+        GroupReplica replica = replicaByGroupId.get(groupId);
+        return replica != null && replica.isReady();
+    }
+
     private void onReplicaReady() {
         if (streamRecoveringReplicas().findAny().isEmpty()) {
-            store.markRepaired();
+            store.markRepaired(this::isGroupReady);
         }
     }
 
+    /** Omits the empty groups of other stations, which no sweep needs and which may be waiting for those to start. */
     private Stream<GroupReplica> streamRecoveringReplicas() {
-        return replicaByGroupId.values().stream().filter(replica -> !replica.isReady());
+        return replicaByGroupId.values().stream()
+                .filter(replica -> !replica.isReady()
+                        && (!topology.isGroupEmpty(replica.group.getId())
+                                || replica.group.getStationsList().contains(context.nodeId())));
     }
 
     private TimeRange getAcceptedRange() {
@@ -266,6 +354,15 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 droppedBatchCounter.increment();
                 continue;
             }
+            if (replica.group.getReplicasCount() == 1) {
+                // Peers are preferable, because a coordinator may share this node's machine.
+                store.clocks.recordTime(sender.getId(), request.getWallTimeMillis());
+            }
+            if (store.isWatermarkAhead() && Rows.findMinEpochSecond(rows) < store.state.getWatermarkSecond()) {
+                lowerWatermark();
+                droppedBatchCounter.increment();
+                continue;
+            }
             WriteAck.Builder ack = WriteAck.newBuilder().setBatchId(batch.getBatchId());
             writtenRowCounter.add(store.append(rows, offset -> {
                 boolean accepted = RetentionWindow.contains(acceptedRange, Rows.getEpochNanos(rows.getArray(), offset));
@@ -280,6 +377,15 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         if (!pendingAcks.isEmpty()) {
             // A duplicate waits too, because its first copy may not be durable yet.
             store.writer.runAfterWrite(pendingAcks.size(), byteCount, () -> addAcks(sender, pendingAcks));
+        }
+    }
+
+    /** This node's clock and a scan are both before the watermark. If the peers' clocks are too, the site's time was corrected. */
+    private void lowerWatermark() {
+        if (store.purgePolicy.isInFuture(store.state.getWatermarkSecond())) {
+            store.reload();
+        } else {
+            replicaByGroupId.values().forEach(GroupReplica::exchangeStatus);
         }
     }
 
@@ -301,12 +407,16 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         replyByWriter.clear();
     }
 
+    private static TimeRange toTimeRange(ScanRange range) {
+        return TimeRange.newBuilder()
+                .setFromNanos(Rows.toEpochNanos(ScanCodec.decodeTime(range.getFrom())))
+                .setToNanos(Rows.toEpochNanos(ScanCodec.decodeTime(range.getTo())))
+                .build();
+    }
+
     /** Returns null if the range names a station of another group, or if its cursor is malformed. */
     private static RowQuery.@Nullable Builder createQuery(ScanRange range, GroupReplica replica) {
-        RowQuery.Builder query = RowQuery.newBuilder()
-                .setRange(TimeRange.newBuilder()
-                        .setFromNanos(Rows.toEpochNanos(ScanCodec.decodeTime(range.getFrom())))
-                        .setToNanos(Rows.toEpochNanos(ScanCodec.decodeTime(range.getTo()))));
+        RowQuery.Builder query = RowQuery.newBuilder().setRange(toTimeRange(range));
         for (String station : range.getStationsList()) {
             int stationIndex = replica.group.getStationsList().indexOf(station);
             if (stationIndex < 0) {

@@ -1,6 +1,7 @@
 package io.shunt.storage;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,6 +11,7 @@ import io.shunt.protocol.Metrics;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.wire.StoreState;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,10 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +48,9 @@ final class ScanStore implements SegmentWriter.Owner {
         /** The segments are loaded, or the state has become durable. */
         void onProgress();
 
+        /** A segment has gained or lost its rows of {@code stations}. */
+        void onStationsChanged(Set<StoredStation> stations);
+
         /** The actions that waited for a commit have run. */
         void afterWaiters();
     }
@@ -61,6 +68,8 @@ final class ScanStore implements SegmentWriter.Owner {
     final DurableState state;
     final SegmentWriter writer;
     final RetentionWindow window;
+    final PeerClocks clocks;
+    final PurgePolicy purgePolicy;
 
     private final EventLoop loop;
     private final Disk disk;
@@ -108,6 +117,8 @@ final class ScanStore implements SegmentWriter.Owner {
             deleteExpiredSegments();
             listener.onProgress();
         });
+        this.clocks = new PeerClocks(loop);
+        this.purgePolicy = new PurgePolicy(window, clocks, state.watermark);
         this.uptimeOffsetMillis = -NANOSECONDS.toMillis(loop.nanoTime());
         Metrics metrics = context.metrics();
         this.corruptionCounter = metrics.getCounter("storage_corruptions_total");
@@ -145,8 +156,16 @@ final class ScanStore implements SegmentWriter.Owner {
         return acceptsLoss;
     }
 
-    /** Records that every group has recovered, so that the known damage does not count at a later start. */
-    void markRepaired() {
+    /**
+     * Records that the groups that {@code isRecovered} selects have recovered, so that the known damage does not count at a
+     * later start. Any other group of this disk keeps it as a loss of rows.
+     */
+    void markRepaired(IntPredicate isRecovered) {
+        if (!damagedSegmentIds.isEmpty() && !acceptsLoss) {
+            state.getGroupIds().stream()
+                    .filter(groupId -> !isRecovered.test(groupId))
+                    .forEach(groupId -> state.setLostRows(groupId, true));
+        }
         acceptsLoss = false;
         for (int id : damagedSegmentIds) {
             Segment segment = segments.get(id);
@@ -172,6 +191,28 @@ final class ScanStore implements SegmentWriter.Owner {
     /** Returns the segments by id. The caller must not change them. */
     NavigableMap<Integer, Segment> getSegments() {
         return segments;
+    }
+
+    /** Returns a station with unpurged rows that {@code filter} selects, or null. An accepted loss covers earlier rows. */
+    @Nullable
+    StoredStation findStation(Predicate<StoredStation> filter) {
+        return segments.tailMap(state.manifest.getLastUncheckedId(), false).values().stream()
+                .flatMap(segment -> segment.stations.stream())
+                .filter(filter)
+                .findFirst()
+                .orElse(null);
+    }
+
+    void raiseWatermark(long epochSecond) {
+        if (epochSecond > state.getWatermarkSecond()) {
+            state.watermark.raise(epochSecond, index.listSeconds(state.getWatermarkSecond(), epochSecond));
+            state.markDirty();
+        }
+    }
+
+    /** Returns whether the watermark would refuse a scan with the time of this node's wall clock. */
+    boolean isWatermarkAhead() {
+        return state.getWatermarkSecond() > MILLISECONDS.toSeconds(loop.wallTimeMillis());
     }
 
     /**
@@ -210,15 +251,25 @@ final class ScanStore implements SegmentWriter.Owner {
         if (phase == Phase.LOADED && segment.equals(segments.get(segment.id))) {
             LOG.error("Cannot read segment {}; reloading the scan store", Segment.formatFileName(segment.id), cause);
             suspectSegment = segment;
+            reload();
+        }
+    }
+
+    /** Opens a loaded store again, which also lowers a watermark that is ahead. */
+    void reload() {
+        if (phase == Phase.LOADED) {
             phase = Phase.OPENING;
             writer.suspend();
             open();
         }
     }
 
+    /** Takes the lower of two clocks, so that a forward step does not hide how far a scan is ahead of the present. */
     @Override
     public Blocks.Timestamp getTimestamp() {
-        return new Blocks.Timestamp(uptimeOffsetMillis + NANOSECONDS.toMillis(loop.nanoTime()), loop.wallTimeMillis());
+        return new Blocks.Timestamp(
+                uptimeOffsetMillis + NANOSECONDS.toMillis(loop.nanoTime()),
+                Math.min(loop.wallTimeMillis(), window.getSteadyMillis()));
     }
 
     @Override
@@ -236,8 +287,13 @@ final class ScanStore implements SegmentWriter.Owner {
 
     @Override
     public void onCommit(IndexDelta delta) {
-        requireNonNull(segments.get(delta.segment().id)).extend(delta.segment());
+        Segment segment = requireNonNull(segments.get(delta.segment().id));
+        int stationCount = segment.stations.size();
+        segment.extend(delta.segment());
         index.apply(delta, state.getWatermarkSecond(), /* loaded= */ false);
+        if (segment.stations.size() > stationCount) {
+            listener.onStationsChanged(delta.segment().stations);
+        }
     }
 
     @Override
@@ -280,6 +336,16 @@ final class ScanStore implements SegmentWriter.Owner {
         state.manifest
                 .findMissingIds(directory.segmentIds(), lastSegmentId)
                 .forEach(id -> recordDamage(id, "is missing"));
+        if (acceptsLoss) {
+            state.watermark.reset();
+            state.manifest.markUnchecked(lastSegmentId);
+        } else if (isWatermarkAhead()) {
+            // The index omits rows below the watermark, so it can be lowered only before the segments are loaded.
+            LOG.warn(
+                    "Lowering the purge watermark={}, which is later than the wall clock",
+                    Instant.ofEpochSecond(state.getWatermarkSecond()));
+            state.watermark.lower(MILLISECONDS.toSeconds(loop.wallTimeMillis()));
+        }
         listener.onOpened();
         loadNextSegment();
     }
@@ -354,6 +420,7 @@ final class ScanStore implements SegmentWriter.Owner {
         }
         segments.put(segment.id, segment);
         index.apply(delta, state.getWatermarkSecond(), /* loaded= */ true);
+        listener.onStationsChanged(segment.stations);
         unloadedSegmentIds.removeFirst();
         loadNextSegment();
     }
@@ -366,26 +433,19 @@ final class ScanStore implements SegmentWriter.Owner {
         }
     }
 
-    /**
-     * Expires a segment only if the wall clock and the store's uptime both say so. A step of the wall clock can thus
-     * delay a purge, but never advance it.
-     */
     private void expireSegments() {
-        Blocks.Timestamp now = getTimestamp();
-        long retentionMillis = window.getRetentionMillis() + window.getReadGraceMillis();
-        long expiredSecond = Math.floorDiv(now.wallTimeMillis() - retentionMillis, 1_000);
+        var now = new Blocks.Timestamp(getTimestamp().uptimeMillis(), loop.wallTimeMillis());
         for (Iterator<Segment> iterator = segments.values().iterator(); iterator.hasNext(); ) {
             Segment segment = iterator.next();
-            // The watermark is rounded up to a second, which must have expired by uptime too.
-            if (segment.maxEpochSecond < expiredSecond
-                    && now.uptimeMillis() - segment.newestRowUptimeMillis > retentionMillis + 1_000
+            if (purgePolicy.isExpired(segment, now)
                     && !damagedSegmentIds.contains(segment.id)
                     && writer.closeSegment(segment.id)) {
-                state.raiseWatermark(segment.maxEpochSecond + 1);
+                raiseWatermark(segment.maxEpochSecond + 1);
                 state.manifest.markRemoved(segment.id);
                 state.markDirty();
                 expiredSegmentIds.add(segment.id);
                 iterator.remove();
+                listener.onStationsChanged(segment.stations);
             }
         }
         index.removeBefore(state.getWatermarkSecond());

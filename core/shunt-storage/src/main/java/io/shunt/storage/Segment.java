@@ -1,7 +1,9 @@
 package io.shunt.storage;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
@@ -24,6 +26,7 @@ final class Segment {
     boolean hasTrailingGarbage;
 
     final ExtentIndex extents = new ExtentIndex();
+    final Set<StoredStation> stations = new LinkedHashSet<>();
     long minEpochSecond = Long.MAX_VALUE;
     long maxEpochSecond = Long.MIN_VALUE;
     long lastUptimeMillis;
@@ -39,6 +42,7 @@ final class Segment {
         length = Math.max(length, tail.length);
         intactBytes += tail.intactBytes;
         extents.addAll(tail.extents);
+        stations.addAll(tail.stations);
         minEpochSecond = Math.min(minEpochSecond, tail.minEpochSecond);
         maxEpochSecond = Math.max(maxEpochSecond, tail.maxEpochSecond);
         lastUptimeMillis = Math.max(lastUptimeMillis, tail.lastUptimeMillis);

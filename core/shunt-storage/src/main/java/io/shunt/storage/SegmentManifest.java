@@ -16,10 +16,14 @@ final class SegmentManifest {
     /** Earlier segments have format version 1, and so no seal. 0 until a state of the current version exists. */
     private int firstSealedId;
 
+    /** The stations of the segments up to this one are not compared with the catalog's groups. */
+    private int lastUncheckedId;
+
     void merge(StoreState state) {
         state.getRemovedSegmentsList().forEach(range -> removedIds.set(range.getFromId(), range.getToId()));
         state.getIntactBytesByRepairedSegmentMap().forEach(this::markRepaired);
         firstSealedId = Math.max(firstSealedId, state.getFirstSealedSegmentId());
+        markUnchecked(state.getLastUncheckedSegmentId());
     }
 
     /** On a disk without a manifest, takes {@code existingIds} as complete. */
@@ -37,7 +41,17 @@ final class SegmentManifest {
             state.addRemovedSegments(SegmentRange.newBuilder().setFromId(fromId).setToId(toId));
         }
         intactBytesByRepairedId.keySet().removeIf(removedIds::get);
-        state.putAllIntactBytesByRepairedSegment(intactBytesByRepairedId).setFirstSealedSegmentId(firstSealedId);
+        state.putAllIntactBytesByRepairedSegment(intactBytesByRepairedId)
+                .setFirstSealedSegmentId(firstSealedId)
+                .setLastUncheckedSegmentId(lastUncheckedId);
+    }
+
+    int getLastUncheckedId() {
+        return lastUncheckedId;
+    }
+
+    void markUnchecked(int lastId) {
+        lastUncheckedId = Math.max(lastUncheckedId, lastId);
     }
 
     int getLastRemovedId() {

@@ -74,7 +74,7 @@ class MembershipTest {
         cluster.waitUntilAllReady();
 
         intake.replica.onTopology(newTopology);
-        cluster.waitUntilAllReady();
+        cluster.waitUntil(() -> intake.replica.isGroupReady(1));
 
         assertThat(cluster.readKeys(0, range)).isEqualTo(keys);
     }
@@ -117,6 +117,35 @@ class MembershipTest {
         ScanRange range =
                 cluster.createRange(1, cluster.getTime(), cluster.getTime().plusSeconds(60));
         assertThat(cluster.startRead(predecessor, range, Duration.ZERO).status).isEqualTo(UNAVAILABLE);
+    }
+
+    @Test
+    void staysReadyWhileAnAddedGroupCannotStart() {
+        cluster.get(2).node.crash();
+
+        cluster.addStoppedStation(4, 0, 1, 2);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(List.of(0, 1, 3)).allMatch(index -> cluster.get(index).isReady());
+        assertThat(cluster.topology.isGroupEmpty(1)).isTrue();
+        cluster.start(4, new MemoryDisk());
+        assertThat(cluster.write(List.of(cluster.createScan(4, cluster.getTime()))))
+                .isEqualTo("CONFIRMED");
+    }
+
+    @Test
+    void confirmsNoWriteToAGroupThatSweepsSkip() {
+        ClusterState started = cluster.topology.getState();
+        cluster.writer.onTopology(
+                new Topology(started.toBuilder().addEmptyGroupIds(0).build()));
+
+        TestCluster.Write write = cluster.startWrite(cluster.createScans(1), Duration.ofSeconds(10));
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(write.outcome).isNull();
+        cluster.publishTopology(started.toBuilder());
+        cluster.waitUntil(() -> write.outcome != null);
+        assertThat(write.outcome).isEqualTo("CONFIRMED");
     }
 
     /** Replaces intake-0 and leaves it running. The coordinator and the predecessor keep the old topology. */

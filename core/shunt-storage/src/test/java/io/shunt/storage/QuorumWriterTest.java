@@ -199,6 +199,17 @@ class QuorumWriterTest {
         assertThat(cluster.write(List.of())).isEqualTo("CONFIRMED");
     }
 
+    @Test
+    void confirmsNoSingleCopyInAGroupThatAnEarlierReleaseCreatedWithAWriteQuorumOfOne() {
+        var pair = new TestCluster(1, 2, 1);
+        pair.waitUntilAllReady();
+        assertThat(pair.write(pair.createScans(1))).isEqualTo("CONFIRMED");
+
+        pair.get(1).node.crash();
+
+        assertThat(pair.write(pair.createScans(1))).isEqualTo("OUTCOME_UNKNOWN");
+    }
+
     private double getWriterMetric(String name) {
         return cluster.coordinator.getContext().metrics().takeSnapshot().get(name);
     }

@@ -168,10 +168,11 @@ class RetentionTest {
                 .setEpoch(0)
                 .setRetentionMillis(1_000)
                 .build());
-        cluster.restartAll();
+        List.of(0, 1, 2, 3).forEach(index -> cluster.restart(index, cluster.get(index).disk));
         cluster.runFor(Duration.ofSeconds(10));
 
-        cluster.get(0).replica.onTopology(catalogTopology);
+        cluster.publishTopology(catalogTopology.getState().toBuilder());
+        cluster.waitUntilAllReady();
 
         assertThat(cluster.readKeys(0)).isEqualTo(keys);
     }

@@ -16,6 +16,7 @@ import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
+import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
@@ -149,14 +150,15 @@ final class TestCluster {
 
     final VirtualScheduler scheduler;
     final SimulatedNetwork network;
-    final SimulatedNode coordinator;
-    final QuorumWriter writer;
+    SimulatedNode coordinator;
+    QuorumWriter writer;
     Topology topology;
     /** The error of the wall clock of the nodes that start from now on. */
     long clockOffsetMillis;
 
     private final Map<Integer, Intake> intakeByIndex = new TreeMap<>();
     private int nextScanId;
+    private boolean hasUnstartedGroup;
 
     TestCluster(long seed, int replicaCount, int writeQuorum) {
         scheduler = new VirtualScheduler(seed);
@@ -167,9 +169,8 @@ final class TestCluster {
         ids.forEach(id -> state.addMembers(createMember(id)));
         topology = new Topology(
                 state.addGroups(createGroup(0, ids, ids, writeQuorum)).build());
-        coordinator = network.addNode(COORDINATOR_ID);
-        writer = new QuorumWriter(coordinator.getContext());
-        coordinator.start(topology, writer);
+        startCoordinator();
+        recordStartWhenReady(0);
         for (int index = 0; index < replicaCount; index++) {
             start(index, new MemoryDisk());
         }
@@ -222,6 +223,33 @@ final class TestCluster {
         waitUntilAllReady();
     }
 
+    /** Restarts the coordinator and some intake nodes with a topology of which the other nodes do not learn. */
+    void restartWithTopology(ClusterState.Builder state, int... indexes) {
+        topology = new Topology(state.build());
+        coordinator.crash();
+        startCoordinator();
+        IntStream.of(indexes).forEach(index -> restart(index, get(index).disk));
+    }
+
+    private void startCoordinator() {
+        coordinator = network.addNode(COORDINATOR_ID);
+        writer = new QuorumWriter(coordinator.getContext());
+        coordinator.start(topology, writer);
+    }
+
+    /** Does what the catalog does once a read quorum of a group is ready. */
+    private void recordStartWhenReady(int groupId) {
+        long readyCount = getIntakes().stream()
+                .filter(intake -> intake.replica.isGroupReady(groupId))
+                .count();
+        hasUnstartedGroup = readyCount < topology.getState().getGroups(groupId).getReadQuorum();
+        if (!hasUnstartedGroup) {
+            publishTopology(topology.getState().toBuilder().clearEmptyGroupIds().addStartedGroupIds(groupId));
+        } else {
+            coordinator.getLoop().schedule(MILLISECONDS.toNanos(1), () -> recordStartWhenReady(groupId));
+        }
+    }
+
     void setRetention(Duration retention) {
         publishTopology(topology.getState().toBuilder().setRetentionMillis(retention.toMillis()));
     }
@@ -240,10 +268,12 @@ final class TestCluster {
         publishTopology(state.toBuilder()
                 .setEpoch(state.getEpoch() + 1)
                 .addMembers(createMember(getId(index)))
-                .addGroups(createGroup(state.getGroupsCount(), ids, List.of(getId(index)), ids.size() / 2 + 1)));
+                .addGroups(createGroup(state.getGroupsCount(), ids, List.of(getId(index)), ids.size() / 2 + 1))
+                .addEmptyGroupIds(state.getGroupsCount()));
+        recordStartWhenReady(state.getGroupsCount());
     }
 
-    private void publishTopology(ClusterState.Builder state) {
+    void publishTopology(ClusterState.Builder state) {
         topology = new Topology(state.build());
         writer.onTopology(topology);
         getIntakes().forEach(intake -> intake.replica.onTopology(topology));
@@ -340,6 +370,21 @@ final class TestCluster {
         return new HashSet<>(readKeys(index, createRetainedRange()));
     }
 
+    /** Reads as a recall without a window does. The rows must fit into one page. */
+    Listing readUnexpiredRows(int index) {
+        var listing = new Listing();
+        ScanSlice slice = ScanSlice.newBuilder()
+                .setRange(createRange(0, Instant.MIN, Instant.MAX))
+                .setSkipsExpiredRows(true)
+                .build();
+        get(index).replica.readPage(slice, null, page -> {
+            page.getRowsList().forEach(row -> listing.keys.add(new RowKey(row.getKeyHigh(), row.getKeyLow())));
+            listing.status = page.getStatus();
+        });
+        waitUntil(() -> listing.status != ScanPage.Status.PARTIAL);
+        return listing;
+    }
+
     void runFor(Duration duration) {
         scheduler.runFor(duration);
     }
@@ -349,7 +394,7 @@ final class TestCluster {
     }
 
     void waitUntilAllReady() {
-        waitUntil(() -> getIntakes().stream().allMatch(Intake::isReady));
+        waitUntil(() -> !hasUnstartedGroup && getIntakes().stream().allMatch(Intake::isReady));
     }
 
     private void readPage(Intake intake, ScanRange range, Duration pageInterval, Listing listing) {

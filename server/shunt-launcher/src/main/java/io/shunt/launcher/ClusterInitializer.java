@@ -22,6 +22,11 @@ public final class ClusterInitializer {
 
     /** Appends the missing sections, which keeps the operator's comments, and creates the missing secrets. */
     public static ClusterFile initialize(Path path, @Nullable Quorums quorums) throws IOException {
+        if (quorums != null && quorums.confirmsSingleCopy()) {
+            throw new IllegalArgumentException(
+                    "N=%d, W=1: expected W >= 2, so that a confirmed scan survives the loss of one disk"
+                            .formatted(quorums.replicaCount()));
+        }
         ClusterFile file = ClusterFile.read(path);
         Map<String, Object> additions = new TreeMap<>();
         if (file.config().replicaGroups().isEmpty()) {

@@ -3,6 +3,7 @@ package io.shunt.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shunt.catalog.ReplicaPlacement.Quorums;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.GroupConfig;
 import io.shunt.node.config.TokenConfig;
@@ -127,6 +128,16 @@ class ClusterInitializerTest {
 
         assertThatThrownBy(() -> ClusterInitializer.initialize(path, null)).hasMessageContaining("cannot append");
         assertThat(path).hasContent(FILE + "tokens: []\n");
+    }
+
+    @Test
+    void refusesAWriteQuorumOfOneForSeveralReplicas() throws IOException {
+        String content = FILE + "  - {id: intake-1, role: intake, rack: 1, address: \"c.example:7001\"}\n";
+        Path path = Files.writeString(directory.resolve("cluster.yaml"), content);
+
+        assertThatThrownBy(() -> ClusterInitializer.initialize(path, new Quorums(2, 1, 2)))
+                .hasMessageContaining("expected W >= 2");
+        assertThat(path).hasContent(content);
     }
 
     private X509Certificate readCertificate(String nodeId) throws Exception {

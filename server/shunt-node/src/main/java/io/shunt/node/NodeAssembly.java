@@ -3,6 +3,8 @@ package io.shunt.node;
 import io.shunt.catalog.CatalogClient;
 import io.shunt.catalog.CatalogReplica;
 import io.shunt.catalog.CatalogWitness;
+import io.shunt.catalog.GroupAdoption;
+import io.shunt.catalog.GroupRegistration;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.RuleSubscription;
 import io.shunt.catalog.ScorerAdoption;
@@ -108,6 +110,7 @@ public final class NodeAssembly implements Component {
 
     private void assembleCatalog() throws IOException {
         ReplicatedLog log = resources.openLog(context);
+        add(new GroupAdoption(context, log));
         add(new ScorerAdoption(context, log));
         drainAction =
                 add(new CatalogReplica(context, log, resources.createExecutor("catalog"), this::onTopology))::drain;
@@ -136,6 +139,7 @@ public final class NodeAssembly implements Component {
         Disk disk = resources.openDisk();
         var replica = add(new ScanReplica(
                 context, disk, resources.createExecutor("scan-write"), resources.createExecutor("scan-read")));
+        add(new GroupRegistration(context, replica::isGroupReady));
         Worker worker = assembleWorker(
                 member,
                 new FilteredScanSource(

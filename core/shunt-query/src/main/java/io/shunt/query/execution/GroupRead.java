@@ -245,13 +245,13 @@ final class GroupRead {
                 }
                 return;
             }
-            if (status != ScanPage.Status.OUTSIDE_RETENTION) {
+            if (!ScanExecution.isPurged(status)) {
                 node.recordReadRefusal(nowNanos);
                 return;
             }
             state = State.EXPIRED;
             if (replicas.size() - count(State.EXPIRED) < group.getReadQuorum()) {
-                throw scan.createRetentionError();
+                throw scan.createRetentionError(status);
             }
         }
 

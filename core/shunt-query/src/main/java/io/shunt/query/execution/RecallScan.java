@@ -15,6 +15,7 @@ import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.RecallQuery;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.SliceReply;
@@ -405,8 +406,8 @@ final class RecallScan implements PartInput {
         return pass.rowCount;
     }
 
-    ShuntException createRetentionError() {
-        return ScanExecution.createRetentionError(topology);
+    ShuntException createRetentionError(ScanPage.Status status) {
+        return ScanExecution.createRetentionError(topology, status);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.shunt.api.ShuntException;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.Estimates;
@@ -153,11 +154,21 @@ final class ScanExecution implements PartInput {
                 Math.max(config.silenceNanos, config.getStepNanos(pipeline.getDeadlineNanos() - nowNanos)));
     }
 
-    ShuntException createRetentionError() {
-        return createRetentionError(topology);
+    /** Returns whether a healthy replica refuses a range with {@code status}, because it has purged rows of it. */
+    static boolean isPurged(ScanPage.Status status) {
+        return status == ScanPage.Status.OUTSIDE_RETENTION || status == ScanPage.Status.PURGED_EARLY;
     }
 
-    static ShuntException createRetentionError(Topology topology) {
+    ShuntException createRetentionError(ScanPage.Status status) {
+        return createRetentionError(topology, status);
+    }
+
+    static ShuntException createRetentionError(Topology topology, ScanPage.Status status) {
+        if (status == ScanPage.Status.PURGED_EARLY) {
+            return new ShuntException(
+                    ErrorCode.INPUT_UNAVAILABLE,
+                    "cause=quorum: scans between from and to were purged before the intake nodes' clocks were set back");
+        }
         return new ShuntException(
                 ErrorCode.OUTSIDE_RETENTION,
                 "from is older than the retention of %d s"

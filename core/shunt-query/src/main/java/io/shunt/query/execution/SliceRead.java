@@ -128,13 +128,13 @@ final class SliceRead {
             // The replica is healthy, and the slice is tried again after a delay.
             return;
         }
-        if (status != ScanPage.Status.OUTSIDE_RETENTION) {
+        if (!ScanExecution.isPurged(status)) {
             node.recordReadRefusal(nowNanos);
         } else if (!ended
-                && !slice.getSkipsExpiredRows()
+                && (status == ScanPage.Status.PURGED_EARLY || !slice.getSkipsExpiredRows())
                 && expiredNodes.add(node)
                 && group.replicas.size() - expiredNodes.size() < group.readQuorum) {
-            throw scan.createRetentionError();
+            throw scan.createRetentionError(status);
         }
     }
 

@@ -66,6 +66,7 @@ public final class Planner {
         return new PlanNode.RuleJoin(node, snapshot.ruleVersion(), snapshot.contentHash());
     }
 
+    /** Omits the empty groups, whose replicas may not have started yet. */
     private static SortedMap<Integer, List<String>> groupStations(SweepQuery query, Topology topology) {
         SortedMap<Integer, List<String>> stationsByGroup = new TreeMap<>();
         if (query.getAllStations()) {
@@ -79,6 +80,7 @@ public final class Planner {
                         .add(station);
             }
         }
+        stationsByGroup.keySet().removeIf(topology::isGroupEmpty);
         return stationsByGroup;
     }
 }

@@ -1,0 +1,89 @@
+package io.shunt.catalog;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shunt.protocol.Component;
+import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.Peer;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.ReplicaGroup;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * On the leader, records that a replica group has started once a read quorum of it is ready. An empty disk cannot tell a
+ * new group from a lost one without this record. See journal/empty-disks-vouch.md.
+ */
+public final class GroupAdoption implements Component {
+    /** Lets the groups of a new cluster share a few epochs, because every node fetches and stores each topology. */
+    private static final long MIN_APPEND_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+    private final NodeContext context;
+    private final ReplicatedLog log;
+    private final Map<String, List<Integer>> readyGroupIdsByNodeId = new HashMap<>();
+    private Topology topology = Positions.EMPTY.topology();
+    private boolean isAppending;
+
+    public GroupAdoption(NodeContext context, ReplicatedLog log) {
+        this.context = context;
+        this.log = log;
+    }
+
+    @Override
+    public void onTopology(Topology newTopology) {
+        topology = newTopology;
+    }
+
+    @Override
+    public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
+        CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
+        if (!message.hasGroupReport()) {
+            return;
+        }
+        readyGroupIdsByNodeId.put(sender.getId(), message.getGroupReport().getReadyGroupIdsList());
+        if (context.nodeId().equals(log.getLeaderId())
+                && log.getUnreadyReason() == null
+                && topology.getEpoch() > 0
+                && !isAppending) {
+            startReadyGroups();
+        }
+    }
+
+    private void startReadyGroups() {
+        List<Integer> groupIds = topology.getState().getGroupsList().stream()
+                .filter(group -> !topology.isGroupStarted(group.getId()) && hasReadQuorum(group))
+                .map(ReplicaGroup::getId)
+                .toList();
+        if (groupIds.isEmpty()) {
+            return;
+        }
+        ClusterState.Builder next = topology.getState().toBuilder()
+                .setEpoch(topology.getEpoch() + 1)
+                .addAllStartedGroupIds(groupIds)
+                .clearEmptyGroupIds();
+        topology.getState().getEmptyGroupIdsList().stream()
+                .filter(groupId -> !groupIds.contains(groupId))
+                .forEach(next::addEmptyGroupIds);
+        isAppending = true;
+        // The command has no effect if another has taken its epoch. The replicas then report again.
+        log.append(
+                CatalogState.createCommand()
+                        .setBaseState(CatalogState.identifyTopology(topology.getState()))
+                        .setTopology(next)
+                        .build()
+                        .toByteString(),
+                _ -> context.loop().schedule(MIN_APPEND_INTERVAL_NANOS, () -> isAppending = false));
+    }
+
+    private boolean hasReadQuorum(ReplicaGroup group) {
+        long readyCount = group.getReplicasList().stream()
+                .filter(nodeId ->
+                        readyGroupIdsByNodeId.getOrDefault(nodeId, List.of()).contains(group.getId()))
+                .count();
+        return readyCount >= group.getReadQuorum();
+    }
+}

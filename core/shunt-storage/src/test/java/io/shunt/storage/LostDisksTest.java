@@ -1,0 +1,139 @@
+package io.shunt.storage;
+
+import static io.shunt.protocol.wire.ScanPage.Status.UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.RowKey;
+import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ScanRange;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A whole write quorum of disks loses rows. Reads must then be refused. */
+class LostDisksTest {
+    private static final List<Integer> LOST_INDEXES = List.of(0, 1, 2);
+
+    private TestCluster cluster = TestCluster.startDefault();
+
+    @ParameterizedTest
+    @CsvSource({"4, 3, 3", "4, 3, 4", "2, 2, 2", "1, 1, 1"})
+    void refusesReadsOnEmptyDisksThatNoPeerRemembers(int replicaCount, int writeQuorum, int emptiedCount)
+            throws IOException {
+        cluster = new TestCluster(1, replicaCount, writeQuorum);
+        cluster.waitUntilAllReady();
+        cluster.store(cluster.createScans(1));
+        cluster.getIntakes().forEach(intake -> intake.node.crash());
+
+        for (int index = 0; index < emptiedCount; index++) {
+            cluster.start(index, new MemoryDisk());
+        }
+        cluster.runFor(Duration.ofSeconds(10));
+
+        for (int index = 0; index < emptiedCount; index++) {
+            assertThat(cluster.readStatus(index)).isEqualTo(UNAVAILABLE);
+            assertThat(cluster.get(index).replica.getUnreadyReason()).contains("may have lost confirmed scans");
+        }
+        List<RowKey> keys = cluster.store(cluster.createScans(1));
+        cluster.get(0).disk.write("accept-loss", 0, new byte[0]);
+        cluster.waitUntil(cluster.restart(0, cluster.get(0).disk)::isReady);
+        assertThat(cluster.readKeys(0)).isEqualTo(Set.copyOf(keys));
+    }
+
+    /** The intact replica reaches only one of the others, and only after they have restarted again. */
+    @ParameterizedTest
+    @MethodSource("io.shunt.storage.RandomFaultTest#listSeeds")
+    void refusesReadsOnceAPeerRemembersAnIncarnationThatTheDisksNeverHad(int seed) {
+        cluster = new TestCluster(seed, 4, 3);
+        cluster.waitUntilAllReady();
+        List<MemoryDisk> oldDisks = LOST_INDEXES.stream()
+                .map(index -> cluster.get(index).disk.copy())
+                .toList();
+        cluster.restartAll();
+        cluster.get(3).node.crash();
+        cluster.store(cluster.createScans(1));
+        for (int startCount = 0; startCount < 2; startCount++) {
+            LOST_INDEXES.forEach(index -> cluster.restart(index, oldDisks.get(index)));
+            cluster.runFor(Duration.ofSeconds(5));
+        }
+
+        cluster.network.partition(List.of("intake-3"), List.of("intake-1", "intake-2"));
+        cluster.start(3, cluster.get(3).disk);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+    }
+
+    @Test
+    void suspectsNoDiskThatHasRecoveredWhileAPeerWasDown() {
+        List<RowKey> keys = cluster.store(cluster.createScans(1));
+        List<MemoryDisk> oldDisks =
+                List.of(new MemoryDisk(), cluster.get(1).disk.copy(), new MemoryDisk());
+        cluster.restartAll();
+        cluster.get(3).node.crash();
+        for (int startCount = 0; startCount < 3; startCount++) {
+            LOST_INDEXES.forEach(index -> cluster.waitUntil(cluster.restart(index, oldDisks.get(index))::isReady));
+        }
+
+        cluster.start(3, cluster.get(3).disk);
+        cluster.waitUntil(() -> {
+            assertThat(LOST_INDEXES).allMatch(index -> cluster.get(index).isReady());
+            return cluster.get(3).isReady();
+        });
+
+        assertThat(cluster.readKeys(0)).isEqualTo(Set.copyOf(keys));
+    }
+
+    /** The nodes start with a topology without the added group: the cluster file's, or that of a stale catalog replica. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void remembersDamageForAGroupThatItLearnsLater(int firstEpoch) throws IOException {
+        ScanRange range = damageAddedGroup(firstEpoch, false);
+
+        assertThat(LOST_INDEXES).allMatch(index -> cluster.read(index, range).status == UNAVAILABLE);
+    }
+
+    @Test
+    void acceptsTheLossOfAGroupThatTheClusterFileLacks() throws IOException {
+        ScanRange range = damageAddedGroup(0, true);
+
+        assertThat(LOST_INDEXES)
+                .allMatch(index -> cluster.readKeys(index, range).isEmpty());
+    }
+
+    private ScanRange damageAddedGroup(int firstEpoch, boolean acceptsLoss) throws IOException {
+        var firstTopology = new Topology(
+                cluster.topology.getState().toBuilder().setEpoch(firstEpoch).build());
+        cluster.addStation(4, 0, 1, 2);
+        cluster.waitUntilAllReady();
+        ScanRange range =
+                cluster.createRange(1, cluster.getTime(), cluster.getTime().plusSeconds(60));
+        Cancellable isolation = cluster.network.isolate("intake-4");
+        cluster.store(List.of(cluster.createScan(4, cluster.getTime())));
+        cluster.runFor(Duration.ofSeconds(8));
+        cluster.store(cluster.createScans(1));
+        cluster.runFor(Duration.ofSeconds(1));
+        Topology currentTopology = cluster.topology;
+        cluster.topology = firstTopology;
+        for (int index : LOST_INDEXES) {
+            MemoryDisk disk = acceptsLoss ? new MemoryDisk() : cluster.get(index).disk;
+            disk.delete(Segment.formatFileName(1));
+            if (acceptsLoss) {
+                disk.write("accept-loss", 0, new byte[0]);
+            }
+            cluster.restart(index, disk);
+            cluster.runFor(Duration.ofSeconds(5));
+        }
+        isolation.cancel();
+        cluster.publishTopology(currentTopology.getState().toBuilder());
+        cluster.runFor(Duration.ofSeconds(10));
+        return range;
+    }
+}

@@ -1,0 +1,22 @@
+# A restore hid the scans of an added station: the replicas' side (K9)
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**How it showed.** The catalog was lost at the upgrade from 0.1.0, and restored from a backup that predated two added stations. A sweep answered 200
+with 50 of 60 confirmed scans.
+
+**Cause.** The restore had to guess the stations' groups, and no replica noticed that its rows were under another group id or station index.
+
+**Fix.** Each segment's metadata lists the stations that it holds, decoded from one row of each station in each block. A node whose segments
+disagree with the catalog refuses all reads and tells its peers, which refuse too. The peers matter, because a guessed group can have a read
+quorum of nodes without any such row. The refusal ends when the groups match, the rows expire, or the operator creates `accept-loss`.
+
+The node stays ready until the catalog has a rule version, so that `cluster up` returns and the restore can run.
+
+Storing each group's definition in the state files was rejected: the disks of both earlier releases lack it, and they are the case that was reported.
+
+**Limit.** If every node with such rows is down, the others cannot know.
+
+**Tests.** `GroupDefinitionTest.refusesReadsUntilTheCatalogPlacesAStationWhereItsRowsAre`.
+
+**Cost.** One decoded string for each station in each block, which was not measured.
