@@ -9,12 +9,15 @@ import org.jspecify.annotations.Nullable;
 public interface ScanWriter {
     /**
      * Queues scans of known stations until the next {@link #flush}. The callback runs exactly once and never within
-     * this call: with null when every scan is confirmed, and otherwise with {@code OUTSIDE_RETENTION}, {@code OVERLOADED}
-     * or, after {@code timeoutNanos} of retries, {@code OUTCOME_UNKNOWN}.
+     * this call: with null when every scan is confirmed, with {@code OUTSIDE_RETENTION} or {@code OVERLOADED} if none is
+     * stored, and otherwise with {@code OUTCOME_UNKNOWN}, at the latest after {@code timeoutNanos} of retries.
      */
     void write(List<EncodedScan> scans, long timeoutNanos, Consumer<@Nullable Failure> onOutcome);
 
-    /** Like {@link #write}, except that a scan outside the retention does not keep the others from being stored. */
+    /**
+     * Like {@link #write}, except that a scan outside the retention does not keep the others from being stored.
+     * {@code OUTSIDE_RETENTION} means that all the others are confirmed.
+     */
     default void writeWithinRetention(
             List<EncodedScan> scans, long timeoutNanos, Consumer<@Nullable Failure> onOutcome) {
         write(scans, timeoutNanos, onOutcome);

@@ -5,6 +5,7 @@ import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanSlice;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads an intake node's scans in bulk, without an object for each row. Only the event loop calls it. */
@@ -32,4 +33,15 @@ public interface SliceSource {
 
     /** Returns disjoint slices that cover {@code slice}. All but the last have about {@code maxRowCount} rows at most. */
     List<ScanSlice> splitSlice(ScanSlice slice, int maxRowCount);
+
+    /** Divides {@code slice} by row key into {@code count} slices, which is a power of two. */
+    static List<ScanSlice> partitionByKey(ScanSlice slice, long count) {
+        long stride = slice.getPartitionMask() + 1;
+        return LongStream.range(0, count)
+                .mapToObj(index -> slice.toBuilder()
+                        .setPartitionMask(count * stride - 1)
+                        .setPartitionIndex(slice.getPartitionIndex() + index * stride)
+                        .build())
+                .toList();
+    }
 }

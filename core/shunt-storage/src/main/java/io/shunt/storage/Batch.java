@@ -1,8 +1,6 @@
 package io.shunt.storage;
 
-import io.shunt.api.ErrorCode;
 import io.shunt.protocol.EncodedScan;
-import io.shunt.protocol.Failures;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.TimeRange;
@@ -22,7 +20,10 @@ final class Batch {
         final PendingWrite write;
         long minEpochNanos = Long.MAX_VALUE;
         long maxEpochNanos = Long.MIN_VALUE;
+        /** The replicas that refused any of the rows, and the number that refused all. */
         int refusingReplicas;
+
+        int discardingReplicaCount;
         boolean confirmed;
 
         Part(PendingWrite write) {
@@ -103,7 +104,7 @@ final class Batch {
      * Counts an acknowledgement, and ends the writes that it decides. An acknowledgement stops counting once any
      * replica echoes a later incarnation of its sender, which may have recovered without these rows.
      */
-    void acknowledge(int replicaIndex, WriteAck ack) {
+    void acknowledge(int replicaIndex, WriteAck ack, long nowNanos) {
         for (int index = 0; index < highestIncarnations.length; index++) {
             if (ack.getIncarnations(index) > highestIncarnations[index]) {
                 highestIncarnations[index] = ack.getIncarnations(index);
@@ -115,7 +116,7 @@ final class Batch {
         }
         acknowledgingReplicas |= 1 << replicaIndex;
         if (ack.hasAcceptedRange()) {
-            parts.forEach(part -> recordRefusal(part, replicaIndex, ack.getAcceptedRange()));
+            parts.forEach(part -> recordRefusal(part, replicaIndex, ack.getAcceptedRange(), nowNanos));
         }
         if (Integer.bitCount(acknowledgingReplicas) >= writeQuorum) {
             for (Part part : parts) {
@@ -131,26 +132,33 @@ final class Batch {
     /** Ends the writes whose deadline has passed. */
     void expire(long nowNanos) {
         for (Part part : parts) {
-            if (nowNanos - part.write.deadlineNanos >= 0 && !part.isDone()) {
-                part.write.end(Failures.create(
-                        ErrorCode.OUTCOME_UNKNOWN,
+            if (part.write.isOverdue(nowNanos) && !part.isDone()) {
+                part.write.endWithUnknownOutcome(
                         "%d replicas of group %d acknowledged the scans before the timeout, expected write_quorum=%d"
                                 .formatted(
                                         Integer.bitCount(acknowledgingReplicas & ~part.refusingReplicas),
                                         group.getId(),
-                                        writeQuorum)));
+                                        writeQuorum));
             }
         }
         parts.removeIf(Part::isDone);
     }
 
-    private void recordRefusal(Part part, int replicaIndex, TimeRange acceptedRange) {
+    private void recordRefusal(Part part, int replicaIndex, TimeRange acceptedRange, long nowNanos) {
         Failure refusal = RetentionWindow.check(acceptedRange, part.minEpochNanos, part.maxEpochNanos);
-        if (refusal != null) {
-            part.refusingReplicas |= 1 << replicaIndex;
-            if (Integer.bitCount(part.refusingReplicas) > group.getReplicasCount() - writeQuorum) {
-                part.write.end(refusal);
-            }
+        if (refusal == null || (part.refusingReplicas & (1 << replicaIndex)) != 0) {
+            return;
+        }
+        part.refusingReplicas |= 1 << replicaIndex;
+        if (Integer.bitCount(part.refusingReplicas) > group.getReplicasCount() - writeQuorum) {
+            part.write.refuse(refusal, nowNanos);
+        }
+        // After a retry, the replica may have stored an earlier copy whose acknowledgement was lost.
+        boolean storedNothing = retryCount == 0
+                && (part.maxEpochNanos < acceptedRange.getFromNanos()
+                        || part.minEpochNanos >= acceptedRange.getToNanos());
+        if (storedNothing && ++part.discardingReplicaCount == group.getReplicasCount()) {
+            part.write.discardPart(refusal);
         }
     }
 }

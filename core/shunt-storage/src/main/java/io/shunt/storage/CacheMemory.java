@@ -6,7 +6,7 @@ import java.util.Deque;
 
 /**
  * The arrays that evicted {@link RowSet}s have returned. The next seconds reuse them, so that steady traffic promotes
- * no garbage. A chunk is created only while none is free, so the limit on the cache bounds the free ones too.
+ * no garbage.
  */
 final class CacheMemory {
     static final int CHUNK_BYTES = 64 << 10;
@@ -41,6 +41,17 @@ final class CacheMemory {
 
     void returnSlots(long[] slots) {
         freeSlots = slots;
+    }
+
+    /** Keeps about {@code maxBytes} of free chunks at most. Small seconds take none, so the cache can fill up beside them. */
+    void limitFreeBytes(long maxBytes) {
+        while (getFreeBytes() > maxBytes + SPARE_CHUNK_COUNT * CHUNK_BYTES) {
+            freeChunks.removeFirst();
+        }
+    }
+
+    long getFreeBytes() {
+        return (long) freeChunks.size() * CHUNK_BYTES;
     }
 
     /** Drops a free chunk, so that the memory of a burst is released over some minutes. */

@@ -5,60 +5,64 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.shunt.protocol.wire.DigestPage;
 import io.shunt.protocol.wire.DigestQuery;
 import io.shunt.protocol.wire.RowDigest;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 
 /** Finds the seconds in which two replicas differ, by comparing spans of seconds first. */
 final class Digests {
     private static final int SPAN_SECONDS = 64;
-    private static final int MAX_DIGESTS_PER_PAGE = 4096;
+    /** Bounds the size of a query and of its page, and the event loop's time for each, whatever the retention. */
+    private static final int MAX_SPAN_COUNT = 64;
+
     private static final long SETTLE_NANOS = SECONDS.toNanos(2);
 
     private Digests() {}
 
     static DigestQuery createQuery(NavigableMap<Long, Bucket> buckets, long fromSecond, boolean settledOnly) {
-        return DigestQuery.newBuilder()
-                .setFromSecond(fromSecond)
-                .addAllSpanDigests(computeSpanDigests(buckets.tailMap(fromSecond, true)))
-                .setSettledOnly(settledOnly)
+        DigestQuery.Builder query =
+                DigestQuery.newBuilder().setFromSecond(fromSecond).setSettledOnly(settledOnly);
+        Long second = buckets.ceilingKey(fromSecond);
+        while (second != null && query.getSpanDigestsCount() < MAX_SPAN_COUNT) {
+            query.addSpanDigests(computeSpanDigest(buckets, second));
+            second = buckets.ceilingKey(getSpanEnd(second));
+        }
+        return query.setToSecond(second == null ? Long.MAX_VALUE : getSpanStart(second))
                 .build();
     }
 
     static DigestPage answerQuery(NavigableMap<Long, Bucket> allBuckets, DigestQuery query, long nowNanos) {
-        NavigableMap<Long, Bucket> buckets = allBuckets.tailMap(query.getFromSecond(), true);
+        NavigableMap<Long, Bucket> buckets = allBuckets.headMap(query.getToSecond(), false);
         Set<RowDigest> remoteSpans = new HashSet<>(query.getSpanDigestsList());
         DigestPage.Builder page = DigestPage.newBuilder();
-        for (RowDigest span : computeSpanDigests(buckets)) {
-            if (page.getSecondDigestsCount() >= MAX_DIGESTS_PER_PAGE) {
-                return page.build();
+        Long firstSecond = buckets.ceilingKey(query.getFromSecond());
+        for (int spanCount = 0; firstSecond != null && spanCount < MAX_SPAN_COUNT; spanCount++) {
+            if (!remoteSpans.contains(computeSpanDigest(buckets, firstSecond))) {
+                buckets.subMap(firstSecond, getSpanEnd(firstSecond)).forEach((second, bucket) -> {
+                    if (bucket.rowCount > 0
+                            && !(query.getSettledOnly() && nowNanos - bucket.lastWriteNanos < SETTLE_NANOS)) {
+                        page.addSecondDigests(bucket.getDigest(second));
+                    }
+                });
             }
-            if (!remoteSpans.contains(span)) {
-                long firstSecond = Math.max(span.getFirstSecond(), query.getFromSecond());
-                buckets.subMap(firstSecond, span.getFirstSecond() + SPAN_SECONDS)
-                        .forEach((second, bucket) -> {
-                            if (bucket.rowCount > 0
-                                    && !(query.getSettledOnly() && nowNanos - bucket.lastWriteNanos < SETTLE_NANOS)) {
-                                page.addSecondDigests(bucket.getDigest(second));
-                            }
-                        });
-            }
+            firstSecond = buckets.ceilingKey(getSpanEnd(firstSecond));
         }
-        return page.setComplete(true).build();
+        return page.setToSecond(firstSecond == null ? query.getToSecond() : getSpanStart(firstSecond))
+                .build();
     }
 
-    private static List<RowDigest> computeSpanDigests(NavigableMap<Long, Bucket> buckets) {
-        List<RowDigest.Builder> spans = new ArrayList<>();
-        buckets.forEach((second, bucket) -> {
-            long firstSecond = second - Math.floorMod(second, SPAN_SECONDS);
-            if (spans.isEmpty() || spans.getLast().getFirstSecond() != firstSecond) {
-                spans.add(RowDigest.newBuilder().setFirstSecond(firstSecond));
-            }
-            RowDigest.Builder span = spans.getLast();
-            span.setRowCount(span.getRowCount() + bucket.rowCount).setKeySum(span.getKeySum() + bucket.keySum);
-        });
-        return spans.stream().map(RowDigest.Builder::build).toList();
+    /** Covers the seconds from {@code fromSecond} to the end of its span. */
+    private static RowDigest computeSpanDigest(NavigableMap<Long, Bucket> buckets, long fromSecond) {
+        var total = new Bucket();
+        buckets.subMap(fromSecond, getSpanEnd(fromSecond)).values().forEach(total::merge);
+        return total.getDigest(getSpanStart(fromSecond));
+    }
+
+    private static long getSpanStart(long second) {
+        return second - Math.floorMod(second, SPAN_SECONDS);
+    }
+
+    private static long getSpanEnd(long second) {
+        return getSpanStart(second) + SPAN_SECONDS;
     }
 }

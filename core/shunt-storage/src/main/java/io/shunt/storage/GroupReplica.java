@@ -180,7 +180,7 @@ final class GroupReplica implements Merge.Owner {
                             group.getId(),
                             damagedFile == null
                                     ? "this disk is empty or old"
-                                    : "file " + damagedFile + " is corrupt or missing",
+                                    : "file " + damagedFile + " is corrupt, missing or unreadable",
                             ScanStore.ACCEPT_LOSS_FILE_NAME);
         }
         return "recovering group %d: %s; %d rows are copied and about %d remain"
@@ -191,19 +191,18 @@ final class GroupReplica implements Merge.Owner {
                         merge == null ? 0 : merge.countMissingRows());
     }
 
-    /**
-     * Calls {@code onPage} once, with null if the page cannot be read. A cursor is valid only in the incarnation that
-     * issued it, because it points into that incarnation's cache or segments.
-     */
-    void readPage(RowQuery query, Consumer<@Nullable RowPage> onPage) {
-        readPage(query, null, onPage);
-    }
-
     boolean isBusy(RowQuery query) {
         return isReady() && reader.isBusy(query);
     }
 
+    /** Calls {@code onPage} once, with null if the page cannot be read. */
     void readPage(RowQuery query, SliceSource.@Nullable RowVisitor visitor, Consumer<@Nullable RowPage> onPage) {
+        readInIncarnation(query, onRead -> reader.read(group.getId(), query, visitor, onRead), onPage);
+    }
+
+    /** A cursor is valid only in the incarnation that issued it, because it points into that incarnation's cache or segments. */
+    private void readInIncarnation(
+            RowQuery query, Consumer<Consumer<@Nullable RowPage>> startRead, Consumer<@Nullable RowPage> onPage) {
         long readIncarnation = incarnation;
         if (!store.isLoaded()
                 || incarnation == 0
@@ -211,7 +210,7 @@ final class GroupReplica implements Merge.Owner {
             onPage.accept(null);
             return;
         }
-        reader.read(group.getId(), query, visitor, page -> {
+        startRead.accept(page -> {
             if (page == null || !store.isLoaded() || incarnation != readIncarnation) {
                 onPage.accept(null);
             } else if (page.hasNextCursor()) {
@@ -244,7 +243,7 @@ final class GroupReplica implements Merge.Owner {
         if (peerIndex < 0 || reply.getIncarnations(ownIndex) != incarnation) {
             return;
         }
-        recovery.recordRegistration(peerIndex);
+        recovery.recordRegistration(peerIndex, reply.getSuspect());
         if (merge != null && merge.peerIndex == peerIndex) {
             merge.onReply(reply);
         }
@@ -305,7 +304,13 @@ final class GroupReplica implements Merge.Owner {
         return true;
     }
 
-    private boolean hasLostRows() {
+    /** Returns whether rows of this disk may be given up, because enough peers have intact disks or the loss is accepted. */
+    boolean canReplaceRows() {
+        return recovery.hasEnoughIntactPeers() || isLossAccepted();
+    }
+
+    @Override
+    public boolean hasLostRows() {
         return store.state.hasLostRows(group.getId()) || store.findDamagedFile() != null;
     }
 
@@ -420,7 +425,8 @@ final class GroupReplica implements Merge.Owner {
                 .setReady(isReady())
                 .setSuspect(!isReady() && (suspect || hasLostRows()));
         if (request.hasRowQuery()) {
-            readPage(request.getRowQuery(), page -> {
+            RowQuery query = request.getRowQuery();
+            readInIncarnation(query, onRead -> reader.readForMerge(group.getId(), query, onRead), page -> {
                 if (page != null) {
                     reply.setRowPage(page);
                 }
@@ -470,7 +476,9 @@ final class GroupReplica implements Merge.Owner {
 
     private void scheduleTimer() {
         timer.cancel();
-        long delayNanos = isStarting()
+        // Without space for their rows, merges fail only after reading them.
+        boolean lacksSpace = store.isLoaded() && !store.writer.hasCapacity() && store.writer.getFailure() != null;
+        long delayNanos = isStarting() && !lacksSpace
                 ? RECOVERY_RETRY_NANOS
                 : loop.random().nextLong(REPAIR_INTERVAL_NANOS / 2, REPAIR_INTERVAL_NANOS * 3 / 2);
         timer = loop.schedule(delayNanos, this::onTimer);

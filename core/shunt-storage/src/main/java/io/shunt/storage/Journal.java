@@ -31,6 +31,15 @@ final class Journal {
         }
     }
 
+    /** The file exists, but reading it failed. */
+    static final class UnreadableException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        UnreadableException(IOException cause) {
+            super("cannot read file %s: %s".formatted(FILE_NAME, cause.getMessage()), cause);
+        }
+    }
+
     private final Disk disk;
     private long nextSequence;
     private int nextOffset;
@@ -50,7 +59,7 @@ final class Journal {
 
     /** Returns the intact entries, oldest first. */
     List<Entry> readEntries() throws IOException {
-        byte[] data = disk.listFiles().contains(FILE_NAME) ? disk.read(FILE_NAME, 0, FILE_BYTES) : new byte[0];
+        byte[] data = disk.listFiles().contains(FILE_NAME) ? readFile() : new byte[0];
         List<Entry> entries = new ArrayList<>();
         int end;
         for (int start = Blocks.findBlock(data, 0); start >= 0; start = Blocks.findBlock(data, end)) {
@@ -87,6 +96,14 @@ final class Journal {
         disk.delete(FILE_NAME);
         nextSequence = 0;
         nextOffset = 0;
+    }
+
+    private byte[] readFile() throws UnreadableException {
+        try {
+            return disk.read(FILE_NAME, 0, FILE_BYTES);
+        } catch (IOException exception) {
+            throw new UnreadableException(exception);
+        }
     }
 
     private boolean isFull() {

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies from one peer the rows of one group that this replica lacks, with one page in flight. On success, this replica
- * durably holds every row above both watermarks that the peer had made durable before the merge started.
+ * holds every row above both watermarks that the peer had made durable before the merge started.
  */
 final class Merge {
     /** Bounds the set of local keys. A larger second is merged in partitions of the key space. */
@@ -45,6 +45,9 @@ final class Merge {
         void sendRequest(int peerIndex, RepairRequest.Builder request);
 
         void onRowsMerged(int rowCount);
+
+        /** If it returns false, merged rows that a full disk cannot take may stay in memory. The next start merges again. */
+        boolean hasLostRows();
 
         /** Called once, unless the merge is cancelled. */
         void onMergeEnded(Merge merge, boolean succeeded);
@@ -71,7 +74,6 @@ final class Merge {
     private final Deque<RowDigest> remainingDigests = new ArrayDeque<>();
     private final List<RowDigest> runDigests = new ArrayList<>();
     private long nextFromSecond;
-    private boolean digestsComplete;
     private @Nullable Read peerRead;
     private long requestId;
     private long peerIncarnation = -1;
@@ -114,6 +116,7 @@ final class Merge {
     void cancel() {
         ended = true;
         timer.cancel();
+        store.mergePermits.release(this);
     }
 
     /** Returns whether the peer had recovered before this merge. */
@@ -162,11 +165,15 @@ final class Merge {
 
     private void onDigestPage(DigestPage page) {
         remainingDigests.addAll(page.getSecondDigestsList());
-        digestsComplete = page.getComplete();
-        if (!remainingDigests.isEmpty()) {
-            nextFromSecond = remainingDigests.getLast().getFirstSecond() + 1;
+        nextFromSecond = page.getToSecond();
+        if (remainingDigests.stream().allMatch(this::isMerged)) {
+            startNextRun();
+            return;
         }
-        compareTails(/* isPeerLarger= */ true, () -> compareTails(/* isPeerLarger= */ false, this::startNextRun));
+        store.mergePermits.acquire(
+                this,
+                () -> compareTails(
+                        /* isPeerLarger= */ true, () -> compareTails(/* isPeerLarger= */ false, this::startNextRun)));
     }
 
     /** Settles the seconds in which one replica has a few more rows, for as long as that is cheaper than reading them. */
@@ -220,7 +227,8 @@ final class Merge {
             mergePartition(createQuery(runDigests)
                     .setPartitionMask(Long.highestOneBit(2 * partitionCount - 1) - 1)
                     .build());
-        } else if (!digestsComplete) {
+        } else if (nextFromSecond != Long.MAX_VALUE) {
+            store.mergePermits.release(this);
             DigestQuery digestQuery = Digests.createQuery(store.index.getBuckets(groupId), nextFromSecond, !recovery);
             sendRequest(RepairRequest.newBuilder().setDigestQuery(digestQuery));
         } else {
@@ -307,7 +315,7 @@ final class Merge {
     private void appendRows(RowBuffer rows, IntPredicate filter) {
         if (store.writer.hasCapacity()) {
             owner.onRowsMerged(store.append(rows, filter));
-        } else {
+        } else if (Rows.streamOffsets(rows).anyMatch(filter)) {
             end(false);
         }
     }
@@ -324,7 +332,7 @@ final class Merge {
         if (ended) {
             return;
         }
-        reader.read(groupId, read.query(), page -> {
+        reader.readForMerge(groupId, read.query(), page -> {
             if (ended || page == null) {
                 end(false);
                 return;
@@ -364,11 +372,16 @@ final class Merge {
     }
 
     private void runAfterCommit(Runnable action) {
-        store.writer.runAfterCommit(() -> {
+        Runnable step = () -> {
             if (!ended) {
                 action.run();
             }
-        });
+        };
+        if (owner.hasLostRows()) {
+            store.writer.runAfterCommit(step);
+        } else {
+            store.writer.runWhenReadable(step);
+        }
     }
 
     private void sendRequest(RepairRequest.Builder request) {

@@ -11,10 +11,10 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Queue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -65,7 +65,7 @@ final class PageReader {
     /** Collects a page from the cache, so that no page needs a growing buffer of its own. */
     private final RowBuffer cachePage = new RowBuffer();
 
-    private final Queue<DiskRead> queuedReads = new ArrayDeque<>();
+    private final Deque<DiskRead> queuedReads = new ArrayDeque<>();
 
     /** Only the executor's thread uses it. */
     private byte[] readBuffer = {};
@@ -84,14 +84,24 @@ final class PageReader {
     /**
      * Calls {@code onPage} once, with null if the page cannot be read. The pages of a query hold every selected row that
      * was durable before the first one, unless the watermark has passed the row or the store was reopened meanwhile.
+     * With a {@code visitor}, the rows are passed to it on the executor's thread, and the page need not have them.
      */
-    void read(int groupId, RowQuery query, Consumer<@Nullable RowPage> onPage) {
-        read(groupId, query, null, onPage);
-    }
-
-    /** With a {@code visitor}, the rows are passed to it on the executor's thread, and the page need not have them. */
     void read(
             int groupId, RowQuery query, SliceSource.@Nullable RowVisitor visitor, Consumer<@Nullable RowPage> onPage) {
+        readPage(groupId, query, visitor, /* isForMerge= */ false, onPage);
+    }
+
+    /** A merge has one page in flight. It precedes those of queries and has a higher limit, so that they cannot starve it. */
+    void readForMerge(int groupId, RowQuery query, Consumer<@Nullable RowPage> onPage) {
+        readPage(groupId, query, null, /* isForMerge= */ true, onPage);
+    }
+
+    private void readPage(
+            int groupId,
+            RowQuery query,
+            SliceSource.@Nullable RowVisitor visitor,
+            boolean isForMerge,
+            Consumer<@Nullable RowPage> onPage) {
         RowCursor cursor = query.getCursor();
         long firstSecond =
                 Math.max(cursor.getSecond(), Rows.toEpochSecond(query.getRange().getFromNanos()));
@@ -103,8 +113,7 @@ final class PageReader {
         NavigableMap<Long, Bucket> buckets =
                 store.index.getBuckets(groupId).subMap(firstSecond, true, lastSecond, true);
         var filter = new RowFilter(groupId, query, firstSecond);
-        RowPage cachedPage =
-                cursor.hasLogPosition() || query.getTailBytes() > 0 ? null : readCache(buckets, cursor, filter);
+        RowPage cachedPage = readMemory(buckets, query, filter);
         if (cachedPage != null) {
             cachePageCounter.increment();
             if (visitor == null) {
@@ -116,13 +125,17 @@ final class PageReader {
                         _ -> onPage.accept(cachedPage),
                         _ -> onPage.accept(null));
             }
-        } else if (!isBusy(query)) {
+        } else if (isForMerge ? queuedBytes < 2 * MAX_QUEUED_BYTES : !isBusy(query)) {
             diskPageCounter.increment();
             long position = cursor.hasLogPosition() || query.getTailBytes() == 0
                     ? cursor.getLogPosition()
                     : findTailPosition(filter, query.getTailBytes());
             DiskRead read = planDiskRead(filter, firstSecond, position, visitor, onPage);
-            queuedReads.add(read);
+            if (isForMerge) {
+                queuedReads.addFirst(read);
+            } else {
+                queuedReads.addLast(read);
+            }
             queuedBytes += read.byteCount();
             startReads();
         } else {
@@ -133,6 +146,25 @@ final class PageReader {
     /** Returns whether a page of {@code query} that needs the disk would be refused now. */
     boolean isBusy(RowQuery query) {
         return queuedBytes >= (query.hasCursor() ? MAX_QUEUED_BYTES : MAX_QUEUED_BYTES / 2);
+    }
+
+    /** Lists unwritten rows first, so that one that is committed between two pages is not missed. Returns null if the page needs the disk. */
+    private @Nullable RowPage readMemory(NavigableMap<Long, Bucket> buckets, RowQuery query, RowFilter filter) {
+        RowCursor cursor = query.getCursor();
+        if (cursor.hasLogPosition() || query.getTailBytes() > 0) {
+            return null;
+        }
+        if (query.hasCursor() ? !cursor.hasUnwrittenPosition() : !store.writer.hasUnwrittenRowsToRead()) {
+            return readCache(buckets, cursor, filter);
+        }
+        cachePage.clear();
+        long nextPosition =
+                store.writer.copyUnwrittenMatches(filter, cursor.getUnwrittenPosition(), cachePage, TARGET_PAGE_BYTES);
+        RowCursor.Builder nextCursor = RowCursor.newBuilder();
+        return RowPage.newBuilder()
+                .setNextCursor(nextPosition < 0 ? nextCursor : nextCursor.setUnwrittenPosition(nextPosition))
+                .setRows(ByteString.copyFrom(cachePage.getArray(), 0, cachePage.getSize()))
+                .build();
     }
 
     /** Returns null if the page needs a second that is not cached. */

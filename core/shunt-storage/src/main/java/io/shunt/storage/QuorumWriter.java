@@ -109,23 +109,32 @@ public final class QuorumWriter implements Component, ScanWriter {
     @Override
     public void writeWithinRetention(
             List<EncodedScan> scans, long timeoutNanos, Consumer<@Nullable Failure> onOutcome) {
-        write(scans, timeoutNanos, refusal -> {
-            if (refusal == null || !refusal.getCode().equals(ErrorCode.OUTSIDE_RETENTION.name())) {
-                onOutcome.accept(refusal);
-                return;
-            }
-            TimeRange range = window.getRange();
-            List<EncodedScan> retained = scans.stream()
-                    .filter(scan -> RetentionWindow.contains(range, Rows.toEpochNanos(scan.scannedAt())))
-                    .toList();
-            write(retained, timeoutNanos, _ -> onOutcome.accept(refusal));
-            flush();
-        });
+        TimeRange range = window.getRange();
+        Failure refusal = checkAdmission(scans, range);
+        if (refusal == null || !refusal.getCode().equals(ErrorCode.OUTSIDE_RETENTION.name())) {
+            startWrite(scans, refusal, timeoutNanos, onOutcome);
+            return;
+        }
+        List<EncodedScan> retained = scans.stream()
+                .filter(scan -> RetentionWindow.contains(range, Rows.toEpochNanos(scan.scannedAt())))
+                .toList();
+        startWrite(
+                retained,
+                checkAdmission(retained, range),
+                timeoutNanos,
+                failure -> onOutcome.accept(failure == null ? refusal : failure));
     }
 
     @Override
     public void write(List<EncodedScan> scans, long timeoutNanos, Consumer<@Nullable Failure> onOutcome) {
-        Failure refusal = scans.isEmpty() ? null : checkAdmission(scans);
+        startWrite(scans, checkAdmission(scans, window.getRange()), timeoutNanos, onOutcome);
+    }
+
+    private void startWrite(
+            List<EncodedScan> scans,
+            @Nullable Failure refusal,
+            long timeoutNanos,
+            Consumer<@Nullable Failure> onOutcome) {
         if (refusal != null || scans.isEmpty()) {
             loop.execute(() -> onOutcome.accept(refusal));
             return;
@@ -182,14 +191,17 @@ public final class QuorumWriter implements Component, ScanWriter {
                     && replicaIndex >= 0
                     && !topology.isGroupEmpty(routed.route().group.getId())
                     && ack.getIncarnationsCount() == routed.route().links.size()) {
-                routed.batch().acknowledge(replicaIndex, ack);
+                routed.batch().acknowledge(replicaIndex, ack, nowNanos);
                 releaseIfDone(routed.batch());
             }
         }
         link.flush(nowNanos, loop.wallTimeMillis());
     }
 
-    private @Nullable Failure checkAdmission(List<EncodedScan> scans) {
+    private @Nullable Failure checkAdmission(List<EncodedScan> scans, TimeRange range) {
+        if (scans.isEmpty()) {
+            return null;
+        }
         long minEpochNanos = Long.MAX_VALUE;
         long maxEpochNanos = Long.MIN_VALUE;
         long writeBytes = 0;
@@ -202,7 +214,7 @@ public final class QuorumWriter implements Component, ScanWriter {
             maxEpochNanos = Math.max(maxEpochNanos, epochNanos);
             writeBytes += getRowBytes(scan);
         }
-        Failure refusal = RetentionWindow.check(window.getRange(), minEpochNanos, maxEpochNanos);
+        Failure refusal = RetentionWindow.check(range, minEpochNanos, maxEpochNanos);
         if (refusal == null && pendingBytes > 0 && pendingBytes + writeBytes > MAX_PENDING_BYTES) {
             return Failures.create(
                     ErrorCode.OVERLOADED,

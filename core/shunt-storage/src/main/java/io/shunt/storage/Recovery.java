@@ -24,6 +24,7 @@ final class Recovery {
     private final long startNanos;
     private final long[] watermarkSecondByPeer;
     private int registeredPeers;
+    private int intactPeers;
     private int mergedPeers;
     private int mergedReadyPeers;
     private int mergedSuspectPeers;
@@ -37,8 +38,15 @@ final class Recovery {
         this.watermarkSecondByPeer = new long[group.getReplicasCount()];
     }
 
-    void recordRegistration(int peerIndex) {
-        registeredPeers |= 1 << peerIndex;
+    void recordRegistration(int peerIndex, boolean isSuspect) {
+        int peer = 1 << peerIndex;
+        registeredPeers |= peer;
+        intactPeers = isSuspect ? intactPeers & ~peer : intactPeers | peer;
+    }
+
+    /** Returns whether the peers that last reported no damage would hold every row that this replica could lose. */
+    boolean hasEnoughIntactPeers() {
+        return Integer.bitCount(intactPeers) >= intersectingPeerCount;
     }
 
     void recordMerge(Merge merge) {

@@ -4,6 +4,7 @@ import io.shunt.api.RowKey;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.SliceSource;
 import java.time.Instant;
+import java.util.stream.IntStream;
 
 /**
  * The row format of messages, the cache and segments, so that a replica stores a row without parsing it. Rows are
@@ -69,12 +70,9 @@ final class Rows {
         return true;
     }
 
-    static long findMinEpochSecond(RowBuffer buffer) {
-        long minEpochSecond = Long.MAX_VALUE;
-        for (int offset = 0; offset < buffer.getSize(); offset += getLength(buffer.getArray(), offset)) {
-            minEpochSecond = Math.min(minEpochSecond, getEpochSecond(buffer.getArray(), offset));
-        }
-        return minEpochSecond;
+    static IntStream streamOffsets(RowBuffer buffer) {
+        return IntStream.iterate(
+                0, offset -> offset < buffer.getSize(), offset -> offset + getLength(buffer.getArray(), offset));
     }
 
     static int getLength(byte[] rows, int offset) {

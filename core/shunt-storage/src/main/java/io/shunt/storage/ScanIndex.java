@@ -21,7 +21,7 @@ final class ScanIndex {
     static final long MAX_CACHE_IDLE_NANOS = SECONDS.toNanos(30);
 
     private final EventLoop loop;
-    private final CacheMemory memory = new CacheMemory();
+    final CacheMemory memory = new CacheMemory();
     private final Map<Integer, NavigableMap<Long, Bucket>> bucketsByGroup = new TreeMap<>();
     private final NavigableMap<Bucket.Id, Bucket> cachedBuckets =
             new TreeMap<>(Comparator.comparingLong(Bucket.Id::epochSecond).thenComparingInt(Bucket.Id::groupId));
@@ -99,6 +99,7 @@ final class ScanIndex {
             Bucket.Id last = cachedBuckets.lastKey();
             evict(nowSecond - first.epochSecond() >= last.epochSecond() - nowSecond ? first : last);
         }
+        memory.limitFreeBytes(MAX_CACHE_BYTES - cacheBytes);
         return added;
     }
 

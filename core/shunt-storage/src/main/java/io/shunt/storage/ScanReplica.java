@@ -99,6 +99,12 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             }
 
             @Override
+            public boolean requestRowReplacement() {
+                replicaByGroupId.values().forEach(GroupReplica::exchangeStatus);
+                return topology.getEpoch() > 0 && streamRecoveringReplicas().allMatch(GroupReplica::canReplaceRows);
+            }
+
+            @Override
             public void afterWaiters() {
                 sendReplies();
             }
@@ -284,6 +290,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         if (replica == null
                 || !replica.canAnswerReads()
                 || store.purgePolicy.checkRange(toTimeRange(range), /* skipsExpiredRows= */ false) != null
+                || store.writer.hasUnwrittenRowsToRead()
                 || slice.getPartitionMask() != 0
                 || range.getFrom().getNano() != 0
                 || range.getTo().getNano() != 0
@@ -347,10 +354,16 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         TimeRange acceptedRange = getAcceptedRange();
         List<PendingAck> pendingAcks = new ArrayList<>(request.getBatchesCount());
         int byteCount = 0;
+        // On a full disk, the memory for unwritten rows is left to the merges that reads wait for.
+        boolean yieldsToMerges = store.writer.getFailure() != null
+                && streamRecoveringReplicas().findAny().isPresent();
         for (WriteBatch batch : request.getBatchesList()) {
             GroupReplica replica = replicaByGroupId.get(batch.getGroupId());
             RowBuffer rows = incomingRows.load(batch.getRows());
-            if (replica == null || !store.writer.hasCapacity() || !Rows.isWellFormed(rows, batch.getGroupId())) {
+            if (replica == null
+                    || yieldsToMerges
+                    || !store.writer.hasCapacity()
+                    || !Rows.isWellFormed(rows, batch.getGroupId())) {
                 droppedBatchCounter.increment();
                 continue;
             }
@@ -358,7 +371,10 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 // Peers are preferable, because a coordinator may share this node's machine.
                 store.clocks.recordTime(sender.getId(), request.getWallTimeMillis());
             }
-            if (store.isWatermarkAhead() && Rows.findMinEpochSecond(rows) < store.state.getWatermarkSecond()) {
+            if (store.isWatermarkAhead()
+                    && Rows.streamOffsets(rows)
+                            .anyMatch(offset ->
+                                    Rows.getEpochSecond(rows.getArray(), offset) < store.state.getWatermarkSecond())) {
                 lowerWatermark();
                 droppedBatchCounter.increment();
                 continue;

@@ -19,11 +19,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -51,18 +48,25 @@ final class ScanStore implements SegmentWriter.Owner {
         /** A segment has gained or lost its rows of {@code stations}. */
         void onStationsChanged(Set<StoredStation> stations);
 
+        /** Asks the peers about their disks, and returns whether by their earlier answers they can replace lost rows. */
+        boolean requestRowReplacement();
+
         /** The actions that waited for a commit have run. */
         void afterWaiters();
     }
 
     private enum Phase {
         OPENING,
+        WAITING_FOR_JOURNAL,
         LOADING,
         LOADED
     }
 
     private record Directory(
-            List<StoreState> stateCopies, List<Integer> segmentIds, SegmentLog.Tail tail, boolean acceptsLoss) {}
+            List<StoreState> stateCopies,
+            List<Integer> segmentIds,
+            SegmentLog.@Nullable Tail tail,
+            boolean acceptsLoss) {}
 
     final ScanIndex index;
     final DurableState state;
@@ -70,6 +74,7 @@ final class ScanStore implements SegmentWriter.Owner {
     final RetentionWindow window;
     final PeerClocks clocks;
     final PurgePolicy purgePolicy;
+    final MergePermits mergePermits;
 
     private final EventLoop loop;
     private final Disk disk;
@@ -78,20 +83,14 @@ final class ScanStore implements SegmentWriter.Owner {
     private final BackgroundExecutor writeExecutor;
     private final BackgroundExecutor readExecutor;
     private final Listener listener;
-    private final LongAdder corruptionCounter;
-    private final LongAdder tornCommitCounter;
+    private final SegmentDamage damage;
     private final NavigableMap<Integer, Segment> segments = new TreeMap<>();
     private final Deque<Integer> unloadedSegmentIds = new ArrayDeque<>();
-    /** The segments that lack committed rows which have not been copied from peers yet. */
-    private final NavigableSet<Integer> damagedSegmentIds = new TreeSet<>();
     /** The segments to delete once the state is durable. */
     private final List<Integer> expiredSegmentIds = new ArrayList<>();
 
     private Phase phase = Phase.OPENING;
-    private SegmentLog.Tail tail = new SegmentLog.Tail(0, 0);
-    /** The segment whose read failed, as it was before. The failure may have been transient. */
-    private Segment suspectSegment = new Segment(0);
-
+    private boolean isRetryingRead;
     private boolean acceptsLoss;
     private int lastSegmentId;
     private long uptimeOffsetMillis;
@@ -121,8 +120,8 @@ final class ScanStore implements SegmentWriter.Owner {
         this.purgePolicy = new PurgePolicy(window, clocks, state.watermark);
         this.uptimeOffsetMillis = -NANOSECONDS.toMillis(loop.nanoTime());
         Metrics metrics = context.metrics();
-        this.corruptionCounter = metrics.getCounter("storage_corruptions_total");
-        this.tornCommitCounter = metrics.getCounter("storage_torn_commits_total");
+        this.damage = new SegmentDamage(state, metrics);
+        this.mergePermits = new MergePermits(loop);
         metrics.registerGauge("storage_rows", index::getRowCount);
         metrics.registerGauge("storage_cache_bytes", index::getCacheBytes);
         metrics.registerGauge("storage_watermark_seconds", state::getWatermarkSecond);
@@ -134,7 +133,7 @@ final class ScanStore implements SegmentWriter.Owner {
     }
 
     void start() {
-        open();
+        open(/* mayDiscardJournal= */ false);
         loop.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
     }
 
@@ -146,10 +145,10 @@ final class ScanStore implements SegmentWriter.Owner {
         return phase == Phase.LOADED;
     }
 
-    /** Returns the file name of a segment that lacks rows, or null if none is known. */
+    /** Returns the name of a file that lacks rows or is unreadable, or null if none is known. */
     @Nullable
     String findDamagedFile() {
-        return damagedSegmentIds.isEmpty() ? null : Segment.formatFileName(damagedSegmentIds.first());
+        return phase == Phase.WAITING_FOR_JOURNAL ? Journal.FILE_NAME : damage.findFileName();
     }
 
     boolean acceptsLoss() {
@@ -161,28 +160,25 @@ final class ScanStore implements SegmentWriter.Owner {
      * later start. Any other group of this disk keeps it as a loss of rows.
      */
     void markRepaired(IntPredicate isRecovered) {
-        if (!damagedSegmentIds.isEmpty() && !acceptsLoss) {
-            state.getGroupIds().stream()
-                    .filter(groupId -> !isRecovered.test(groupId))
-                    .forEach(groupId -> state.setLostRows(groupId, true));
+        if (damage.findFileName() != null && !acceptsLoss) {
+            markRowsLost(isRecovered.negate());
         }
         acceptsLoss = false;
-        for (int id : damagedSegmentIds) {
-            Segment segment = segments.get(id);
-            if (segment == null) {
-                state.manifest.markRemoved(id);
-            } else {
-                state.manifest.markRepaired(id, segment.intactBytes);
-            }
-            state.markDirty();
-        }
-        damagedSegmentIds.clear();
+        damage.markRepaired(segments);
+    }
+
+    private void markRowsLost(IntPredicate isAffectedGroup) {
+        state.getGroupIds().stream().filter(isAffectedGroup::test).forEach(groupId -> state.setLostRows(groupId, true));
     }
 
     @Nullable
     String getUnreadyReason() {
         return switch (phase) {
             case OPENING -> openFailure != null ? openFailure : "opening the scan store";
+            case WAITING_FOR_JOURNAL ->
+                ("cannot read file %s, and too few other replicas are known to be intact; "
+                                + "create the file scans/%s to accept the loss of its last scans")
+                        .formatted(Journal.FILE_NAME, ACCEPT_LOSS_FILE_NAME);
             case LOADING -> "loading scans: %d segments remain".formatted(unloadedSegmentIds.size());
             case LOADED -> state.getFailure() != null ? state.getFailure() : writer.getFailure();
         };
@@ -250,7 +246,7 @@ final class ScanStore implements SegmentWriter.Owner {
         // A segment that was purged or reloaded during the read says nothing about the disk.
         if (phase == Phase.LOADED && segment.equals(segments.get(segment.id))) {
             LOG.error("Cannot read segment {}; reloading the scan store", Segment.formatFileName(segment.id), cause);
-            suspectSegment = segment;
+            damage.suspectSegment = segment;
             reload();
         }
     }
@@ -260,7 +256,7 @@ final class ScanStore implements SegmentWriter.Owner {
         if (phase == Phase.LOADED) {
             phase = Phase.OPENING;
             writer.suspend();
-            open();
+            open(/* mayDiscardJournal= */ false);
         }
     }
 
@@ -302,27 +298,50 @@ final class ScanStore implements SegmentWriter.Owner {
     }
 
     /** Lists the directory on the write executor, so that a running commit ends first. */
-    private void open() {
-        writeExecutor.submit(this::readDirectory, this::finishOpen, exception -> {
+    private void open(boolean mayDiscardJournal) {
+        writeExecutor.submit(() -> readDirectory(mayDiscardJournal), this::finishOpen, exception -> {
             if (openFailure == null) {
                 LOG.error("Cannot open the scan store; retrying", exception);
             }
             openFailure = "cannot open the scan store: " + exception.getMessage();
-            loop.schedule(DISK_RETRY_NANOS, this::open);
+            loop.schedule(DISK_RETRY_NANOS, () -> open(mayDiscardJournal));
         });
     }
 
-    private Directory readDirectory() throws IOException {
+    private Directory readDirectory(boolean mayDiscardJournal) throws IOException {
         List<StoreState> stateCopies = stateFiles.read();
-        SegmentLog.Tail recoveredTail = log.recover();
+        SegmentLog.Tail recoveredTail = log.recover(mayDiscardJournal);
         List<String> fileNames = disk.listFiles();
-        disk.delete(ACCEPT_LOSS_FILE_NAME);
+        if (recoveredTail != null) {
+            disk.delete(ACCEPT_LOSS_FILE_NAME);
+        }
         return new Directory(
                 stateCopies, Segment.parseIds(fileNames), recoveredTail, fileNames.contains(ACCEPT_LOSS_FILE_NAME));
     }
 
+    /** The journal may hold the only local copy of a commit, and its error may pass, so it is kept until peers can replace it. */
+    private void waitForJournal(Directory directory) {
+        acceptsLoss = directory.acceptsLoss();
+        if (phase != Phase.WAITING_FOR_JOURNAL) {
+            LOG.error("Cannot read file {}; retrying until peers can replace its rows", Journal.FILE_NAME);
+            phase = Phase.WAITING_FOR_JOURNAL;
+            state.restore(directory.stateCopies());
+            listener.onOpened();
+        }
+        boolean isReplaceable = listener.requestRowReplacement();
+        if (isReplaceable) {
+            markRowsLost(_ -> true);
+        }
+        loop.schedule(DISK_RETRY_NANOS, () -> open(isReplaceable && state.isSaved()));
+    }
+
     private void finishOpen(Directory directory) {
         openFailure = null;
+        SegmentLog.Tail tail = directory.tail();
+        if (tail == null) {
+            waitForJournal(directory);
+            return;
+        }
         phase = Phase.LOADING;
         segments.clear();
         expiredSegmentIds.clear();
@@ -330,12 +349,12 @@ final class ScanStore implements SegmentWriter.Owner {
         state.restore(directory.stateCopies());
         unloadedSegmentIds.addAll(directory.segmentIds().reversed());
         state.manifest.initialize(directory.segmentIds());
-        tail = directory.tail();
+        damage.tail = tail;
         acceptsLoss = directory.acceptsLoss();
         lastSegmentId = Math.max(tail.segmentId(), state.manifest.getLastRemovedId());
         state.manifest
                 .findMissingIds(directory.segmentIds(), lastSegmentId)
-                .forEach(id -> recordDamage(id, "is missing"));
+                .forEach(id -> damage.recordDamage(id, "is missing"));
         if (acceptsLoss) {
             state.watermark.reset();
             state.manifest.markUnchecked(lastSegmentId);
@@ -365,54 +384,46 @@ final class ScanStore implements SegmentWriter.Owner {
             return;
         }
         String fileName = Segment.formatFileName(id);
-        boolean isSuspect = id == suspectSegment.id;
+        boolean isSuspect = id == damage.suspectSegment.id;
         readExecutor.submit(
-                () -> IndexDelta.compute(
-                        id,
-                        0,
-                        isSuspect
-                                ? disk.readUncached(fileName, MAX_SEGMENT_BYTES)
-                                : disk.read(fileName, 0, MAX_SEGMENT_BYTES)),
-                this::finishLoad,
+                () -> IndexDelta.compute(id, 0, readSegment(id, isSuspect)),
+                delta -> {
+                    damage.checkIntegrity(delta.segment());
+                    finishLoad(delta);
+                },
                 exception -> {
                     LOG.error("Cannot read segment {}", fileName, exception);
-                    var unreadable = new Segment(id);
-                    unreadable.committedLength = MAX_SEGMENT_BYTES;
-                    finishLoad(new IndexDelta(unreadable, Map.of()));
+                    damage.recordUnreadable(id);
+                    finishLoad(new IndexDelta(new Segment(id), Map.of()));
                 });
     }
 
-    private void checkIntegrity(Segment segment) {
-        boolean isTail = segment.id == tail.segmentId();
-        if (isTail) {
-            segment.committedLength = Math.max(segment.committedLength, tail.committedLength());
-        }
-        if (segment.lacksCommittedBlocks()
-                || (!isTail && !segment.sealed && state.manifest.requiresSeal(segment.id))
-                || (segment.id == suspectSegment.id && segment.intactBytes < suspectSegment.intactBytes)) {
-            if (!state.manifest.isRepaired(segment)) {
-                recordDamage(
-                        segment.id, "is corrupt: intact_length=%d, gaps=%s".formatted(segment.length, segment.gaps));
-            }
-        } else if (isTail && (segment.hasTrailingGarbage || !segment.gaps.isEmpty())) {
-            LOG.warn(
-                    "Segment {} has an incomplete commit after offset={}, which the journal does not record",
-                    Segment.formatFileName(segment.id),
-                    segment.committedLength);
-            tornCommitCounter.increment();
-        }
+    /** Runs on the read executor's thread. */
+    private byte[] readSegment(int id, boolean isSuspect) throws IOException {
+        String fileName = Segment.formatFileName(id);
+        return isSuspect ? disk.readUncached(fileName, MAX_SEGMENT_BYTES) : disk.read(fileName, 0, MAX_SEGMENT_BYTES);
     }
 
-    private void recordDamage(int segmentId, String description) {
-        if (damagedSegmentIds.add(segmentId)) {
-            LOG.error("Segment {} {}", Segment.formatFileName(segmentId), description);
-            corruptionCounter.increment();
+    /** Reloads the store if a read error has passed before peers replaced the segment's rows. */
+    private void retryUnreadableSegment() {
+        Integer id = damage.findUnreadableId();
+        if (id != null && !isRetryingRead) {
+            isRetryingRead = true;
+            boolean isSuspect = id == damage.suspectSegment.id;
+            readExecutor.submit(
+                    () -> readSegment(id, isSuspect).length,
+                    _ -> {
+                        isRetryingRead = false;
+                        if (id.equals(damage.findUnreadableId())) {
+                            reload();
+                        }
+                    },
+                    _ -> isRetryingRead = false);
         }
     }
 
     private void finishLoad(IndexDelta delta) {
         Segment segment = delta.segment();
-        checkIntegrity(segment);
         long lagMillis = Math.max(0, segment.lastUptimeMillis - getTimestamp().uptimeMillis());
         uptimeOffsetMillis += lagMillis;
         if (segment.intactBytes > 0) {
@@ -430,6 +441,7 @@ final class ScanStore implements SegmentWriter.Owner {
         index.evictIdleBuckets();
         if (phase == Phase.LOADED && window.isFromCatalog()) {
             expireSegments();
+            retryUnreadableSegment();
         }
     }
 
@@ -438,7 +450,7 @@ final class ScanStore implements SegmentWriter.Owner {
         for (Iterator<Segment> iterator = segments.values().iterator(); iterator.hasNext(); ) {
             Segment segment = iterator.next();
             if (purgePolicy.isExpired(segment, now)
-                    && !damagedSegmentIds.contains(segment.id)
+                    && !damage.contains(segment.id)
                     && writer.closeSegment(segment.id)) {
                 raiseWatermark(segment.maxEpochSecond + 1);
                 state.manifest.markRemoved(segment.id);

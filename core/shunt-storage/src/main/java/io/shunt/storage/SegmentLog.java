@@ -2,6 +2,9 @@ package io.shunt.storage;
 
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Appends commits to the segment files, and never writes to a page that has the durable copy of an earlier commit. A
@@ -10,6 +13,8 @@ import java.util.List;
  * earlier segment ends with a seal for that purpose. Only the write thread uses it. See journal/scan-durability.md.
  */
 final class SegmentLog {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
+
     /** The last segment, or 0, and the length up to which its commits may have been acknowledged. */
     record Tail(int segmentId, int committedLength) {}
 
@@ -28,9 +33,22 @@ final class SegmentLog {
         this.journal = new Journal(disk);
     }
 
-    /** Restores the last segment from the journal, and syncs it. The next commit must start another. */
-    Tail recover() throws IOException {
-        List<Journal.Entry> entries = journal.open();
+    /**
+     * Restores the last segment from the journal, and syncs it. The next commit must start another. Returns null, and
+     * changes nothing, if the journal is unreadable and {@code mayDiscardJournal} is false.
+     */
+    @Nullable
+    Tail recover(boolean mayDiscardJournal) throws IOException {
+        List<Journal.Entry> entries = List.of();
+        try {
+            entries = journal.open();
+        } catch (Journal.UnreadableException exception) {
+            if (!mayDiscardJournal) {
+                return null;
+            }
+            LOG.error("Discarding the unreadable journal", exception);
+            journal.delete();
+        }
         List<Integer> ids = Segment.parseIds(disk.listFiles());
         segmentId = ids.isEmpty() ? 0 : ids.getLast();
         committedLength = 0;

@@ -63,6 +63,14 @@ final class SegmentWriter {
     /** The commit that is being written or awaits a retry, if it has rows. */
     private Commit current = new Commit();
 
+    /** The actions of {@link #runWhenReadable} that have not run yet. */
+    private final List<Runnable> readWaiters = new ArrayList<>();
+
+    /** The size of all committed rows, which is the position of the first unwritten one. */
+    private long committedBytes;
+    /** Reads must include the unwritten rows before this position. */
+    private long readableBytes;
+
     private boolean scheduled;
     private boolean suspended = true;
     private boolean writing;
@@ -121,6 +129,53 @@ final class SegmentWriter {
     /** Runs {@code action} when every row appended so far is durable, which can be within this call. */
     void runAfterCommit(Runnable action) {
         addWaiter(action, 0);
+    }
+
+    /** Runs {@code action} when every row appended so far is durable, or a commit has failed and reads take them from memory. */
+    void runWhenReadable(Runnable action) {
+        readWaiters.add(action);
+        if (failure != null) {
+            loop.execute(this::releaseReadWaiters);
+            return;
+        }
+        runAfterCommit(() -> {
+            if (readWaiters.remove(action)) {
+                action.run();
+            }
+        });
+    }
+
+    boolean hasUnwrittenRowsToRead() {
+        return committedBytes < readableBytes;
+    }
+
+    /** Like {@link RowSet#copyMatches}, for the unwritten rows. Those that were committed since are in the segments. */
+    long copyUnwrittenMatches(RowFilter filter, long startPosition, RowBuffer output, int targetBytes) {
+        long basePosition = committedBytes;
+        for (RowBuffer buffer : List.of(current.rows, next.rows)) {
+            byte[] rows = buffer.getArray();
+            for (int offset = Math.clamp(startPosition - basePosition, 0, buffer.getSize());
+                    offset < buffer.getSize();
+                    offset += Rows.getLength(rows, offset)) {
+                if (filter.matches(rows, offset)) {
+                    if (output.getSize() >= targetBytes) {
+                        return basePosition + offset;
+                    }
+                    output.append(rows, offset);
+                }
+            }
+            basePosition += buffer.getSize();
+        }
+        return -1;
+    }
+
+    private void releaseReadWaiters() {
+        if (!readWaiters.isEmpty()) {
+            readableBytes = committedBytes + current.rows.getSize() + next.rows.getSize();
+            List<Runnable> waiters = List.copyOf(readWaiters);
+            readWaiters.clear();
+            waiters.forEach(Runnable::run);
+        }
     }
 
     private void addWaiter(Runnable action, int ackBytes) {
@@ -219,6 +274,7 @@ final class SegmentWriter {
         commitCounter.increment();
         writing = false;
         segmentLength = delta.segment().length;
+        committedBytes += current.rows.getSize();
         owner.onCommit(delta);
         if (current.rows.getArray().length > MAX_RETAINED_BUFFER_BYTES) {
             current.rows = new RowBuffer();
@@ -244,5 +300,6 @@ final class SegmentWriter {
         writing = false;
         earliestStartNanos = loop.nanoTime() + ScanStore.DISK_RETRY_NANOS;
         scheduleCommit();
+        releaseReadWaiters();
     }
 }

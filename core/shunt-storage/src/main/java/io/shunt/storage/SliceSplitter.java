@@ -1,5 +1,6 @@
 package io.shunt.storage;
 
+import io.shunt.protocol.SliceSource;
 import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.Time;
 import java.util.ArrayList;
@@ -50,12 +51,6 @@ final class SliceSplitter {
 
     private static void addPartitions(ScanSlice slice, long minCount, List<ScanSlice> subslices) {
         long count = Long.highestOneBit(2L * Math.clamp(minCount, 1, MAX_SUBSLICE_COUNT) - 1);
-        long stride = slice.getPartitionMask() + 1;
-        for (long index = 0; index < count; index++) {
-            subslices.add(slice.toBuilder()
-                    .setPartitionMask(count * stride - 1)
-                    .setPartitionIndex(slice.getPartitionIndex() + index * stride)
-                    .build());
-        }
+        subslices.addAll(SliceSource.partitionByKey(slice, count));
     }
 }

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Two copies of a {@link StoreState}, overwritten one after the other. Power loss can tear at most one, and an overwrite
@@ -13,6 +15,7 @@ import java.util.List;
 final class StateFiles {
     static final int FORMAT_VERSION = 2;
 
+    private static final Logger LOG = LoggerFactory.getLogger(StateFiles.class);
     private static final List<String> FILE_NAMES = List.of("state-0", "state-1");
     private static final int MAX_FILE_BYTES = 1 << 20;
 
@@ -24,12 +27,20 @@ final class StateFiles {
         this.disk = disk;
     }
 
-    /** Returns the intact copies. */
+    /** Returns the intact copies. A read error counts as damage only if the other copy is intact. */
     List<StoreState> read() throws IOException {
         List<StoreState> copies = new ArrayList<>();
+        IOException readFailure = null;
         for (String name :
                 disk.listFiles().stream().filter(FILE_NAMES::contains).toList()) {
-            byte[] data = disk.read(name, 0, MAX_FILE_BYTES);
+            byte[] data;
+            try {
+                data = disk.read(name, 0, MAX_FILE_BYTES);
+            } catch (IOException exception) {
+                readFailure =
+                        new IOException("cannot read file %s: %s".formatted(name, exception.getMessage()), exception);
+                continue;
+            }
             if (Blocks.findBlock(data, 0) == 0) {
                 StoreState state = StoreState.parser()
                         .parseFrom(data, Blocks.HEADER_BYTES, Blocks.getLength(data, 0) - Blocks.HEADER_BYTES);
@@ -41,6 +52,12 @@ final class StateFiles {
                 copies.add(state);
                 nextIndex = 1 - FILE_NAMES.indexOf(name);
             }
+        }
+        if (readFailure != null) {
+            if (copies.isEmpty()) {
+                throw readFailure;
+            }
+            LOG.error("Using the other copy of the state", readFailure);
         }
         return copies;
     }

@@ -1,5 +1,6 @@
 package io.shunt.storage;
 
+import static io.shunt.protocol.wire.ScanPage.Status.COMPLETE;
 import static io.shunt.protocol.wire.ScanPage.Status.UNAVAILABLE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -10,12 +11,15 @@ import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.wire.StoreState;
 import io.shunt.storage.TestCluster.Intake;
 import io.shunt.storage.TestCluster.Write;
+import io.shunt.testkit.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -247,6 +251,60 @@ class DiskFaultTest {
         intake.syncNanos = MILLISECONDS.toNanos(1);
         cluster.runFor(Duration.ofSeconds(60));
         assertThat(intake.getMetric("storage_rows")).isEqualTo(rowCount);
+    }
+
+    @Test
+    void answersReadsAfterStartingOnAFullDiskThatLacksRows() {
+        Set<RowKey> keys = restartOnFullDiskWithout(10_000);
+
+        assertThat(cluster.readKeys(0).equals(keys)).isTrue();
+        assertThat(cluster.get(0).replica.getUnreadyReason()).contains("No space left on device");
+        TestCluster.Listing listing = cluster.startRead(
+                cluster.get(0),
+                cluster.createRange(0, cluster.getTime().minusSeconds(60), cluster.getTime()),
+                Duration.ofSeconds(2));
+        cluster.get(0).disk.setCapacity(Long.MAX_VALUE);
+        cluster.waitUntil(() -> listing.status == COMPLETE);
+        assertThat(Set.copyOf(listing.keys).equals(keys)).isTrue();
+        assertThat(cluster.get(0).getMetric("storage_rows")).isEqualTo(keys.size());
+    }
+
+    @Test
+    void answersReadsAfterStartingOnAFullDiskThatLacksMoreRowsThanItsMemoryHolds() {
+        restartOnFullDiskWithout(100_000);
+        var status = cluster.readStatus(0);
+
+        KnownIssue.expectFailure("UNAVAILABLE", () -> assertThat(status).isEqualTo(COMPLETE));
+    }
+
+    @Test
+    void hasAReadQuorumAfterStartingOnFullDisksOfVeryDifferentSizes() {
+        List<RowKey> keys = cluster.store(cluster.createScans(5));
+        cluster.runFor(Duration.ofSeconds(1));
+        for (int index = 0; index < 4; index++) {
+            cluster.get(index).disk.setCapacity(cluster.get(index).disk.getUsedBytes() + (index == 3 ? 8 << 20 : 0));
+        }
+        assertThat(cluster.write(cluster.createScans(100_000))).isEqualTo("OUTCOME_UNKNOWN");
+
+        List.of(0, 1, 2, 3).forEach(index -> cluster.restart(index, cluster.get(index).disk));
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(List.of(0, 1, 2, 3))
+                .allMatch(index -> cluster.readKeys(index).containsAll(keys));
+    }
+
+    /** The missing rows share their second with rows on the disk, so the cache cannot hold them. */
+    private Set<RowKey> restartOnFullDiskWithout(int rowCount) {
+        Instant time = cluster.getTime();
+        Set<RowKey> keys = new HashSet<>(cluster.storeWithout(3, cluster.createScans(5)));
+        MemoryDisk disk = cluster.get(0).disk.copy();
+        disk.setCapacity(disk.getUsedBytes());
+        keys.addAll(cluster.store(Stream.generate(() -> cluster.createScan(0, time))
+                .limit(rowCount)
+                .toList()));
+        cluster.restart(0, disk);
+        cluster.runFor(Duration.ofSeconds(5));
+        return keys;
     }
 
     /** Stores three commits in the first segment, and one in the second, so that the journal cannot restore the first. */

@@ -72,14 +72,59 @@ class RetentionTest {
         EncodedScan expired = cluster.createScan(0, cluster.getTime().minus(Duration.ofHours(1)));
         List<String> outcomes = new ArrayList<>();
 
-        cluster.coordinator
-                .getLoop()
-                .execute(() -> cluster.writer.writeWithinRetention(
-                        List.of(valid, expired), SECONDS.toNanos(1), failure -> outcomes.add(failure.getCode())));
+        cluster.coordinator.getLoop().execute(() -> {
+            cluster.writer.writeWithinRetention(
+                    List.of(valid, expired), SECONDS.toNanos(1), failure -> outcomes.add(failure.getCode()));
+            cluster.writer.flush();
+        });
         cluster.runFor(Duration.ofSeconds(1));
 
         assertThat(outcomes).containsExactly("OUTSIDE_RETENTION");
         assertThat(cluster.readKeys(0)).containsExactly(valid.key());
+    }
+
+    @Test
+    void reportsTheUnconfirmedOtherScansOfAScreenWithAnExpiredScan() {
+        EncodedScan valid = cluster.createScan(0, cluster.getTime());
+        EncodedScan expired = cluster.createScan(0, cluster.getTime().minus(Duration.ofHours(1)));
+        List<String> outcomes = new ArrayList<>();
+        cluster.network.isolate(TestCluster.COORDINATOR_ID);
+
+        cluster.coordinator.getLoop().execute(() -> {
+            cluster.writer.writeWithinRetention(
+                    List.of(valid, expired), SECONDS.toNanos(1), failure -> outcomes.add(failure.getCode()));
+            cluster.writer.flush();
+        });
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(outcomes).containsExactly("OUTCOME_UNKNOWN");
+    }
+
+    /** The valid scan is in the same group, or in another. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4})
+    void doesNotRefuseAWriteThatReplicasHaveStoredInPart(int validStationIndex) {
+        cluster.addStation(4, 0, 1, 2);
+        cluster.waitUntilAllReady();
+        cluster.coordinator.getLoop().stepWallClock(-DAY_MILLIS);
+
+        TestCluster.Write write = cluster.startWrite(
+                List.of(
+                        cluster.createScan(0, cluster.getTime().minus(Duration.ofHours(1))),
+                        cluster.createScan(validStationIndex, cluster.getTime())),
+                Duration.ofMinutes(1));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(write.outcome).isEqualTo("OUTCOME_UNKNOWN");
+    }
+
+    @Test
+    void doesNotRefuseAScanThatOneReplicaHasStored() {
+        cluster.coordinator.getLoop().stepWallClock(DAY_MILLIS);
+        cluster.get(3).node.getLoop().stepWallClock(DAY_MILLIS);
+
+        assertThat(cluster.write(List.of(cluster.createScan(0, cluster.getTime().plus(Duration.ofHours(1))))))
+                .isEqualTo("OUTCOME_UNKNOWN");
     }
 
     @Test
@@ -98,7 +143,7 @@ class RetentionTest {
         });
         cluster.runFor(Duration.ofSeconds(1));
 
-        assertThat(outcomes).containsExactly("PT1H OUTSIDE_RETENTION", "PT0S CONFIRMED");
+        assertThat(outcomes).containsExactlyInAnyOrder("PT1H OUTSIDE_RETENTION", "PT0S CONFIRMED");
     }
 
     @ParameterizedTest

@@ -58,6 +58,7 @@ final class TestCluster {
         long remainingSyncCount = Long.MAX_VALUE;
 
         boolean nextReadFails;
+        String unreadableFilePattern = "";
 
         Intake(SimulatedNode node, MemoryDisk disk) {
             this.node = node;
@@ -100,6 +101,7 @@ final class TestCluster {
                     nextReadFails = false;
                     throw new IOException("Too many open files");
                 }
+                checkReadable(name);
                 byte[] content = disk.read(name, offset, length);
                 readBytes += content.length;
                 return content;
@@ -107,7 +109,14 @@ final class TestCluster {
 
             @Override
             public byte[] readUncached(String name, int length) throws IOException {
+                checkReadable(name);
                 return disk.readUncached(name, length);
+            }
+
+            private void checkReadable(String name) throws IOException {
+                if (!unreadableFilePattern.isEmpty() && name.matches(unreadableFilePattern)) {
+                    throw new IOException("Input/output error");
+                }
             }
 
             @Override

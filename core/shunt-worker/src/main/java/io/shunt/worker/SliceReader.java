@@ -12,6 +12,7 @@ import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.SliceReply;
 import io.shunt.protocol.wire.SliceRequest;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
@@ -82,9 +83,11 @@ public final class SliceReader {
     }
 
     private SliceReply splitSlice(SliceRequest request, int maxRowCount) {
+        List<ScanSlice> subslices = source.splitSlice(request.getSlice(), maxRowCount);
+        // The source estimates a key partition by the mean, so it can take one that is too large as small enough.
         return SliceReply.newBuilder()
                 .setStatus(ScanPage.Status.PARTIAL)
-                .addAllSubslices(source.splitSlice(request.getSlice(), maxRowCount))
+                .addAllSubslices(subslices.size() > 1 ? subslices : SliceSource.partitionByKey(request.getSlice(), 2))
                 .build();
     }
 

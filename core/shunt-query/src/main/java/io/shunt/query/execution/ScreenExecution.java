@@ -204,11 +204,14 @@ public final class ScreenExecution extends QueryExecution {
         return other.equals(group) && !isEnded();
     }
 
-    /** {@code OVERLOADED} promises that nothing was stored, but shedding and a lack of memory can follow the write. */
+    /** A refusal promises that nothing was stored, but shedding and the limits on memory and matches can follow the write. */
     void onPipelineFailed(Failure cause) {
-        Failure failure = writeStarted && cause.getCode().equals(ErrorCode.OVERLOADED.name())
-                ? Failures.create(ErrorCode.DEADLINE_EXCEEDED, cause.getMessage())
-                : cause;
+        Failure failure = cause;
+        if (writeStarted && cause.getCode().equals(ErrorCode.OVERLOADED.name())) {
+            failure = Failures.create(ErrorCode.DEADLINE_EXCEEDED, cause.getMessage());
+        } else if (writeStarted && cause.getCode().equals(ErrorCode.LIMIT_EXCEEDED.name())) {
+            failure = Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the scans may be stored, but " + cause.getMessage());
+        }
         if (pin == null) {
             earlyFailure = failure;
         } else {

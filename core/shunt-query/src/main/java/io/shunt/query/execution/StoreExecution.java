@@ -80,7 +80,12 @@ public final class StoreExecution {
     }
 
     private void write() {
-        batcher.prepareWrite().write(decoder.getScans(), request.deadlineNanos() - loop.nanoTime(), this::end);
+        long timeoutNanos = request.deadlineNanos() - loop.nanoTime();
+        if (request.message().getStore().getSkipsScansOutsideRetention()) {
+            batcher.prepareWrite().writeWithinRetention(decoder.getScans(), timeoutNanos, this::end);
+        } else {
+            batcher.prepareWrite().write(decoder.getScans(), timeoutNanos, this::end);
+        }
     }
 
     private void runStep(Runnable step) {

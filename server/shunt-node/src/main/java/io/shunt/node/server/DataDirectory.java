@@ -28,9 +28,10 @@ final class DataDirectory implements AutoCloseable {
 
     private static void checkOwner(Path directory, String nodeId) throws IOException {
         Path idFile = directory.resolve("node.id");
-        // Power loss soon after the first start can leave the file empty.
-        String ownerId = Files.exists(idFile) ? Files.readString(idFile).strip() : "";
-        if (ownerId.isEmpty()) {
+        String content = Files.exists(idFile) ? Files.readString(idFile).replace("\0", "") : "";
+        String ownerId = content.strip();
+        // Power loss or a bad disk can leave the file empty, zeroed or truncated. An intact one ends with a line break.
+        if (ownerId.isEmpty() || nodeId.startsWith(content)) {
             DurableFiles.replace(idFile, nodeId + "\n");
         } else if (!ownerId.equals(nodeId)) {
             throw new IOException("%s holds the data of node %s, expected %s".formatted(directory, ownerId, nodeId));

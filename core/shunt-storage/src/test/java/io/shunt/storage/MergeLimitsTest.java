@@ -1,0 +1,111 @@
+package io.shunt.storage;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.protocol.wire.DigestPage;
+import io.shunt.protocol.wire.DigestQuery;
+import io.shunt.protocol.wire.RepairRequest;
+import io.shunt.protocol.wire.RowDigest;
+import io.shunt.storage.TestCluster.Intake;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class MergeLimitsTest {
+    private final TestCluster cluster = TestCluster.startDefault();
+
+    @Test
+    void copiesRowsOfOnlyAFewGroupsAtATime() {
+        for (int station = 4; station < 12; station++) {
+            cluster.addStation(station, 0, 1, 2);
+            cluster.waitUntilAllReady();
+            cluster.store(List.of(cluster.createScan(station, cluster.getTime())));
+        }
+        Set<Integer> copyingGroupIds = new HashSet<>();
+        var heldRequests = cluster.network.hold((sender, _, envelope) -> {
+            RepairRequest request = envelope.getStorage().getRepairRequest();
+            boolean isHeld = sender.equals("intake-0") && request.hasRowQuery();
+            if (isHeld) {
+                copyingGroupIds.add(request.getGroupId());
+            }
+            return isHeld;
+        });
+
+        Intake intake = cluster.restart(0, new MemoryDisk());
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(copyingGroupIds).hasSize(2);
+        heldRequests.cancel();
+        cluster.waitUntilAllReady();
+        assertThat(intake.getMetric("storage_rows")).isEqualTo(8);
+    }
+
+    @Test
+    void recoversFromPeersWhoseSlowDisksAreSaturatedBySweeps() {
+        cluster.store(cluster.createScans(3_000));
+        cluster.runFor(Duration.ofNanos(ScanIndex.MAX_CACHE_IDLE_NANOS).plusSeconds(2));
+        List<Intake> peers = List.of(cluster.get(1), cluster.get(2), cluster.get(3));
+        peers.forEach(peer -> peer.readNanos = MILLISECONDS.toNanos(50));
+        Intake intake = cluster.restart(0, new MemoryDisk());
+
+        for (int step = 0; step < 100 && !intake.isReady(); step++) {
+            for (int count = 0; count < 200; count++) {
+                peers.forEach(peer -> peer.replica.read(cluster.createRetainedRange(), _ -> {}));
+            }
+            cluster.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(cluster.readKeys(0)).hasSize(3_000);
+    }
+
+    @Test
+    void comparesALongRetentionInPagesOfBoundedSize() {
+        NavigableMap<Long, Bucket> peerBuckets = new TreeMap<>();
+        for (long second = 5; second < Duration.ofDays(30).toSeconds(); second += 50) {
+            var bucket = new Bucket();
+            bucket.rowCount = 1;
+            peerBuckets.put(second, bucket);
+        }
+        NavigableMap<Long, Bucket> localBuckets = new TreeMap<>(peerBuckets);
+        localBuckets.keySet().removeIf(second -> second % 7 == 0 || second / 100_000 % 3 == 1);
+        List<Long> differingSeconds = new ArrayList<>();
+
+        for (long fromSecond = 0; fromSecond != Long.MAX_VALUE; ) {
+            DigestQuery query = Digests.createQuery(localBuckets, fromSecond, false);
+            DigestPage page = Digests.answerQuery(peerBuckets, query, 0);
+            assertThat(query.getSerializedSize()).isLessThan(4 << 10);
+            page.getSecondDigestsList().stream()
+                    .map(RowDigest::getFirstSecond)
+                    .filter(second -> !localBuckets.containsKey(second))
+                    .forEach(differingSeconds::add);
+            fromSecond = page.getToSecond();
+        }
+
+        peerBuckets.keySet().removeAll(localBuckets.keySet());
+        assertThat(differingSeconds).isEqualTo(List.copyOf(peerBuckets.keySet()));
+    }
+
+    @Test
+    void countsFreeChunksAgainstTheLimitOfTheCache() {
+        var index = new ScanIndex(cluster.get(0).node.getLoop());
+        var row = new RowBuffer();
+        row.reserve(1_000);
+        Bytes.putInt(row.getArray(), 0, 1_000);
+        for (int count = 0; count < 60_000; count++) {
+            if (count == 30_000) {
+                index.removeBefore(1);
+            }
+            // A burst in one second, and then a backfill of one row a second.
+            Bytes.putLong(row.getArray(), 20, count);
+            index.addRow(index.openBucket(0, count < 30_000 ? 0 : count), row.getArray(), 0);
+        }
+
+        assertThat(index.getCacheBytes() + index.memory.getFreeBytes()).isLessThan(ScanIndex.MAX_CACHE_BYTES * 9 / 8);
+    }
+}

@@ -1,0 +1,89 @@
+package io.shunt.storage;
+
+import static io.shunt.protocol.wire.ScanPage.Status.UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.RowKey;
+import io.shunt.storage.TestCluster.Intake;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReadErrorTest {
+    private static final String FIRST_SEGMENT = Segment.formatFileName(1);
+
+    private final Set<RowKey> keys = new HashSet<>();
+    private TestCluster cluster;
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, 1, .*segment",
+        "4, 3, .*segment",
+        "1, 1, .*segment|journal",
+        "4, 3, .*segment|journal",
+        "2, 2, .*segment|journal",
+        "4, 3, .*"
+    })
+    void answersAgainAfterAPassingReadErrorOnEveryReplica(int replicaCount, int writeQuorum, String filePattern) {
+        startCluster(replicaCount, writeQuorum);
+        cluster.runFor(Duration.ofNanos(ScanIndex.MAX_CACHE_IDLE_NANOS).plusSeconds(2));
+        cluster.getIntakes().forEach(intake -> intake.unreadableFilePattern = filePattern);
+        for (int index = 0; index < replicaCount; index++) {
+            assertThat(cluster.readStatus(index)).isEqualTo(UNAVAILABLE);
+            cluster.runFor(Duration.ofSeconds(5));
+        }
+
+        cluster.getIntakes().forEach(intake -> intake.unreadableFilePattern = "");
+        cluster.waitUntilAllReady();
+
+        for (int index = 0; index < replicaCount; index++) {
+            assertThat(cluster.readKeys(index)).isEqualTo(keys);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 3, journal", "2, 2, journal", "4, 3, state-0", "1, 1, state-1"})
+    void recoversWithOneUnreadableFile(int replicaCount, int writeQuorum, String fileName) throws IOException {
+        startCluster(replicaCount, writeQuorum);
+        loseUnsyncedPage();
+
+        cluster.restart(0, cluster.get(0).disk).unreadableFilePattern = fileName;
+        cluster.waitUntilAllReady();
+        keys.addAll(cluster.storeWithout(3, cluster.createScans(1)));
+
+        assertThat(cluster.readKeys(0)).isEqualTo(keys);
+    }
+
+    @Test
+    void keepsTheOnlyReplicasUnreadableJournalUntilTheLossIsAccepted() throws IOException {
+        startCluster(1, 1);
+        loseUnsyncedPage();
+
+        Intake intake = cluster.restart(0, cluster.get(0).disk);
+        intake.unreadableFilePattern = Journal.FILE_NAME;
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.readStatus(0)).isEqualTo(UNAVAILABLE);
+        assertThat(intake.replica.getUnreadyReason()).contains("cannot read file journal", "scans/accept-loss");
+        assertThat(intake.disk.listFiles()).contains(Journal.FILE_NAME);
+        intake.disk.write("accept-loss", 0, new byte[0]);
+        cluster.waitUntilAllReady();
+        assertThat(cluster.readKeys(0)).isEmpty();
+    }
+
+    private void startCluster(int replicaCount, int writeQuorum) {
+        cluster = new TestCluster(1, replicaCount, writeQuorum);
+        cluster.waitUntilAllReady();
+        keys.addAll(cluster.store(cluster.createScans(5)));
+        cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    /** Leaves the journal with the first replica's only copy of the rows. */
+    private void loseUnsyncedPage() throws IOException {
+        cluster.get(0).disk.write(FIRST_SEGMENT, 0, new byte[cluster.get(0).disk.getLength(FIRST_SEGMENT)]);
+    }
+}

@@ -1,0 +1,22 @@
+# A refused request stored scans (K44, and the server's side of K14)
+
+**Found by** an independent tester (a model) who checked a record of clients' requests.
+
+**How it showed.** `POST /v1/scans` got 400 `OUTSIDE_RETENTION` for a scan that expired between the coordinator's check and the replicas'. Its other scans were stored.
+A screen that outgrew a limit while it ran got 413 with its scans stored.
+
+**Cause.** The write ended with the refusal of any N − W + 1 replicas, although replicas store the rows that they accept. A screen's write of its valid scans also
+had its outcome discarded, so a caller could not tell whether they were stored.
+
+**Fix.**
+
+- A write is refused only if every replica has refused every scan, at the first attempt. Otherwise it ends with `OUTCOME_UNKNOWN`, 50 ms after it can no longer be confirmed.
+- A screen's write reports `OUTSIDE_RETENTION` only after its other scans are confirmed. A store can ask for the same handling, so that a client can resend a screen's scans without judging their times.
+- A screen that exceeds a limit after its write has started gets `OUTCOME_UNKNOWN`, with the limit in the message.
+
+A round trip that validates before storing would delay every write. Holding a screen's write until its matches are known would put the disk after the join on its critical path.
+
+**Tests.** In `RetentionTest`: `doesNotRefuseAWriteThatReplicasHaveStoredInPart`, `doesNotRefuseAScanThatOneReplicaHasStored` and
+`reportsTheUnconfirmedOtherScansOfAScreenWithAnExpiredScan`. `SmallHeapIT` has the screen.
+
+**Cost.** Such a screen's caller must read the message to learn that splitting helps and repeating does not.
