@@ -93,7 +93,10 @@ public final class PeerNode {
             // This stack has no catalog, and the store ignores the groups of epoch 0.
             network.startStore(
                     component,
-                    new Topology(config.toClusterState().toBuilder().setEpoch(1).build()));
+                    new Topology(config.toClusterState().toBuilder()
+                            .clearMembers()
+                            .setEpoch(1)
+                            .build()));
             return component;
         });
         // The caller adds the round trip between nodes. As in Shunt, a coordinator adds that of its clients.

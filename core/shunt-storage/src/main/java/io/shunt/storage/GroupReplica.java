@@ -59,6 +59,9 @@ final class GroupReplica implements Merge.Owner {
     /** 0 while a replica without state asks whether its peers remember an earlier incarnation. */
     private long incarnation;
 
+    /** The incarnation that the disk had when this replica was first opened, or -1 before that. */
+    private long previousIncarnation = -1;
+
     private boolean announced;
     private boolean ready;
     private boolean suspect;
@@ -100,6 +103,9 @@ final class GroupReplica implements Merge.Owner {
      */
     void open(boolean isStarted, boolean isAdded) {
         history.initialize(group.getReplicasCount(), ownIndex);
+        if (previousIncarnation < 0) {
+            previousIncarnation = getIncarnations().get(ownIndex);
+        }
         boolean hasState = getIncarnations().get(ownIndex) != 0;
         isNewGroup = isAdded && !isStarted && !hasState;
         if (hasState) {
@@ -112,6 +118,21 @@ final class GroupReplica implements Merge.Owner {
         }
         suspect = true;
         restartRecovery();
+    }
+
+    /**
+     * Compares the disk with what an earlier process of this node reported.
+     *
+     * @param lacksCommits whether that process had a longer log than this one found
+     */
+    void learnWitnessedIncarnation(long witnessedIncarnation, boolean lacksCommits) {
+        history.addIncarnation(ownIndex, witnessedIncarnation);
+        boolean isRolledBack = lacksCommits && witnessedIncarnation != 0 && witnessedIncarnation == previousIncarnation;
+        if (isRolledBack || history.hasForgottenIncarnation(ownIndex)) {
+            LOG.warn("This disk is older than what the node last reported for group {}", group.getId());
+            previousIncarnation = 0;
+            startIncarnation(/* lostRows= */ true);
+        }
     }
 
     /** Ends the membership, because a recovered catalog has removed or redefined the group. */
@@ -357,7 +378,10 @@ final class GroupReplica implements Merge.Owner {
     }
 
     private void startIncarnation() {
-        boolean lostRows = history.hasForgottenIncarnation(ownIndex);
+        startIncarnation(history.hasForgottenIncarnation(ownIndex));
+    }
+
+    private void startIncarnation(boolean lostRows) {
         if (lostRows) {
             isNewGroup = false;
             store.state.setLostRows(group.getId(), true);

@@ -62,11 +62,15 @@ final class IncarnationHistory {
         return addIncarnations(incarnations, LENGTH);
     }
 
+    void addIncarnation(int replicaIndex, long incarnation) {
+        List<Long> incarnations = new ArrayList<>(highestIncarnations);
+        incarnations.set(replicaIndex, incarnation);
+        addIncarnations(incarnations, 1);
+    }
+
     /** After {@code lostRows}, no earlier incarnation is evidence of a further loss. */
     void addOwnIncarnation(int ownIndex, long incarnation, boolean lostRows) {
-        List<Long> incarnations = new ArrayList<>(highestIncarnations);
-        incarnations.set(ownIndex, incarnation);
-        addIncarnations(incarnations, 1);
+        addIncarnation(ownIndex, incarnation);
         ownIncarnations.removeFirst();
         ownIncarnations.add(incarnation);
         if (lostRows) {

@@ -79,17 +79,18 @@ final class Journal {
     }
 
     /** Returns whether the blocks of {@code rowBytes} of rows can be appended without a checkpoint. */
-    boolean hasCapacity(int rowBytes) {
-        return !isFull() && rowBytes <= MAX_ENTRY_BYTES - Disk.PAGE_BYTES;
+    boolean hasCapacity(int rowBytes, int copyCount) {
+        return !isFull() && rowBytes <= MAX_ENTRY_BYTES / copyCount - Disk.PAGE_BYTES;
     }
 
     /** Only a checkpoint wraps around, so no entry is overwritten before its rows are synced in their segment. */
     void appendCheckpoint(int segmentId, int syncedLength) throws IOException {
-        write(isFull() ? 0 : nextOffset, Segment.toPosition(segmentId, syncedLength), new byte[0]);
+        write(isFull() ? 0 : nextOffset, Segment.toPosition(segmentId, syncedLength), new byte[0], 1);
     }
 
-    void append(int segmentId, int segmentOffset, byte[] blocks) throws IOException {
-        write(nextOffset, Segment.toPosition(segmentId, segmentOffset), blocks);
+    /** Writes {@code copyCount} copies of the entry, in pages of their own, with one sync. */
+    void append(int segmentId, int segmentOffset, byte[] blocks, int copyCount) throws IOException {
+        write(nextOffset, Segment.toPosition(segmentId, segmentOffset), blocks, copyCount);
     }
 
     void delete() throws IOException {
@@ -110,17 +111,21 @@ final class Journal {
         return nextOffset + MAX_ENTRY_BYTES > FILE_BYTES;
     }
 
-    private void write(int fileOffset, long position, byte[] blocks) throws IOException {
+    private void write(int fileOffset, long position, byte[] blocks, int copyCount) throws IOException {
         int length = BLOCKS_OFFSET + blocks.length;
+        int alignedLength = Blocks.alignToPage(length);
         // The first entry allocates the file, so that the others need no free space.
-        byte[] pages = new byte[nextSequence == 0 ? FILE_BYTES : Blocks.alignToPage(length)];
+        byte[] pages = new byte[nextSequence == 0 ? FILE_BYTES : copyCount * alignedLength];
         Bytes.putLong(pages, SEQUENCE_OFFSET, nextSequence);
         Bytes.putLong(pages, POSITION_OFFSET, position);
         System.arraycopy(blocks, 0, pages, BLOCKS_OFFSET, blocks.length);
         Blocks.writeHeader(pages, 0, Blocks.JOURNAL_ENTRY, length);
+        for (int copyIndex = 1; copyIndex < copyCount; copyIndex++) {
+            System.arraycopy(pages, 0, pages, copyIndex * alignedLength, length);
+        }
         disk.write(FILE_NAME, fileOffset, pages);
         disk.sync(FILE_NAME);
         nextSequence++;
-        nextOffset = fileOffset + Blocks.alignToPage(length);
+        nextOffset = fileOffset + copyCount * alignedLength;
     }
 }

@@ -35,6 +35,9 @@ public final class QuorumWriter implements Component, ScanWriter {
     /** The limit on unconfirmed rows. A single larger write is admitted while no other is pending. */
     static final long MAX_PENDING_BYTES = 64 << 20;
 
+    /** A group that has confirmed no batch for this long gets only half of that limit, which leaves the rest to the others. */
+    private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
     private static final int TARGET_BATCH_BYTES = 128 << 10;
     private static final int BATCH_OVERHEAD_BYTES = 1 << 10;
     private static final long TIMER_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
@@ -66,6 +69,9 @@ public final class QuorumWriter implements Component, ScanWriter {
     private final List<RoutedBatch> unsentBatches = new ArrayList<>();
     private final Map<Long, RoutedBatch> sentBatchById = new LinkedHashMap<>();
     private final Set<ReplicaLink> busyLinks = new LinkedHashSet<>();
+    /** When each group was sent its first batch since it last confirmed one. */
+    private final Map<Integer, Long> unconfirmedSinceNanosByGroupId = new HashMap<>();
+
     private final LongAdder retryCounter;
     /** Starts at random, so that an acknowledgement to this coordinator's previous process matches no batch. */
     private long nextBatchId;
@@ -164,6 +170,7 @@ public final class QuorumWriter implements Component, ScanWriter {
                 routed.route().firstBatchBytes = routed.batch().getSize();
             }
             sentBatchById.put(routed.batch().id, routed);
+            unconfirmedSinceNanosByGroupId.putIfAbsent(routed.route().group.getId(), loop.nanoTime());
             for (int replicaIndex = 0; replicaIndex < routed.route().links.size(); replicaIndex++) {
                 enqueue(routed, replicaIndex);
             }
@@ -192,6 +199,9 @@ public final class QuorumWriter implements Component, ScanWriter {
                     && !topology.isGroupEmpty(routed.route().group.getId())
                     && ack.getIncarnationsCount() == routed.route().links.size()) {
                 routed.batch().acknowledge(replicaIndex, ack, nowNanos);
+                if (routed.batch().isDone()) {
+                    unconfirmedSinceNanosByGroupId.remove(routed.route().group.getId());
+                }
                 releaseIfDone(routed.batch());
             }
         }
@@ -215,13 +225,30 @@ public final class QuorumWriter implements Component, ScanWriter {
             writeBytes += getRowBytes(scan);
         }
         Failure refusal = RetentionWindow.check(range, minEpochNanos, maxEpochNanos);
-        if (refusal == null && pendingBytes > 0 && pendingBytes + writeBytes > MAX_PENDING_BYTES) {
+        if (refusal != null || pendingBytes == 0 || pendingBytes + writeBytes <= MAX_PENDING_BYTES / 2) {
+            return refusal;
+        }
+        if (pendingBytes + writeBytes > MAX_PENDING_BYTES) {
             return Failures.create(
                     ErrorCode.OVERLOADED,
                     "%d bytes of scans await confirmation, and the limit is %d"
                             .formatted(pendingBytes, MAX_PENDING_BYTES));
         }
-        return refusal;
+        return scans.stream()
+                .map(EncodedScan::station)
+                .filter(this::isStalled)
+                .findFirst()
+                .map(station -> Failures.create(
+                        ErrorCode.OVERLOADED,
+                        "%d bytes of scans await confirmation, and the replicas of station=%s are not confirming writes"
+                                .formatted(pendingBytes, station)))
+                .orElse(null);
+    }
+
+    private boolean isStalled(String station) {
+        Long sinceNanos = unconfirmedSinceNanosByGroupId.get(
+                topology.requireGroup(station).getId());
+        return sinceNanos != null && loop.nanoTime() - sinceNanos > STALL_TIMEOUT_NANOS;
     }
 
     private static int getRowBytes(EncodedScan scan) {

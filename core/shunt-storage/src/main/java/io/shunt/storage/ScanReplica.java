@@ -18,6 +18,7 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.RowCursor;
 import io.shunt.protocol.wire.RowPage;
@@ -57,6 +58,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     private final ScanStore store;
     private final PageReader reader;
     private final Scrubber scrubber;
+    private final RollbackDetector rollbackDetector;
     private final RowBuffer incomingRows = new RowBuffer();
     private final Map<Integer, GroupReplica> replicaByGroupId = new TreeMap<>();
     /** The acknowledgements of the commit that has just ended. */
@@ -94,6 +96,16 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             }
 
             @Override
+            public void checkStartPosition(Runnable onChecked) {
+                rollbackDetector.runAfterCheck(onChecked);
+            }
+
+            @Override
+            public void onCommit() {
+                rollbackDetector.reportProgress();
+            }
+
+            @Override
             public void onProgress() {
                 replicaByGroupId.values().forEach(GroupReplica::advance);
             }
@@ -112,6 +124,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         Metrics metrics = context.metrics();
         this.reader = new PageReader(store, disk, readExecutor, metrics);
         this.scrubber = new Scrubber(context, store, disk, readExecutor);
+        this.rollbackDetector = new RollbackDetector(context, store, replicaByGroupId.values());
         this.writtenRowCounter = metrics.getCounter("storage_written_rows_total");
         this.droppedBatchCounter = metrics.getCounter("storage_dropped_batches_total");
         metrics.registerGauge(
@@ -137,12 +150,19 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         if (newTopology.getEpoch() == 0) {
             return;
         }
-        List<ReplicaGroup> previousGroups = topology.getState().getGroupsList();
+        ClusterState previous = topology.getState();
         topology = newTopology;
         store.window.update(topology);
-        if (!topology.getState().getGroupsList().equals(previousGroups)) {
+        if (!topology.getState().getGroupsList().equals(previous.getGroupsList())) {
             updateReplicas(topology.getState().getGroupsList());
+            store.setOnlyReplica(
+                    replicaByGroupId.values().stream().anyMatch(replica -> replica.group.getReplicasCount() == 1));
             checkStations();
+        }
+        if (previous.getEpoch() == 0) {
+            rollbackDetector.start(topology.getMembers(NodeRole.CATALOG).stream()
+                    .map(Member::getId)
+                    .toList());
         }
     }
 
@@ -211,14 +231,15 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             if (replica != null) {
                 replica.onReply(sender.getId(), message.getRepairReply());
             }
+        } else if (message.hasProgressReply()) {
+            rollbackDetector.onReply(sender.getId(), message.getProgressReply());
         }
     }
 
     @Override
     public @Nullable String getUnreadyReason() {
-        if (topology.getEpoch() == 0) {
-            return Objects.requireNonNullElse(
-                    store.getUnreadyReason(), "waiting for the topology from a catalog replica");
+        if (topology.getEpoch() == 0 && store.isOpen()) {
+            return "waiting for the topology from a catalog replica";
         }
         return Stream.of(
                         store.getUnreadyReason(),

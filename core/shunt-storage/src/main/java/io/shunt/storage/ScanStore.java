@@ -42,6 +42,12 @@ final class ScanStore implements SegmentWriter.Owner {
         /** The store has read its state, and is loading its segments. It may have lost rows that it held before. */
         void onOpened();
 
+        /** The segments are read. The store counts as loaded only after {@code onChecked} has run. */
+        void checkStartPosition(Runnable onChecked);
+
+        /** A commit is durable, and not acknowledged yet. */
+        void onCommit();
+
         /** The segments are loaded, or the state has become durable. */
         void onProgress();
 
@@ -92,7 +98,12 @@ final class ScanStore implements SegmentWriter.Owner {
     private Phase phase = Phase.OPENING;
     private boolean isRetryingRead;
     private boolean acceptsLoss;
+    private boolean isOnlyReplica;
     private int lastSegmentId;
+    /** The end of the log that this process found, or -1 before it has read the journal. */
+    private long startPosition = -1;
+
+    private long committedPosition;
     private long uptimeOffsetMillis;
     private @Nullable String openFailure;
 
@@ -149,6 +160,20 @@ final class ScanStore implements SegmentWriter.Owner {
     @Nullable
     String findDamagedFile() {
         return phase == Phase.WAITING_FOR_JOURNAL ? Journal.FILE_NAME : damage.findFileName();
+    }
+
+    long getStartPosition() {
+        return startPosition;
+    }
+
+    /** Returns the end of this process's last commit, or 0. */
+    long getCommittedPosition() {
+        return committedPosition;
+    }
+
+    /** Sets whether this node is the only replica of some group. */
+    void setOnlyReplica(boolean newIsOnlyReplica) {
+        isOnlyReplica = newIsOnlyReplica;
     }
 
     boolean acceptsLoss() {
@@ -273,6 +298,12 @@ final class ScanStore implements SegmentWriter.Owner {
         return Math.max(1_000, window.getRetentionMillis() / SEGMENTS_PER_RETENTION);
     }
 
+    /** A damaged last entry looks like an interrupted commit. Where no peer has its rows, a second copy must. */
+    @Override
+    public int getJournalCopyCount() {
+        return isOnlyReplica ? 2 : 1;
+    }
+
     @Override
     public int allocateSegmentId() {
         var segment = new Segment(++lastSegmentId);
@@ -290,6 +321,8 @@ final class ScanStore implements SegmentWriter.Owner {
         if (segment.stations.size() > stationCount) {
             listener.onStationsChanged(delta.segment().stations);
         }
+        committedPosition = Segment.toPosition(segment.id, delta.segment().length);
+        listener.onCommit();
     }
 
     @Override
@@ -352,6 +385,11 @@ final class ScanStore implements SegmentWriter.Owner {
         damage.tail = tail;
         acceptsLoss = directory.acceptsLoss();
         lastSegmentId = Math.max(tail.segmentId(), state.manifest.getLastRemovedId());
+        if (startPosition < 0) {
+            boolean isTailPurged = state.manifest.getLastRemovedId() == lastSegmentId;
+            startPosition =
+                    Segment.toPosition(lastSegmentId, isTailPurged ? Integer.MAX_VALUE : tail.committedLength());
+        }
         state.manifest
                 .findMissingIds(directory.segmentIds(), lastSegmentId)
                 .forEach(id -> damage.recordDamage(id, "is missing"));
@@ -373,14 +411,16 @@ final class ScanStore implements SegmentWriter.Owner {
     private void loadNextSegment() {
         Integer id = unloadedSegmentIds.peekFirst();
         if (id == null) {
-            phase = Phase.LOADED;
             // The age of an unreadable segment is unknown, and the next start may be able to read it.
             long uptimeMillis = getTimestamp().uptimeMillis();
             segments.values().stream()
                     .filter(segment -> segment.intactBytes == 0)
                     .forEach(segment -> segment.newestRowUptimeMillis = uptimeMillis);
             writer.resume();
-            listener.onProgress();
+            listener.checkStartPosition(() -> {
+                phase = Phase.LOADED;
+                listener.onProgress();
+            });
             return;
         }
         String fileName = Segment.formatFileName(id);
@@ -424,6 +464,10 @@ final class ScanStore implements SegmentWriter.Owner {
 
     private void finishLoad(IndexDelta delta) {
         Segment segment = delta.segment();
+        if (segment.id == Segment.getId(startPosition)) {
+            // The segment can have a commit whose journal entry is damaged.
+            startPosition = Math.max(startPosition, Segment.toPosition(segment.id, segment.length));
+        }
         long lagMillis = Math.max(0, segment.lastUptimeMillis - getTimestamp().uptimeMillis());
         uptimeOffsetMillis += lagMillis;
         if (segment.intactBytes > 0) {

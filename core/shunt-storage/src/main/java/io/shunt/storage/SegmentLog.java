@@ -74,7 +74,7 @@ final class SegmentLog {
     }
 
     /** Makes {@code rows} durable in segment {@code id}. After a failure, the same rows must be appended again. */
-    IndexDelta append(int id, RowBuffer rows, Blocks.Timestamp timestamp) throws IOException {
+    IndexDelta append(int id, RowBuffer rows, Blocks.Timestamp timestamp, int journalCopyCount) throws IOException {
         if (needsReplay) {
             replay(journal.readEntries());
         }
@@ -87,11 +87,11 @@ final class SegmentLog {
         }
         int offset = nextOffset;
         String fileName = Segment.formatFileName(id);
-        boolean isJournaled = journal.hasCapacity(rows.getSize());
+        boolean isJournaled = journal.hasCapacity(rows.getSize(), journalCopyCount);
         byte[] blocks = Blocks.encodeRows(rows, offset, timestamp, /* padded= */ !isJournaled);
         disk.write(fileName, offset, blocks);
         if (isJournaled) {
-            journal.append(id, offset, blocks);
+            journal.append(id, offset, blocks, journalCopyCount);
         } else {
             disk.sync(fileName);
             journal.appendCheckpoint(id, offset + blocks.length);

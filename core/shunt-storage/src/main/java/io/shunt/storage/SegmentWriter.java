@@ -39,6 +39,8 @@ final class SegmentWriter {
 
         long getMaxSegmentAgeMillis();
 
+        int getJournalCopyCount();
+
         int allocateSegmentId();
 
         void onCommit(IndexDelta delta);
@@ -254,7 +256,8 @@ final class SegmentWriter {
         unchargedWriteBytes = 0;
         int id = segmentId;
         RowBuffer rows = current.rows;
-        executor.submit(() -> log.append(id, rows, timestamp), this::finishCommit, this::retryCommit);
+        int journalCopyCount = owner.getJournalCopyCount();
+        executor.submit(() -> log.append(id, rows, timestamp, journalCopyCount), this::finishCommit, this::retryCommit);
     }
 
     /** Returns the time that the current commit takes from the token bucket. */

@@ -33,13 +33,15 @@ class DiskFaultTest {
     private final TestCluster cluster = TestCluster.startDefault();
 
     @Test
-    void ignoresATornLastCommit() {
+    void ignoresATornLastCommit() throws IOException {
         var single = new TestCluster(1, 1, 1);
         single.waitUntilAllReady();
         Set<RowKey> keys = new HashSet<>(single.store(single.createScans(5)));
         single.get(0).syncFails = true;
         assertThat(single.write(single.createScans(5))).isEqualTo("OUTCOME_UNKNOWN");
         single.get(0).disk.losePower(new SplittableRandom(1));
+        // Tears the second copy of the commit's journal entry too.
+        single.get(0).disk.write("journal", 3 * Disk.PAGE_BYTES + 100, new byte[100]);
 
         Intake intake = single.restart(0, single.get(0).disk);
         single.waitUntilAllReady();
@@ -291,6 +293,22 @@ class DiskFaultTest {
 
         assertThat(List.of(0, 1, 2, 3))
                 .allMatch(index -> cluster.readKeys(index).containsAll(keys));
+    }
+
+    @Test
+    void keepsTheOnlyReplicasLastCommitWhenItsJournalPageAndItsUnsyncedPageAreLost() throws IOException {
+        var single = new TestCluster(1, 1, 1);
+        single.waitUntilAllReady();
+        Set<RowKey> keys = new HashSet<>(single.store(single.createScans(1)));
+        keys.addAll(single.store(single.createScans(1)));
+        MemoryDisk disk = single.get(0).disk;
+        int journalEndOffset = new Journal(disk).readEntries().getLast().fileEndOffset();
+        disk.write("journal", Blocks.alignToPage(journalEndOffset) - Disk.PAGE_BYTES, new byte[Disk.PAGE_BYTES]);
+        disk.write(FIRST_SEGMENT, 0, new byte[disk.getLength(FIRST_SEGMENT)]);
+
+        single.restartAll();
+
+        assertThat(single.readKeys(0)).isEqualTo(keys);
     }
 
     /** The missing rows share their second with rows on the disk, so the cache cannot hold them. */

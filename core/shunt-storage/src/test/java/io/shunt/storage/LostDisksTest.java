@@ -7,10 +7,14 @@ import io.shunt.api.RowKey;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ScanRange;
+import io.shunt.testkit.KnownIssue;
+import io.shunt.testkit.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -106,6 +110,75 @@ class LostDisksTest {
 
         assertThat(LOST_INDEXES)
                 .allMatch(index -> cluster.readKeys(index, range).isEmpty());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 3, false", "4, 3, true", "1, 1, false", "1, 1, true"})
+    void refusesReadsAfterAllDisksWereRolledBack(int replicaCount, int writeQuorum, boolean restartsBeforeWrite) {
+        cluster = new TestCluster(1, replicaCount, writeQuorum);
+        cluster.addWitness();
+
+        rollBackAllDisks(restartsBeforeWrite ? cluster::restartAll : () -> {}, () -> {});
+
+        for (int index = 0; index < replicaCount; index++) {
+            assertThat(cluster.readStatus(index)).isEqualTo(UNAVAILABLE);
+            assertThat(cluster.get(index).replica.getUnreadyReason()).contains("this disk is empty or old");
+        }
+    }
+
+    @Test
+    void refusesReadsAfterAllDisksWereRolledBackWhileTheCatalogRestarted() {
+        SimulatedNode witness = cluster.addWitness();
+
+        rollBackAllDisks(() -> {}, () -> {
+            witness.crash();
+            cluster.startWitness();
+        });
+
+        KnownIssue.expectFailure(
+                "COMPLETE", () -> assertThat(cluster.readStatus(0)).isEqualTo(UNAVAILABLE));
+    }
+
+    /** Power fails after commits of any size, during a commit, and after the purge of the last segment. */
+    @ParameterizedTest
+    @MethodSource("io.shunt.storage.RandomFaultTest#listSeeds")
+    void takesNoPowerLossForARollback(int seed) {
+        var random = new SplittableRandom(seed);
+        cluster = new TestCluster(seed, 1, 1);
+        cluster.addWitness();
+        cluster.setRetention(Duration.ofSeconds(2));
+        cluster.restartAll();
+        for (int round = 0; round < 60; round++) {
+            cluster.get(0).remainingSyncCount = random.nextInt(12);
+            for (int count = random.nextInt(4); count > 0 && cluster.get(0).remainingSyncCount >= 0; count--) {
+                cluster.startWrite(cluster.createScans(random.nextInt(8) == 0 ? 1_000 : 2), Duration.ofMillis(50));
+                Instant end = cluster.getTime().plusMillis(random.nextInt(random.nextBoolean() ? 50 : 6_000));
+                cluster.waitUntil(() -> cluster.get(0).remainingSyncCount < 0
+                        || cluster.getTime().isAfter(end));
+            }
+            cluster.get(0).disk.losePower(random);
+
+            TestCluster.Intake intake = cluster.restart(0, cluster.get(0).disk);
+            cluster.runFor(Duration.ofMillis(100));
+
+            assertThat(intake.replica.getUnreadyReason()).isNull();
+        }
+    }
+
+    private void rollBackAllDisks(Runnable beforeWrite, Runnable beforeStart) {
+        cluster.restartAll();
+        cluster.store(cluster.createScans(1));
+        cluster.runFor(Duration.ofMillis(20));
+        List<MemoryDisk> oldDisks =
+                cluster.getIntakes().stream().map(intake -> intake.disk.copy()).toList();
+        beforeWrite.run();
+        cluster.store(cluster.createScans(1));
+        cluster.runFor(Duration.ofMillis(20));
+        beforeStart.run();
+        for (int index = 0; index < oldDisks.size(); index++) {
+            cluster.restart(index, oldDisks.get(index));
+        }
+        cluster.runFor(Duration.ofSeconds(10));
     }
 
     private ScanRange damageAddedGroup(int firstEpoch, boolean acceptsLoss) throws IOException {

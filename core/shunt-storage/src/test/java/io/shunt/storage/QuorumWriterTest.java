@@ -210,6 +210,26 @@ class QuorumWriterTest {
         assertThat(pair.write(pair.createScans(1))).isEqualTo("OUTCOME_UNKNOWN");
     }
 
+    @Test
+    void leavesMemoryToAHealthyGroupWhileAnotherLacksItsQuorum() {
+        cluster.addStation(4, 0, 1);
+        cluster.waitUntilAllReady();
+        Cancellable partition = cluster.network.partition(List.of(COORDINATOR_ID), List.of("intake-2", "intake-3"));
+        List<EncodedScan> scans = cluster.createScans(20_000);
+        for (int count = 0; count < 60; count++) {
+            cluster.startWrite(scans, Duration.ofSeconds(5));
+            cluster.runFor(Duration.ofMillis(25));
+        }
+
+        cluster.store(Stream.generate(() -> cluster.createScan(4, cluster.getTime()))
+                .limit(25_000)
+                .toList());
+
+        partition.cancel();
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.write(scans)).isEqualTo("CONFIRMED");
+    }
+
     private double getWriterMetric(String name) {
         return cluster.coordinator.getContext().metrics().takeSnapshot().get(name);
     }

@@ -240,6 +240,20 @@ final class TestCluster {
         IntStream.of(indexes).forEach(index -> restart(index, get(index).disk));
     }
 
+    /** Adds a catalog replica that only witnesses the disks' progress. The intake nodes learn of it at their next start. */
+    SimulatedNode addWitness() {
+        topology = new Topology(topology.getState().toBuilder()
+                .addMembers(createMember("catalog-0").toBuilder().setRole(NodeRole.CATALOG))
+                .build());
+        return startWitness();
+    }
+
+    SimulatedNode startWitness() {
+        SimulatedNode witness = network.addNode("catalog-0");
+        witness.start(topology, new ProgressWitness());
+        return witness;
+    }
+
     private void startCoordinator() {
         coordinator = network.addNode(COORDINATOR_ID);
         writer = new QuorumWriter(coordinator.getContext());

@@ -32,6 +32,7 @@ import io.shunt.query.admission.HeapBudget;
 import io.shunt.query.execution.DeltaService;
 import io.shunt.query.execution.QueryObserver;
 import io.shunt.storage.Disk;
+import io.shunt.storage.ProgressWitness;
 import io.shunt.storage.QuorumWriter;
 import io.shunt.storage.ScanReplica;
 import io.shunt.worker.FilteredScanSource;
@@ -111,6 +112,7 @@ public final class NodeAssembly implements Component {
     private void assembleCatalog() throws IOException {
         ReplicatedLog log = resources.openLog(context);
         add(new GroupAdoption(context, log));
+        add(new ProgressWitness());
         add(new ScorerAdoption(context, log));
         drainAction =
                 add(new CatalogReplica(context, log, resources.createExecutor("catalog"), this::onTopology))::drain;
