@@ -12,11 +12,13 @@ had its outcome discarded, so a caller could not tell whether they were stored.
 
 - A write is refused only if every replica has refused every scan, at the first attempt. Otherwise it ends with `OUTCOME_UNKNOWN`, 50 ms after it can no longer be confirmed.
 - A screen's write reports `OUTSIDE_RETENTION` only after its other scans are confirmed. A store can ask for the same handling, so that a client can resend a screen's scans without judging their times.
-- A screen that exceeds a limit after its write has started gets `OUTCOME_UNKNOWN`, with the limit in the message.
+- A screen of over 1,000 scans holds its write until its verdicts are complete, or half its time has passed, so it can still get 413.
+- A screen that exceeds a limit after its write has left gets `OUTCOME_UNKNOWN`, with the limit in the message.
 
-A round trip that validates before storing would delay every write. Holding a screen's write until its matches are known would put the disk after the join on its critical path.
+A round trip that validates before storing would delay every write. Holding every screen's write would put the disk after the join for each parcel. At first all such screens
+got `OUTCOME_UNKNOWN`, which tells a caller to repeat a request that can only succeed if it is split.
 
 **Tests.** In `RetentionTest`: `doesNotRefuseAWriteThatReplicasHaveStoredInPart`, `doesNotRefuseAScanThatOneReplicaHasStored` and
-`reportsTheUnconfirmedOtherScansOfAScreenWithAnExpiredScan`. `SmallHeapIT` has the screen.
+`reportsTheUnconfirmedOtherScansOfAScreenWithAnExpiredScan`. `HttpContractIT.refusesAScreenWithTooManyRuleMatches` has the screen.
 
-**Cost.** Such a screen's caller must read the message to learn that splitting helps and repeating does not.
+**Cost.** The write of a screen of over 1,000 scans no longer overlaps its scoring. The added latency was not measured.

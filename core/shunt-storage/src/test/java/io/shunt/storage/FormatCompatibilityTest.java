@@ -10,6 +10,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -46,6 +49,47 @@ class FormatCompatibilityTest {
         cluster.restartAll();
         assertThat(cluster.readKeys(0, range)).isEqualTo(keys);
         assertThat(cluster.get(0).getMetric("storage_corruptions_total")).isZero();
+    }
+
+    /**
+     * format-2.zip has the disks of four real intake nodes of release 0.2.0. They restarted, purged one scan, stored 10
+     * commits of 4 scans, and were killed.
+     */
+    @Test
+    void opensVersion2WholeAndAppendsToIt() throws IOException {
+        Instant writeTime = Instant.parse("2027-01-08T18:52:48Z");
+        var cluster = TestCluster.startDefault();
+        cluster.setRetention(Duration.ofMinutes(1));
+        cluster.clockOffsetMillis =
+                Duration.between(cluster.getTime(), writeTime).toMillis();
+        cluster.coordinator.getLoop().stepWallClock(cluster.clockOffsetMillis);
+        cluster.getIntakes().forEach(intake -> intake.node.crash());
+        cluster.runFor(Duration.ofSeconds(1));
+        for (int index = 0; index < 4; index++) {
+            cluster.start(index, loadVersion2Fixture(TestCluster.getId(index) + "/"));
+        }
+        cluster.waitUntilAllReady();
+
+        List<RowKey> keys = cluster.readUnexpiredRows(0).keys;
+
+        assertThat(keys).hasSize(40).doesNotHaveDuplicates();
+        assertThat(cluster.get(0).getMetric("storage_watermark_seconds")).isPositive();
+        keys.addAll(cluster.storeWithout(3, List.of(cluster.createScan(0, writeTime))));
+        cluster.restartAll();
+        assertThat(cluster.readUnexpiredRows(0).keys).isEqualTo(keys);
+        assertThat(cluster.getIntakes()).allMatch(intake -> intake.getMetric("storage_corruptions_total") == 0);
+    }
+
+    private static MemoryDisk loadVersion2Fixture(String prefix) throws IOException {
+        var disk = new MemoryDisk();
+        try (var input = new ZipInputStream(FormatCompatibilityTest.class.getResourceAsStream("/format-2.zip"))) {
+            for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
+                if (entry.getName().startsWith(prefix)) {
+                    disk.write(entry.getName().substring(prefix.length()), 0, input.readAllBytes());
+                }
+            }
+        }
+        return disk;
     }
 
     private static MemoryDisk loadFixture() throws IOException {

@@ -381,6 +381,7 @@ class HttpContractIT {
 
         outcome.assertError(413, "LIMIT_EXCEEDED");
         assertThat(outcome.body().at("/error/message").asString()).contains("over 10000000 rule matches");
+        assertThat(sweep(43, "").assertSuccess().get("row_count").asInt()).isZero();
     }
 
     @Test

@@ -1,7 +1,6 @@
 package io.shunt.cli.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
@@ -65,11 +64,7 @@ class SmallHeapIT {
                         .build())
                 .toList();
 
-        // LIMIT_EXCEEDED would promise that no scan is stored.
-        assertThatThrownBy(CLUSTER.getClient().screen(new ScreenRequest(scans, TestCluster.TIMEOUT))::join)
-                .cause()
-                .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN)
-                .hasMessageContaining("MiB of coordinator memory; select fewer rows");
+        assertLimitExceeded(CLUSTER.getClient().screen(new ScreenRequest(scans, TestCluster.TIMEOUT)));
 
         var request = new ScreenRequest(scans.subList(0, 150), TestCluster.TIMEOUT);
         assertThat(CLUSTER.getClient().screen(request).join().result().rows())

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Pin;
@@ -31,12 +32,19 @@ import org.jspecify.annotations.Nullable;
 public final class ScreenExecution extends QueryExecution {
     private static final long WRITE_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
+    /**
+     * A larger screen can exceed a limit while it runs, and must then have stored nothing. Its write waits for its verdicts,
+     * for at most half of its remaining time.
+     */
+    private static final int MAX_IMMEDIATE_WRITE_SCAN_COUNT = 1_000;
+
     private final PipelineFactory pipelines;
     private final PinRounds pins;
     private final Batcher batcher;
     private final ScanDecoder decoder;
     private final MemoryBudget.Reservation memory;
     private final long flushNanos;
+    private long writeFlushNanos;
     private long pinRound;
     private @Nullable Pin pin;
     /** The pin that the rows started with, which may be an earlier query's. */
@@ -49,6 +57,9 @@ public final class ScreenExecution extends QueryExecution {
 
     private boolean decoded;
     private boolean writeStarted;
+    /** Present while the write has started, but its scans are held back. */
+    private @Nullable Cancellable deferredWrite;
+
     private boolean writeEnded;
     private @Nullable Failure writeFailure;
 
@@ -65,6 +76,7 @@ public final class ScreenExecution extends QueryExecution {
         this.pins = pins;
         this.batcher = batcher;
         this.flushNanos = flushNanos;
+        this.writeFlushNanos = flushNanos;
         this.decoder = new ScanDecoder(request.message().getScreen().getScansList());
         this.memory = pipelines.createReservation(request.key());
     }
@@ -175,11 +187,38 @@ public final class ScreenExecution extends QueryExecution {
         pipeline.setBatchDueNanos(flushNanos);
         if (!writeStarted) {
             writeStarted = true;
-            batcher.prepareWrite()
-                    .writeWithinRetention(
-                            scans, request.deadlineNanos() - nowNanos + WRITE_TIMEOUT_NANOS, this::onWriteEnded);
+            if (scans.size() > MAX_IMMEDIATE_WRITE_SCAN_COUNT) {
+                deferredWrite =
+                        tracker.getLoop().schedule((request.deadlineNanos() - nowNanos) / 2, this::sendDeferredWrite);
+            } else {
+                sendWrite(nowNanos);
+            }
         }
         newGroup.addRows(request, scans, rows, nowNanos);
+    }
+
+    private void sendWrite(long nowNanos) {
+        batcher.prepareWrite()
+                .writeWithinRetention(
+                        decoder.getScans(),
+                        request.deadlineNanos() - nowNanos + WRITE_TIMEOUT_NANOS,
+                        this::onWriteEnded);
+    }
+
+    private void sendDeferredWrite() {
+        if (cancelDeferredWrite()) {
+            sendWrite(nanoTime());
+        }
+    }
+
+    /** Returns whether a write was held back. */
+    private boolean cancelDeferredWrite() {
+        if (deferredWrite == null) {
+            return false;
+        }
+        deferredWrite.cancel();
+        deferredWrite = null;
+        return true;
     }
 
     private ScreenGroup selectGroup(Plan plan, @Nullable PlanHistory history) {
@@ -206,6 +245,9 @@ public final class ScreenExecution extends QueryExecution {
 
     /** A refusal promises that nothing was stored, but shedding and the limits on memory and matches can follow the write. */
     void onPipelineFailed(Failure cause) {
+        if (cause.getCode().equals(ErrorCode.LIMIT_EXCEEDED.name()) && cancelDeferredWrite()) {
+            writeStarted = false;
+        }
         Failure failure = cause;
         if (writeStarted && cause.getCode().equals(ErrorCode.OVERLOADED.name())) {
             failure = Failures.create(ErrorCode.DEADLINE_EXCEEDED, cause.getMessage());
@@ -229,6 +271,10 @@ public final class ScreenExecution extends QueryExecution {
         if (pipeline.isShared() && !request.message().getScreen().getListFailedRows()) {
             pipeline.getScoreFailures().requireNoFailure(rows);
         }
+        if (deferredWrite != null && pipeline.hasFinished(rows)) {
+            sendDeferredWrite();
+            writeFlushNanos = nowNanos;
+        }
         if ((writeEnded || nowNanos >= getWriteDueNanos()) && pipeline.hasFinished(rows)) {
             ResultSummary.Builder summary = ResultSummary.newBuilder().setStored(writeEnded && writeFailure == null);
             respond(
@@ -238,7 +284,7 @@ public final class ScreenExecution extends QueryExecution {
     }
 
     private long getWriteDueNanos() {
-        return flushNanos + 2 * tracker.getConfig().getMaxBatchNanos(request.getTimeoutNanos());
+        return writeFlushNanos + 2 * tracker.getConfig().getMaxBatchNanos(request.getTimeoutNanos());
     }
 
     private void onWriteEnded(@Nullable Failure failure) {
@@ -256,6 +302,7 @@ public final class ScreenExecution extends QueryExecution {
 
     @Override
     void onEnded(long nowNanos) {
+        sendDeferredWrite();
         memory.release();
         if (group != null) {
             group.removeScreen(this);
