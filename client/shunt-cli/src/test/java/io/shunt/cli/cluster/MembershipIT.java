@@ -75,17 +75,20 @@ class MembershipIT {
                         TestCluster.TIMEOUT)
                 .join();
 
-        // The new group's other replicas must answer without the 2 s for which a recovery waits for a silent peer.
-        Instant now = Instant.now();
-        QueryResult result = CLUSTER.getClient()
-                .sweep(new SweepRequest(now, now, null, null, true, Duration.ofMillis(1_500), /* explain= */ true))
-                .join();
-        assertThat(result.explanation().attempts())
-                .filteredOn(attempt -> attempt.operator().startsWith("read")
-                        && attempt.outcome().equals("completed"))
-                .hasSizeGreaterThanOrEqualTo(readTopology().getGroupsList().stream()
-                        .mapToInt(ReplicaGroup::getReadQuorum)
-                        .sum());
+        // Sweeps skip the new group until it has started. None may fail, or take the 2 s of a recovery's wait for a
+        // peer.
+        TestCluster.waitUntilAsserted(() -> {
+            Instant now = Instant.now();
+            QueryResult result = CLUSTER.getClient()
+                    .sweep(new SweepRequest(now, now, null, null, true, Duration.ofMillis(1_500), /* explain= */ true))
+                    .join();
+            assertThat(result.explanation().attempts())
+                    .filteredOn(attempt -> attempt.operator().startsWith("read")
+                            && attempt.outcome().equals("completed"))
+                    .hasSizeGreaterThanOrEqualTo(readTopology().getGroupsList().stream()
+                            .mapToInt(ReplicaGroup::getReadQuorum)
+                            .sum());
+        });
 
         CLUSTER.getDirectory().putMember(member);
         CLUSTER.start("intake-3");
