@@ -19,8 +19,41 @@ public final class RandomRules {
         "a", "S", "i", "o", "ab", "ba", "aB", "é", "ß", "ss", "Co", "ltd", "SA", "象", "𠀀", "and", "ООО", "ν", "Ν", "v",
         "n", "₂", "2", "華", "华"
     };
+    private static final String[] EAST_ASIAN_TOKENS = {
+        "벨",
+        "마",
+        "주식회사",
+        "\u1106\u1161",
+        "(주)",
+        "ラ",
+        "ら",
+        "ﾗ",
+        "タ",
+        "夕",
+        "ﾍﾞ",
+        "ベ",
+        "ー",
+        "一",
+        "(株)",
+        "㈱",
+        "ｶ)",
+        "合同会社",
+        "公司",
+        "術",
+        "术",
+        "2",
+        "a"
+    };
+    private static final String[] NAME_TOKENS = {
+        "ab", "ba", "a", "S", "Jr", "II", "i", "v", "Sr", "Dr", "Ets", "Est", "SC", "Co"
+    };
+    private static final String[][] ALPHABETS = {TOKENS, TOKENS, EAST_ASIAN_TOKENS, NAME_TOKENS};
     private static final String[] GAPS = {
-        " ", " ", " ", "", "", "-", ".", ". ", "'", " & ", "|", "\\", "\u00a0", "\n", ", ", ",", "™", "\u3164"
+        " ", " ", " ", "", "", "-", ".", ". ", "'", " & ", "|", "\\", "\u00a0", "\n", ", ", ",", "™", "\u3164", "/",
+        " / ", "／", "、"
+    };
+    private static final String[] HS_LABELS = {
+        "HS6-", "HS 10 ", "1) ", "01.", "2022 ", "HS2007:", "HS 2012.", "1.01E+5 "
     };
     private static final long[] LARGE_NUMBERS = {Integer.MAX_VALUE, 1L << 31, 1L << 40, Long.MAX_VALUE};
 
@@ -77,7 +110,7 @@ public final class RandomRules {
                 .shipper(drawUsually(() -> drawText(6)))
                 .consignee(drawUsually(() -> drawText(6)))
                 .description(drawUsually(() -> drawText(12)))
-                .hsCode(drawUsually(() -> insertNoise(drawHsCode(random.nextInt(13)))))
+                .hsCode(drawUsually(this::drawHsField))
                 .origin(drawUsually(() -> pick(drawCountry(), drawCountry(), " G.B.", "N/A", ".")))
                 .destination(drawUsually(this::drawCountry))
                 .unNumber(drawUsually(() -> insertNoise(drawUnNumber() + pick("", "", ", UN2", "00000"))))
@@ -92,10 +125,16 @@ public final class RandomRules {
 
     private String drawText(int maxTokenCount) {
         StringBuilder text = new StringBuilder(pick("", "", "", "-", "=", " "));
+        String[] tokens = ALPHABETS[random.nextInt(ALPHABETS.length)];
         for (int remaining = random.nextInt(maxTokenCount); remaining >= 0; remaining--) {
-            text.append(pick(TOKENS)).append(pick(GAPS));
+            text.append(pick(tokens)).append(pick(GAPS));
         }
         return text.toString();
+    }
+
+    private String drawHsField() {
+        String label = random.nextInt(3) == 0 ? pick(HS_LABELS) : "";
+        return label + insertNoise(drawHsCode(random.nextInt(17)));
     }
 
     private String drawHsCode(int digitCount) {

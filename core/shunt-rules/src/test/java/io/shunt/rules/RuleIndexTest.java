@@ -13,7 +13,6 @@ import io.shunt.api.Verdict;
 import io.shunt.checker.NaiveMatcher;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.ScanFields;
-import io.shunt.testkit.KnownIssue;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,14 +22,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
-import org.assertj.core.api.ListAssert;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -44,17 +41,7 @@ class RuleIndexTest {
     }
 
     @Property(tries = 30, seed = "5")
-    void findsEveryMatchOfTheCheckersMatcher(@ForAll long seed) {
-        compareWithChecker(seed, ListAssert::containsAll);
-    }
-
-    /** The checker implements matching version 2, which finds fewer matches. */
-    @Property(tries = 30, seed = "5")
     void agreesWithTheCheckersMatcher(@ForAll long seed) {
-        KnownIssue.expectFailure("Scan[", () -> compareWithChecker(seed, ListAssert::isEqualTo));
-    }
-
-    private static void compareWithChecker(long seed, BiConsumer<ListAssert<String>, List<String>> assertion) {
         RandomRules generator = new RandomRules(seed);
         List<Rule> rules = generator.createRules(1_000);
         RuleIndex index = RuleIndex.build(rules, SCORERS);
@@ -63,9 +50,9 @@ class RuleIndexTest {
             Scan scan = generator.createScan();
             int[] scores = generator.createScores();
             List<Rule> expected = naiveMatcher.findMatches(scan, Map.of("fraud", scores[0], "risk", scores[1]));
-            assertion.accept(
-                    assertThat(index.match(scan, scores).ruleIds()).as("%s", scan),
-                    expected.stream().map(Rule::id).toList());
+            assertThat(index.match(scan, scores).ruleIds())
+                    .as("%s", scan)
+                    .isEqualTo(expected.stream().map(Rule::id).toList());
         }
     }
 

@@ -13,11 +13,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Reads the codes in a scan's fields, as shunt-rules/README.md defines them. */
+/** Reads the codes in a scan's fields, as docs/matching.md defines them. */
 final class NaiveCodes {
-    private static final UnicodeSet SEGMENT_SEPARATORS = new UnicodeSet("[[:L:]-[:Lm:]]").freeze();
-    private static final UnicodeSet PART_SEPARATORS =
-            new UnicodeSet("[,;:|/+\\&\\u0009-\\u000D\\u0085\\u2028\\u2029]").freeze();
+    private static final UnicodeSet HYPHENS = new UnicodeSet("[[:Dash:][:Pc:][:Lm:][:M:]]").freeze();
     private static final Pattern NOT_APPLICABLE = Pattern.compile("N[^A-Z]*[/.][^A-Z]*A");
     private static final Map<String, String> COUNTRY_BY_TERRITORY = Stream.of(
                     "XI:GB XU:GB EA:ES IC:ES XC:ES XL:ES AC:SH TA:SH CP:FR CQ:GG DG:IO XS:RS RS:XS".split(" "))
@@ -25,36 +23,11 @@ final class NaiveCodes {
 
     private NaiveCodes() {}
 
-    /** Returns the codes, and each one of odd length also with a leading zero. */
-    static List<String> parseHsCodes(String field) {
-        String text = classifyCharacters(field);
-        List<String> segments = splitText(text, "x");
-        List<String> parts = splitText(text, "x,");
-        List<String> words = parts.stream()
-                .flatMap(part -> splitText(part, " ").stream()
-                        .filter(word ->
-                                keepDigits(word).length() >= (keepDigits(part).length() > 10 ? 4 : 6)))
-                .toList();
-        return Stream.concat(
-                        segments.stream()
-                                .map(NaiveCodes::keepDigits)
-                                .filter(code -> !code.isEmpty())
-                                .limit(1),
-                        Stream.of(segments, parts, words)
-                                .flatMap(List::stream)
-                                .map(NaiveCodes::keepDigits)
-                                .filter(code -> code.length() >= 4))
-                .flatMap(code -> code.length() % 2 == 0 ? Stream.of(code) : Stream.of(code, "0" + code))
-                .distinct()
-                .toList();
-    }
-
     /** Returns the codes without leading zeros. */
     static List<String> parseUnNumbers(String field) {
-
         String text = classifyCharacters(field);
         return Stream.concat(
-                        splitText(text, "x, .").stream(),
+                        splitText(text, "x, .-").stream(),
                         Stream.of(splitText(text, "x"), splitText(text, "x,"))
                                 .flatMap(List::stream)
                                 .map(NaiveCodes::keepDigits)
@@ -87,11 +60,11 @@ final class NaiveCodes {
         return kept.toString();
     }
 
-    /** Returns ASCII digits, {@code x} between segments, a comma between parts, spaces, and a period for all else. */
-    private static String classifyCharacters(String field) {
+    /** Returns ASCII digits, {@code x} between segments, a comma between parts, spaces, periods and hyphens. */
+    static String classifyCharacters(String field) {
         var text = new StringBuilder();
         field.codePoints().forEach(codePoint -> {
-            String delimiter = UCharacter.getType(codePoint) == UCharacterCategory.OTHER_NUMBER ? "." : "";
+            String delimiter = UCharacter.getType(codePoint) == UCharacterCategory.OTHER_NUMBER ? "-" : "";
             text.append(delimiter);
             Normalizer2.getNFKDInstance()
                     .normalize(Character.toString(codePoint))
@@ -107,16 +80,19 @@ final class NaiveCodes {
         if (UCharacter.isDigit(codePoint)) {
             return Character.forDigit(UCharacter.digit(codePoint), 10);
         }
-        if (SEGMENT_SEPARATORS.contains(codePoint)) {
+        if (HYPHENS.contains(codePoint)) {
+            return '-';
+        }
+        if (UCharacter.isLetter(codePoint)) {
             return 'x';
         }
-        if (PART_SEPARATORS.contains(codePoint)) {
-            return ',';
+        if (codePoint == '.') {
+            return '.';
         }
-        return Reading.WHITESPACE.contains(codePoint) ? ' ' : '.';
+        return UCharacter.getType(codePoint) == UCharacterCategory.SPACE_SEPARATOR ? ' ' : ',';
     }
 
-    private static List<String> splitText(String text, String separators) {
+    static List<String> splitText(String text, String separators) {
         return Collections.list(new StringTokenizer(text, separators)).stream()
                 .map(String.class::cast)
                 .toList();

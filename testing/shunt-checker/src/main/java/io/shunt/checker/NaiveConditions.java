@@ -27,14 +27,13 @@ record NaiveConditions(
     static NaiveConditions parse(Conditions conditions) {
         return new NaiveConditions(
                 conditions,
-                conditions.party().stream()
-                        .flatMap(Text::parseItem)
-                        .flatMap(PartyName::expandVariants)
-                        .toList(),
+                conditions.party().stream().flatMap(ItemSpellings::parseParty).toList(),
                 conditions.exceptParty().stream()
                         .map(NaiveConditions::foldExemptName)
                         .toList(),
-                conditions.keyword().stream().flatMap(Text::parseItem).toList(),
+                conditions.keyword().stream()
+                        .flatMap(ItemSpellings::parseKeyword)
+                        .toList(),
                 conditions.hsPrefix().stream().map(NaiveCodes::keepDigits).toList(),
                 conditions.unNumber().stream()
                         .flatMap(item -> NaiveCodes.parseUnNumbers(item).stream())

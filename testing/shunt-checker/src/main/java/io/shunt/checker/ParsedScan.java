@@ -18,10 +18,10 @@ record ParsedScan(
     static ParsedScan parse(Scan scan) {
         return new ParsedScan(
                 scan,
-                parseField(scan.shipper(), Text::parseField),
-                parseField(scan.consignee(), Text::parseField),
+                parseField(scan.shipper(), PartyName::parseField),
+                parseField(scan.consignee(), PartyName::parseField),
                 parseField(scan.description(), Text::parseField),
-                parseField(scan.hsCode(), NaiveCodes::parseHsCodes),
+                parseField(scan.hsCode(), NaiveHsCodes::parseField),
                 parseField(scan.unNumber(), NaiveCodes::parseUnNumbers),
                 parseField(scan.origin(), NaiveCodes::parseCountries),
                 parseField(scan.destination(), NaiveCodes::parseCountries));

@@ -1,92 +1,142 @@
 package io.shunt.checker;
 
-import com.ibm.icu.lang.UCharacter;
-import com.ibm.icu.lang.UProperty;
+import static io.shunt.checker.WordLists.COMMON_FORMS;
+import static io.shunt.checker.WordLists.FURTHER_FORMS;
+import static io.shunt.checker.WordLists.KOREAN_FORMS;
+import static io.shunt.checker.WordLists.LEADING_FORMS;
+import static io.shunt.checker.WordLists.TRAILING_FORMS;
+
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Expands a party name into the variants that shunt-rules/README.md defines: without its legal forms, and inverted. */
-final class PartyName {
-    private static final Set<String> LEGAL_FORMS = Stream.of("""
-            ab ad ag aktiebolag aktiengesellschaft aktsionernoeobshchestvo andco andcompany anonimsirketi ao aps as
-            asa asbl bhd bv bvba ca cia cie cjsc closedjointstockcompany co company corp corporation cv dd dmcc doo
-            dooel ead eirl eood etcie eurl ev fzc fzco fze fzllc gesellschaftmitbeschrankterhaftung gmbh inc
-            incorporated jointstockcompany jsc kft kg kgaa kk lda limitada limited limitedliabilitycompany
-            limitedliabilitypartnership limitedpartnership limitedsirketi llc llp lp ltd ltda ltdsti mbh nv oao
-            obshchestvosogranichennoiotvetstvennostyu obshchestvosogranichennoyotvetstvennostyu ohg ojsc ood ooo
-            openjointstockcompany otkrytoeaktsionernoeobshchestvo oy oyj pao pjs pjsc plc pllc privatelimited pt pte
-            pty publichnoeaktsionernoeobshchestvo publicjointstockcompany publiclimitedcompany pvt sa sabdecv sac
-            sadecv sae sal saog sapidecv sarl sas sasu sau sca scs sderl sderldecv sdnbhd se senc sencs sia sl slu
-            snc sociedadanonima sociedadlimitada societeanonyme spa sprl spzoo srl sro too tov uab ug wll ycia
-            zakrytoeaktsionernoeobshchestvo zao zrt акционерноеобщество ао еоод закрытоеакционерноеобщество зао оао
-            обществосограниченнойответственностью оод ооо открытоеакционерноеобщество пао
-            публичноеакционерноеобщество тов 有限会社 有限公司 有限責任公司 有限责任公司 株式会社 株式會社 股份有限公司 주식회사
-            """.split("\\s"))
-            .flatMap(form -> Text.parseField(form).stream())
-            .map(Text::characters)
-            .collect(Collectors.toUnmodifiableSet());
+/**
+ * A reading of a party name, with the variants that docs/matching.md defines.
+ *
+ * @param starts the offsets at which the name can start once leading legal forms are removed
+ * @param ends the offsets at which it can end once trailing legal forms are removed
+ */
+record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer> ends) {
+    private static final Set<String> COMMON = foldWords(List.of(COMMON_FORMS));
+    private static final Set<String> ALL_LEADING =
+            foldWords(List.of(COMMON_FORMS, FURTHER_FORMS, KOREAN_FORMS, LEADING_FORMS));
+    private static final Set<String> ALL_TRAILING =
+            foldWords(List.of(COMMON_FORMS, FURTHER_FORMS, KOREAN_FORMS, TRAILING_FORMS));
+    private static final Set<String> TITLES = foldWords(List.of(WordLists.TITLES));
+    private static final Set<String> SUFFIXES = foldWords(List.of(WordLists.SUFFIXES));
 
-    private PartyName() {}
-
-    static Stream<Text> expandVariants(Text name) {
-        NavigableSet<Integer> ends = findEnds(name);
-        NavigableSet<Integer> starts = findStarts(name, Math.min(ends.first(), findFirstConjunction(name)));
-        int hardStart = starts.descendingSet().stream()
-                .filter(name.hardGaps()::get)
-                .findFirst()
-                .orElse(0);
-        int hardEnd = ends.stream().filter(name.hardGaps()::get).findFirst().orElse(name.getLength());
-        Stream<Text> variants = ends.headSet(hardEnd, true).stream()
-                .flatMap(end -> Stream.of(name.slice(starts.last(), end), name.slice(hardStart, end)));
-        Text shortest = name.slice(starts.last(), ends.first());
-        Stream<Text> inverted = shortest.commas().nextSetBit(1) < 0
-                ? Stream.empty()
-                : Stream.of(invertAtComma(shortest), invertAtComma(name));
-        Stream<Text> whole = name.commas().isEmpty() ? Stream.of(name) : Stream.empty();
-        return Stream.concat(variants, Stream.concat(inverted, whole)).distinct();
-    }
-
-    private static NavigableSet<Integer> findEnds(Text name) {
-        NavigableSet<Integer> ends = new TreeSet<>(Set.of(name.getLength()));
-        for (int cut : findCuts(name).reversed()) {
-            if (ends.stream()
-                    .anyMatch(end -> LEGAL_FORMS.contains(name.characters().substring(cut, end)))) {
-                ends.add(cut);
-            }
-        }
-        return ends;
-    }
-
-    private static NavigableSet<Integer> findStarts(Text name, int limit) {
-        NavigableSet<Integer> starts = new TreeSet<>(Set.of(0));
-        for (int cut : findCuts(name)) {
-            if (cut < limit
-                    && starts.stream()
-                            .anyMatch(start ->
-                                    LEGAL_FORMS.contains(name.characters().substring(start, cut)))) {
-                starts.add(cut);
-            }
-        }
-        return starts;
-    }
-
-    /** Returns the gaps at which a legal form can be split off, in order. */
-    private static List<Integer> findCuts(Text name) {
-        return name.boundaries().stream()
-                .filter(offset -> offset > 0 && offset < name.getLength() && !isInsideAcronym(name, offset))
-                .boxed()
+    /** Returns the readings of a shipper or consignee, and those with a comma also stripped. */
+    static List<Text> parseField(String source) {
+        List<Text> readings = Text.parseField(source);
+        return Stream.concat(
+                        readings.stream(),
+                        readings.stream().filter(Text::hasComma).flatMap(text -> stripAffixes(text).stream()))
+                .distinct()
                 .toList();
     }
 
-    private static boolean isInsideAcronym(Text name, int offset) {
-        return name.isBetweenSingleCharacters(offset)
-                && !name.spaces().get(offset)
-                && !UCharacter.hasBinaryProperty(name.characters().codePointBefore(offset), UProperty.IDEOGRAPHIC)
-                && !UCharacter.hasBinaryProperty(name.characters().codePointAt(offset), UProperty.IDEOGRAPHIC);
+    static Stream<Text> expandVariants(Text reading) {
+        PartyName common = locateForms(reading, COMMON, COMMON);
+        PartyName all = locateForms(reading, ALL_LEADING, ALL_TRAILING);
+        boolean hasOtherCore = !all.starts.last().equals(common.starts.last())
+                || !all.ends.first().equals(common.ends.first());
+        return hasOtherCore && !COMMON.contains(all.getCore().characters())
+                ? Stream.concat(common.listVariants().stream(), all.listVariants().stream())
+                : common.listVariants().stream();
+    }
+
+    /** Returns the core of {@code reading} under the forms of all lists. */
+    static Text findCore(Text reading) {
+        return locateForms(reading, ALL_LEADING, ALL_TRAILING).getCore();
+    }
+
+    static boolean isLegalForm(Text text) {
+        return ALL_LEADING.contains(text.characters()) || ALL_TRAILING.contains(text.characters());
+    }
+
+    private static PartyName locateForms(Text name, Set<String> leadingForms, Set<String> trailingForms) {
+        String characters = name.characters();
+        NavigableSet<Integer> ends = new TreeSet<>(Set.of(name.getLength()));
+        for (int cut : name.findCuts().reversed()) {
+            if (cut > 0 && ends.stream().anyMatch(end -> trailingForms.contains(characters.substring(cut, end)))) {
+                ends.add(cut);
+            }
+        }
+        int limit = Math.min(ends.first(), findFirstConjunction(name));
+        NavigableSet<Integer> starts = new TreeSet<>(Set.of(0));
+        for (int cut : name.findCuts()) {
+            if (cut < limit
+                    && starts.stream().anyMatch(start -> leadingForms.contains(characters.substring(start, cut)))) {
+                starts.add(cut);
+            }
+        }
+        return new PartyName(name, starts, ends);
+    }
+
+    private Text getCore() {
+        return whole.slice(starts.last(), ends.first());
+    }
+
+    private List<Text> listVariants() {
+        List<Text> variants = new ArrayList<>();
+        int hardStart = starts.descendingSet().stream()
+                .filter(whole.hardGaps()::get)
+                .findFirst()
+                .orElse(0);
+        int hardEnd = ends.stream().filter(whole.hardGaps()::get).findFirst().orElse(whole.getLength());
+        for (int end : ends.headSet(hardEnd, true)) {
+            variants.add(whole.slice(starts.last(), end));
+            variants.add(whole.slice(hardStart, end));
+        }
+        Text core = getCore();
+        if (!whole.hasComma()) {
+            variants.add(whole);
+        }
+        if (core.hasComma()) {
+            variants.add(invertAtComma(core));
+            variants.add(invertAtComma(whole));
+        }
+        addPersonalVariants(core, variants);
+        if (core.hasComma() || !whole.hasComma()) {
+            addPersonalVariants(whole, variants);
+        }
+        return variants;
+    }
+
+    private static void addPersonalVariants(Text name, List<Text> variants) {
+        Text rest = removeSuffixes(name);
+        if (rest.getLength() < name.getLength() && rest.hasHardGap()) {
+            variants.add(rest);
+        }
+        stripAffixes(name).filter(Text::hasComma).map(PartyName::invertAtComma).ifPresent(variants::add);
+    }
+
+    private static Optional<Text> stripAffixes(Text name) {
+        return name.splitAtCommas().stream()
+                .map(section -> removeTitles(removeSuffixes(section)))
+                .filter(section -> section.getLength() > 0)
+                .reduce(Text::joinWithComma);
+    }
+
+    private static Text removeSuffixes(Text name) {
+        return name.findCuts().stream()
+                .filter(cut -> SUFFIXES.contains(name.characters().substring(cut)))
+                .findFirst()
+                .map(cut -> removeSuffixes(name.slice(0, cut)))
+                .orElse(name);
+    }
+
+    private static Text removeTitles(Text name) {
+        return name.findCuts().reversed().stream()
+                .filter(cut -> TITLES.contains(name.characters().substring(0, cut)))
+                .findFirst()
+                .map(cut -> removeTitles(name.slice(cut, name.getLength())))
+                .orElse(name);
     }
 
     private static int findFirstConjunction(Text name) {
@@ -98,10 +148,17 @@ final class PartyName {
                 .orElse(name.getLength());
     }
 
+    /** The result keeps a comma, which a comparison ignores in an item. */
     private static Text invertAtComma(Text name) {
-        int comma = name.commas().nextSetBit(1);
+        List<Text> sections = name.splitAtCommas();
+        return sections.get(1).joinWithComma(sections.getFirst());
+    }
 
-        int nextComma = name.commas().nextSetBit(comma + 1);
-        return name.slice(0, nextComma < 0 ? name.getLength() : nextComma).swapHalves(comma);
+    private static Set<String> foldWords(List<List<String>> lists) {
+        return lists.stream()
+                .flatMap(List::stream)
+                .flatMap(word -> Text.parseField(word).stream())
+                .map(Text::characters)
+                .collect(Collectors.toUnmodifiableSet());
     }
 }

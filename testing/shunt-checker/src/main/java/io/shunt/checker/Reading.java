@@ -5,7 +5,9 @@ import com.ibm.icu.lang.UCharacterCategory;
 import com.ibm.icu.lang.UScript;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.SpoofChecker;
+import com.ibm.icu.text.Transliterator;
 import com.ibm.icu.text.UnicodeSet;
+import java.util.BitSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -17,8 +19,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The two ways to fold text that shunt-rules/README.md defines. Folded text has letters, digits, a
- * space for whitespace, and a comma, an ampersand or a period for punctuation.
+ * The two ways to fold text that docs/matching.md defines. Folded text has letters, digits, a
+ * space for whitespace, and for punctuation a comma, a hyphen (any other delimiter), an ampersand or a period.
  */
 final class Reading {
     static final Reading PLAIN = new Reading(/* isVisual= */ false);
@@ -27,10 +29,17 @@ final class Reading {
     static final UnicodeSet WHITESPACE = new UnicodeSet("[[:Z:]\\u0009-\\u000D\\u0085]").freeze();
     static final UnicodeSet INVISIBLE = new UnicodeSet("[:Default_Ignorable_Code_Point:]").freeze();
 
+    private static final int LONG_VOWEL_MARK = 0x30FC;
     private static final UnicodeSet DROPPED = new UnicodeSet("[[:M:]\\u0640]").freeze();
     private static final UnicodeSet APOSTROPHES = new UnicodeSet(0x2B9, 0x2BF).freeze();
     private static final UnicodeSet ALPHANUMERIC = new UnicodeSet("[[:L:][:Nd:][:Nl:]]").freeze();
-    private static final UnicodeSet COMMAS = new UnicodeSet("[,\\u060C\\u3001]").freeze();
+    private static final UnicodeSet COMMAS = new UnicodeSet("[,\\u055D\\u060C\\u07F8\\u1363\\u1802\\u3001]").freeze();
+    private static final UnicodeSet DELIMITERS = new UnicodeSet("[[:P:]-[.\\&]]").freeze();
+    private static final UnicodeSet DASHES = new UnicodeSet("[:Dash:]").freeze();
+    private static final UnicodeSet CASELESS_LETTERS = new UnicodeSet("[[:Lo:]-[:sc=Latin:]]").freeze();
+    private static final UnicodeSet KANA = new UnicodeSet("[[:Lo:]&[[:sc=Hiragana:][:sc=Katakana:]]]").freeze();
+    private static final Pattern KOREAN_FORM_EDGE =
+            Pattern.compile("(?=%1$s)|(?<=%1$s)".formatted(WordLists.toRegex(WordLists.KOREAN_FORMS)));
     private static final UnicodeSet HIRAGANA = new UnicodeSet(0x3041, 0x3096).freeze();
     private static final Pattern LATIN_VARIANT_NAME =
             Pattern.compile("LATIN SMALL LETTER ([A-Z]) WITH .*|LATIN LETTER SMALL CAPITAL ([A-Z])");
@@ -46,10 +55,28 @@ final class Reading {
         this.isVisual = isVisual;
     }
 
+    static boolean isUnspaced(int codePoint) {
+        var scripts = new BitSet();
+        UScript.getScriptExtensions(codePoint, scripts);
+        return scripts.stream().allMatch(UScript::breaksBetweenLetters);
+    }
+
     String foldText(String source) {
         var folded = new StringBuilder();
-        source.codePoints()
-                .forEach(codePoint -> folded.append(foldedByCodePoint.computeIfAbsent(codePoint, this::foldCodePoint)));
+        int neighbor = ' ';
+        for (int codePoint :
+                KOREAN_FORM_EDGE.matcher(source).replaceAll(".").codePoints().toArray()) {
+            boolean isLongVowelMark = isVisual && KANA.contains(neighbor) && DASHES.contains(codePoint);
+            String replacement = foldedByCodePoint.computeIfAbsent(
+                    isLongVowelMark ? LONG_VOWEL_MARK : codePoint, this::foldCodePoint);
+            if (!replacement.isEmpty()) {
+                if (CASELESS_LETTERS.contains(neighbor) != CASELESS_LETTERS.contains(codePoint)) {
+                    folded.append('.');
+                }
+                folded.append(replacement);
+                neighbor = codePoint;
+            }
+        }
         return folded.toString();
     }
 
@@ -76,7 +103,7 @@ final class Reading {
         }
         if (ALPHANUMERIC.contains(codePoint)) {
             String letter = foldLetter(codePoint);
-            return UScript.breaksBetweenLetters(UScript.getScript(codePoint)) ? "." + letter + "." : letter;
+            return isUnspaced(codePoint) ? "." + letter + "." : letter;
         }
         if (codePoint == '&') {
             return isVisual ? "&and." : "&";
@@ -84,7 +111,10 @@ final class Reading {
         if (isVisual && (ALPHANUMERIC.containsSome(parts) || parts.contains("&"))) {
             return "." + foldParts(parts) + ".";
         }
-        return COMMAS.containsSome(parts) ? "," : parts.contains("&") ? "&" : ".";
+        if (DELIMITERS.contains(parts)) {
+            return COMMAS.contains(parts) ? "," : "-";
+        }
+        return parts.contains("&") ? "&" : ".";
     }
 
     private String foldParts(String parts) {
@@ -92,10 +122,14 @@ final class Reading {
     }
 
     private String foldLetter(int letter) {
-        return findLookAlike(letter)
-                .filter(lookAlike -> isVisual && lookAlike < 128)
-                .map(Reading::toLowerCase)
-                .orElseGet(() -> getBaseLetter(letter));
+        if (!isVisual) {
+            return getBaseLetter(letter);
+        }
+        int lookAlike = findLookAlike(letter).orElse(letter);
+        if (UCharacter.toLowerCase(lookAlike) < 128) {
+            return toLowerCase(lookAlike);
+        }
+        return getBaseLetter(UScript.getScript(letter) == UScript.HAN ? lookAlike : letter);
     }
 
     private static String getBaseLetter(int letter) {
@@ -111,6 +145,9 @@ final class Reading {
     }
 
     private static String replaceVariant(int letter) {
+        if (UScript.getScript(letter) == UScript.HAN) {
+            return Transliterator.getInstance("Hant-Hans").transliterate(Character.toString(letter));
+        }
         Matcher name = LATIN_VARIANT_NAME.matcher(Objects.requireNonNullElse(UCharacter.getName(letter), ""));
         if (name.matches()) {
             return name.replaceFirst("$1$2").toLowerCase(Locale.ROOT);

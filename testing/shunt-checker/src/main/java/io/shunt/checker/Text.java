@@ -1,22 +1,20 @@
 package io.shunt.checker;
 
-import com.ibm.icu.lang.UScript;
-import com.ibm.icu.text.Transliterator;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
- * One reading of a text, as shunt-rules/README.md defines it. Each set holds offsets in {@code characters}.
+ * One reading of a text, as docs/matching.md defines it. Each set holds offsets in {@code characters}.
  *
  * @param characters the tokens, concatenated
  * @param boundaries where a token starts or ends
+ * @param separators the gaps with whitespace or a delimiter
  */
-record Text(String characters, BitSet boundaries, BitSet hardGaps, BitSet spaces, BitSet commas, BitSet ampersands) {
-    private static final List<String> HAN_TRANSFORM_IDS = List.of("Hant-Hans", "Hans-Hant");
-
+record Text(
+        String characters, BitSet boundaries, BitSet hardGaps, BitSet separators, BitSet commas, BitSet ampersands) {
     /** Returns the distinct readings of a scan's field. */
     static List<Text> parseField(String source) {
         String plain = Reading.PLAIN.foldText(source);
@@ -24,41 +22,35 @@ record Text(String characters, BitSet boundaries, BitSet hardGaps, BitSet spaces
         return plain.equals(visual) ? List.of(splitTokens(plain)) : List.of(splitTokens(plain), splitTokens(visual));
     }
 
-    /** Returns the readings of a list item that have a token. */
-    static Stream<Text> parseItem(String source) {
-        boolean hasHan = source.codePoints().anyMatch(codePoint -> UScript.getScript(codePoint) == UScript.HAN);
-        Stream<String> transformed = hasHan
-                ? HAN_TRANSFORM_IDS.stream()
-                        .map(id -> Transliterator.getInstance(id).transliterate(source))
-                : Stream.empty();
-        return Stream.concat(Stream.of(source), transformed)
-                .flatMap(spelling -> parseField(spelling).stream())
-                .filter(text -> !text.characters.isEmpty())
-                .distinct();
+    static Text parsePlain(String source) {
+        return splitTokens(Reading.PLAIN.foldText(source));
     }
 
     private static Text splitTokens(String folded) {
         var characters = new StringBuilder();
         var boundaries = new BitSet();
         var spaces = new BitSet();
+        var separators = new BitSet();
         var commas = new BitSet();
         var ampersands = new BitSet();
         for (int index = 0; index < folded.length(); index++) {
             switch (folded.charAt(index)) {
                 case ' ' -> spaces.set(characters.length());
                 case ',' -> commas.set(characters.length());
+                case '-' -> separators.set(characters.length());
                 case '&' -> ampersands.set(characters.length());
                 case '.' -> boundaries.set(characters.length());
                 default -> characters.append(folded.charAt(index));
             }
         }
-        List.of(spaces, commas, ampersands).forEach(boundaries::or);
+        List.of(spaces, commas).forEach(separators::or);
+        List.of(separators, ampersands).forEach(boundaries::or);
         for (int edge : new int[] {0, characters.length()}) {
             boundaries.set(edge);
             spaces.clear(edge);
             commas.clear(edge);
         }
-        var text = new Text(characters.toString(), boundaries, new BitSet(), spaces, commas, ampersands);
+        var text = new Text(characters.toString(), boundaries, new BitSet(), separators, commas, ampersands);
         spaces.stream()
                 .filter(offset -> !text.isBetweenSingleCharacters(offset))
                 .forEach(text.hardGaps::set);
@@ -71,7 +63,7 @@ record Text(String characters, BitSet boundaries, BitSet hardGaps, BitSet spaces
 
     /** Returns whether {@code item} occurs in this text as consecutive whole tokens. */
     boolean contains(Text item) {
-        return boundaries.stream().anyMatch(start -> hasAt(item, start));
+        return item.getLength() > 0 && boundaries.stream().anyMatch(start -> hasAt(item, start));
     }
 
     /** Returns whether the two halves of {@code name} occur in reverse order around a comma. */
@@ -103,31 +95,75 @@ record Text(String characters, BitSet boundaries, BitSet hardGaps, BitSet spaces
         return characters.codePointCount(boundaries.previousSetBit(offset - 1), boundaries.nextSetBit(offset + 1)) == 2;
     }
 
+    int countTokens() {
+        return boundaries.cardinality() - 1;
+    }
+
+    boolean hasComma() {
+        return !commas.isEmpty();
+    }
+
+    boolean hasHardGap() {
+        return !hardGaps.isEmpty();
+    }
+
     /** Returns the tokens between two boundaries. */
     Text slice(int start, int end) {
-        return new Text(
+        var slice = new Text(
                 characters.substring(start, end),
                 boundaries.get(start, end + 1),
                 hardGaps.get(start, end),
-                spaces.get(start, end),
+                separators.get(start, end),
                 commas.get(start, end),
                 ampersands.get(start, end));
+        slice.hardGaps.clear(0);
+        slice.commas.clear(0);
+        return slice;
     }
 
-    /** Returns the tokens after the boundary at {@code cut}, a hard gap, and the tokens before it. */
-    Text swapHalves(int cut) {
-        var swapped = new Text(
-                characters.substring(cut) + characters.substring(0, cut),
-                new BitSet(),
-                new BitSet(),
-                new BitSet(),
-                new BitSet(),
-                new BitSet());
-        boundaries.stream().forEach(offset -> swapped.boundaries.set(Math.floorMod(offset - cut, getLength())));
-        hardGaps.stream().forEach(offset -> swapped.hardGaps.set(Math.floorMod(offset - cut, getLength())));
-        swapped.boundaries.set(getLength());
-        swapped.hardGaps.set(getLength() - cut);
-        return swapped;
+    List<Text> splitAtCommas() {
+        List<Text> sections = new ArrayList<>();
+        int start = 0;
+        for (int comma : commas.stream().toArray()) {
+            sections.add(slice(start, comma));
+            start = comma;
+        }
+        sections.add(slice(start, getLength()));
+        return sections;
+    }
+
+    /** Returns this text, a hard gap with a comma, and {@code next}. Both must have a token. */
+    Text joinWithComma(Text next) {
+        var joined = new Text(
+                characters + next.characters,
+                joinOffsets(boundaries, next.boundaries),
+                joinOffsets(hardGaps, next.hardGaps),
+                joinOffsets(separators, next.separators),
+                joinOffsets(commas, next.commas),
+                joinOffsets(ampersands, next.ampersands));
+        List.of(joined.hardGaps, joined.separators, joined.commas).forEach(offsets -> offsets.set(getLength()));
+        return joined;
+    }
+
+    private BitSet joinOffsets(BitSet ownOffsets, BitSet nextOffsets) {
+        BitSet joined = ownOffsets.get(0, getLength());
+        nextOffsets.stream().forEach(offset -> joined.set(getLength() + offset));
+        return joined;
+    }
+
+    /** Returns the boundaries that are not inside an acronym, in order, with the text's start and end. */
+    List<Integer> findCuts() {
+        return boundaries.stream()
+                .filter(offset -> offset == 0 || offset == getLength() || !isInsideAcronym(offset))
+                .boxed()
+                .toList();
+    }
+
+    private boolean isInsideAcronym(int offset) {
+        return isBetweenSingleCharacters(offset)
+                && !separators.get(offset)
+                && !Reading.isUnspaced(characters.codePointBefore(offset))
+                && !Reading.isUnspaced(characters.codePointAt(offset));
     }
 
     /** Passes the concatenation of each run of tokens up to {@code maxLength} characters, also inverted at each comma. */

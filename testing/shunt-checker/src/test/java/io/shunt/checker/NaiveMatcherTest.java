@@ -54,6 +54,18 @@ class NaiveMatcherTest {
             H2O2                   | H₂O₂               | true
             H2O2                   | H₂O                | false
             \u06A9\u06CC\u0634 | \u0643\u0640\u064A\u0634 | true
+            TARVELLI, Osvin Jr.    | Osvin Tarvelli     | true
+            TARVELLI, Osvin Jr.    | Tarvelli Jr.       | false
+            Osvin Tarvelli         | TARVELLI Jr., Dr. Osvin | true
+            (株)ベルマ             | ﾍﾞﾙﾏ㈱             | true
+            合同会社ベルマ         | ベル               | false
+            벨마텍주식회사         | (주)벨마텍         | true
+            벨마텍주식회사         | 벨마텍스           | false
+            华为技术               | 華为技術           | true
+            ライター               | ﾗｲﾀ-               | true
+            Velmatek/Quorvane Metals | Quorvane Metals  | true
+            Dov Machinery Import/Export NV/SA | Norte Export SA | false
+            \u0640                 | Acme               | false
             ລາວ                    | ເບຍລາວ             | true
             """)
     void matchesPartyInShipperOrConsignee(String party, String name, boolean expected) {
@@ -99,6 +111,13 @@ class NaiveMatcherTest {
             8507600000 9306300000 | true
             93 kg 0630            | false
             HS6 930630            | true
+            HS6-930630            | true
+            1) 9306 30 10         | true
+            850760-930630         | true
+            850760930630          | true
+            9306.3                | true
+            9.3063E+5             | true
+            8507 60 9306          | false
             85 93 06 30           | false
             """)
     void readsHsCodesAsPeopleWriteThem(String hsCode, boolean expected) {

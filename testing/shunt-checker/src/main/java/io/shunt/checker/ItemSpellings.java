@@ -1,0 +1,104 @@
+package io.shunt.checker;
+
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.text.Transliterator;
+import com.ibm.icu.text.UnicodeSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Expands a {@code party} or {@code keyword} item into the spellings that docs/matching.md defines. */
+final class ItemSpellings {
+    private static final Pattern BAR = Pattern.compile("[|｜]");
+    private static final Pattern ABBREVIATION =
+            Pattern.compile("(?:^|[(（])\\h*" + WordLists.toRegex(WordLists.ABBREVIATIONS) + "\\h*(?:[)）]|\\z)");
+    private static final UnicodeSet SLASHES = new UnicodeSet("[/／]").freeze();
+    private static final UnicodeSet IDEOGRAPHS = new UnicodeSet("[:Ideographic:]").freeze();
+    private static final UnicodeSet CASED_LETTERS = new UnicodeSet("[[:Lu:][:Ll:][:Lt:]]").freeze();
+    private static final UnicodeSet LETTERS_AND_MARKS = new UnicodeSet("[[:L:][:M:]]").freeze();
+
+    private ItemSpellings() {}
+
+    /** Returns the readings of each spelling of {@code item}. */
+    static Stream<Text> parseKeyword(String item) {
+        return parseSpellings(Stream.concat(Stream.of(item), BAR.splitAsStream(item)));
+    }
+
+    /** Returns the variants of each reading of each spelling of {@code item}. */
+    static Stream<Text> parseParty(String item) {
+        Stream<String> parts = BAR.splitAsStream(item)
+                .flatMap(text -> Stream.concat(Stream.of(text), selectSides(splitSides(text)).stream()))
+                .filter(text -> !text.equals(item) && isName(text));
+        return parseSpellings(Stream.concat(Stream.of(item), parts)
+                        .flatMap(text ->
+                                Stream.of(text, ABBREVIATION.matcher(text).replaceAll("-"))))
+                .flatMap(PartyName::expandVariants)
+                .distinct();
+    }
+
+    private static Stream<Text> parseSpellings(Stream<String> spellings) {
+        return spellings
+                .distinct()
+                .flatMap(ItemSpellings::expandHanVariants)
+                .flatMap(spelling -> Text.parseField(spelling).stream())
+                .distinct();
+    }
+
+    private static Stream<String> expandHanVariants(String spelling) {
+        return IDEOGRAPHS.containsNone(spelling)
+                ? Stream.of(spelling)
+                : Stream.of(
+                        spelling,
+                        Transliterator.getInstance("Hant-Hans").transliterate(spelling),
+                        Transliterator.getInstance("Hans-Hant").transliterate(spelling));
+    }
+
+    private static List<String> splitSides(String text) {
+        // The padding gives every slash two neighbors on each side.
+        int[] padded = ("  " + text + "  ").codePoints().toArray();
+        List<String> sides = new ArrayList<>();
+        int start = 2;
+        int end = padded.length - 2;
+        for (int index = start; index <= end; index++) {
+            if (index == end || (SLASHES.contains(padded[index]) && !joinsNeighbors(padded, index))) {
+                sides.add(new String(padded, start, index - start));
+                start = index + 1;
+            }
+        }
+        return sides;
+    }
+
+    private static boolean joinsNeighbors(int[] codePoints, int slash) {
+        return Stream.of(-1, 1).allMatch(step -> UCharacter.isDigit(codePoints[slash + step]))
+                || Stream.of(-1, 1)
+                        .allMatch(step -> CASED_LETTERS.contains(codePoints[slash + step])
+                                && !LETTERS_AND_MARKS.contains(codePoints[slash + 2 * step]));
+    }
+
+    private static List<String> selectSides(List<String> sides) {
+        List<String> selected = new ArrayList<>(sides.subList(0, 1));
+        for (int index = 1; index < sides.size(); index++) {
+            String previous = sides.get(index - 1);
+            String side = sides.get(index);
+            Text core = PartyName.findCore(Text.parsePlain(side));
+            if (Text.parsePlain(previous).countTokens() <= 2
+                    || Reading.WHITESPACE.contains(previous.codePointBefore(previous.length()))
+                    || side.codePoints().limit(1).anyMatch(Reading.WHITESPACE::contains)
+                    || core.hasHardGap()
+                    || core.characters()
+                                    .codePoints()
+                                    .filter(Reading::isUnspaced)
+                                    .count()
+                            >= 3) {
+                selected.add(side);
+            }
+        }
+        return selected;
+    }
+
+    private static boolean isName(String text) {
+        Text reading = Text.parsePlain(text);
+        return reading.characters().codePoints().count() >= 2 && !PartyName.isLegalForm(PartyName.findCore(reading));
+    }
+}

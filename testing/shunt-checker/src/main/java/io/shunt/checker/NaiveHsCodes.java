@@ -1,0 +1,171 @@
+package io.shunt.checker;
+
+import static io.shunt.checker.NaiveCodes.keepDigits;
+import static io.shunt.checker.NaiveCodes.splitText;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Reads an {@code hs_code} field as docs/matching.md defines it. Segments, parts, entries and codes are substrings of
+ * the result of {@link NaiveCodes#classifyCharacters}.
+ */
+final class NaiveHsCodes {
+    private static final int MAX_CODE_LENGTH = 10;
+    private static final Pattern SEGMENT = Pattern.compile("[^x]+");
+    private static final Pattern GROUP = Pattern.compile("(\\D*)(\\d+)");
+    private static final Pattern SCIENTIFIC_NUMBER =
+            Pattern.compile("(?<!\\d)\\d[.,]\\d{1,15}[Ee]\\+?(?:0?\\d|1[01])(?!\\d)");
+
+    private NaiveHsCodes() {}
+
+    /** Returns every string of digits with which an {@code hs_prefix} is compared. */
+    static List<String> parseField(String field) {
+        List<MatchResult> segments = SEGMENT.matcher(NaiveCodes.classifyCharacters(field))
+                .results()
+                .filter(segment -> countDigits(segment.group()) > 0)
+                .toList();
+        Stream<String> firstSegment = segments.stream().limit(1).map(MatchResult::group);
+        Stream<String> codes =
+                segments.stream().flatMap(segment -> findCodes(segment.group(), segment.start() > 0).stream());
+        Stream<String> numbers = SCIENTIFIC_NUMBER
+                .matcher(field)
+                .results()
+                .map(number -> new BigDecimal(number.group().replace(',', '.'))
+                        .toBigInteger()
+                        .toString());
+        return Stream.concat(firstSegment, Stream.concat(codes, numbers).filter(code -> countDigits(code) >= 4))
+                .distinct()
+                .flatMap(code -> expandCode(code).stream())
+                .distinct()
+                .toList();
+    }
+
+    private static List<String> findCodes(String segment, boolean followsLetter) {
+        List<String> codes = new ArrayList<>(List.of(segment));
+        for (String part : splitText(segment, ",")) {
+            codes.add(part);
+            splitText(part, " ").stream()
+                    .filter(word -> countDigits(word) >= 6 || countDigits(part) > MAX_CODE_LENGTH)
+                    .forEach(codes::add);
+        }
+        for (String entry : splitEntries(segment)) {
+            codes.add(entry);
+            List<Group> groups = splitGroups(entry);
+            for (int index = 1; index < groups.size(); index++) {
+                if ((index == 1 && startsWithLabel(groups, followsLetter)) || startsCode(groups, index)) {
+                    codes.add(entry.substring(groups.get(index).offset()));
+                }
+            }
+        }
+        return codes;
+    }
+
+    private static List<String> splitEntries(String segment) {
+        var marked = new StringBuilder();
+        for (String part : segment.split(",", -1)) {
+            marked.append(countDigits(part) >= 4 ? 'x' : ',').append(part);
+        }
+        return splitText(marked.toString(), "x");
+    }
+
+    private static boolean startsWithLabel(List<Group> groups, boolean followsLetter) {
+        Group first = groups.getFirst();
+        Group second = groups.get(1);
+        boolean isDetached = second.getLength() >= 3
+                || (groups.size() > 2 && !second.gap().equals(groups.get(2).gap()));
+        return switch (first.getLength()) {
+            case 1 -> isDetached || second.getLength() == 2;
+            case 2, 3 -> isDetached || (followsLetter && first.isWithin(0, 12));
+            case 4 ->
+                first.isWithin(2001, 2009)
+                        ? isDetached && followsLetter
+                        : first.isWithin(1988, 2099) && (followsLetter || !second.continuesDottedRun());
+            default -> false;
+        };
+    }
+
+    private static boolean startsCode(List<Group> groups, int index) {
+        Group group = groups.get(index);
+        List<Group> following = groups.subList(index + 1, groups.size());
+        boolean isOverlong = sumLengths(groups.stream()) > MAX_CODE_LENGTH;
+        int startedRunLength = group.continuesDottedRun()
+                ? 0
+                : group.getLength() + sumLengths(following.stream().takeWhile(Group::continuesDottedRun));
+        if (group.getLength() >= 3) {
+            boolean continuesHeading = index == 1
+                    && group.getLength() == 6
+                    && group.continuesDottedRun()
+                    && groups.getFirst().getLength() <= 4;
+            return !continuesHeading && (isOverlong || startedRunLength >= (group.getLength() == 3 ? 4 : 5));
+        }
+        boolean precedesTwoPairs = following.stream()
+                        .limit(2)
+                        .filter(next -> next.getLength() == 2)
+                        .count()
+                == 2;
+        return isOverlong
+                && (startedRunLength >= 4 || (sumLengths(groups.stream().limit(index)) >= 5 && precedesTwoPairs));
+    }
+
+    /** Returns the digits of {@code code}, also with lost zeros restored, and the codes concatenated in its groups. */
+    private static List<String> expandCode(String code) {
+        String digits = keepDigits(code);
+        List<Group> groups = splitGroups(code);
+        Group first = groups.getFirst();
+        List<String> expansions = new ArrayList<>(List.of(digits));
+        if (digits.length() % 2 == 1 || first.hasOddLength()) {
+            expansions.add("0" + digits);
+        }
+        if (groups.size() > 1 && first.getLength() >= 3) {
+            Group second = groups.get(1);
+            if (second.hasOddLength() && List.of(".", ",").contains(second.gap())) {
+                expansions.add((first.hasOddLength() ? "0" : "") + first.digits() + second.digits() + "0");
+            }
+        }
+        for (Group group : groups) {
+            for (int offset = 6; offset + 6 <= group.getLength(); offset += 2) {
+                expansions.add(group.digits().substring(offset));
+            }
+        }
+        return expansions;
+    }
+
+    private static List<Group> splitGroups(String text) {
+        return GROUP.matcher(text)
+                .results()
+                .map(match -> new Group(match.group(1), match.group(2), match.start(2)))
+                .toList();
+    }
+
+    private static int countDigits(String text) {
+        return keepDigits(text).length();
+    }
+
+    private static int sumLengths(Stream<Group> groups) {
+        return groups.mapToInt(Group::getLength).sum();
+    }
+
+    private record Group(String gap, String digits, int offset) {
+        int getLength() {
+            return digits.length();
+        }
+
+        boolean hasOddLength() {
+            return digits.length() % 2 == 1;
+        }
+
+        boolean continuesDottedRun() {
+            return gap.equals(".");
+        }
+
+        boolean isWithin(int min, int max) {
+            int value = Integer.parseInt(digits);
+            return min <= value && value <= max;
+        }
+    }
+}
