@@ -17,6 +17,9 @@ public final class Limits {
     /** A sweep's encoded {@code where}, which every read of a page carries. */
     public static final int MAX_FILTER_BYTES = 256 << 10;
 
+    /** A sweep's {@code where} with all spellings of its items, as an intake node holds it. */
+    public static final int MAX_COMPILED_FILTER_BYTES = 8 << 20;
+
     public static final Duration MAX_DEADLINE = Duration.ofSeconds(60);
 
     /** For each token and server. A token may also send this many at once. */

@@ -20,6 +20,7 @@ import io.shunt.rules.DeltaIndex;
 import io.shunt.rules.RuleIndex;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -64,7 +65,8 @@ class VersionDeltaTest {
             int fromVersion = random.nextInt(1, version + 1);
             ByteString delta = cluster.callSuccessfully(createRequest(fromVersion, version, 1 << 20))
                     .getPayload();
-            var index = new DeltaIndex(CatalogCodec.parse(VersionDelta.parser(), delta), SCORERS);
+            var index = DeltaIndex.compile(
+                    CatalogCodec.parse(VersionDelta.parser(), delta), SCORERS, Long.MAX_VALUE, () -> {});
             for (String description : List.of("w0", "w1 w2", "w0 w1 w2 w3")) {
                 ScanFields scan =
                         ScanCodec.locateFields(ScanCodec.encode(Scan.builder("intake-0", "1", Instant.EPOCH, "P")
@@ -72,6 +74,11 @@ class VersionDeltaTest {
                                 .build()));
                 int source = random.nextInt(fromVersion, version + 1);
                 for (int target = fromVersion; target <= version; target++) {
+                    assertThat(joinScan(indexByVersion.get(source), scan)
+                                    .findMildestVerdict(index.findForms(scan, SCORES), source, target, version))
+                            .isEqualTo(Collections.min(indexByVersion.subList(target, version + 1).stream()
+                                    .map(rules -> rules.match(scan, SCORES).verdict())
+                                    .toList()));
                     assertThat(joinScan(indexByVersion.get(source), scan)
                                     .translate(index.findForms(scan, SCORES), source, target))
                             .isEqualTo(joinScan(indexByVersion.get(target), scan));

@@ -4,8 +4,13 @@ import static io.shunt.coordinator.TestCluster.assertExactResult;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.api.Action;
+import io.shunt.api.Conditions;
+import io.shunt.api.Rule;
 import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.RuleCodec;
 import io.shunt.protocol.wire.Request;
+import io.shunt.protocol.wire.RuleForm;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +49,28 @@ class RebaseTest {
 
     @Test
     void rebasesAFinishedPart() {
+        assertExactResult(cluster.await(sweepAt(1, 0)), SCANS, 1);
+
+        assertExactResult(cluster.await(sweepAt(3, 0)), SCANS, 3);
+        assertThat(joinedRowCount).isEqualTo(SCANS.size());
+    }
+
+    /** Each row matches all 30 forms, so the rows do not fit into one batch. */
+    @Test
+    void rebasesInSeveralBatches() {
+        for (int index = 0; index < 30; index++) {
+            var rule = new Rule(
+                    "r" + index,
+                    Action.BLOCK,
+                    "",
+                    Conditions.builder().minWeightG(0L).build());
+            cluster.furtherForms.add(RuleForm.newBuilder()
+                    .setRule(RuleCodec.encode(rule).toByteString())
+                    .setFirstVersion(2)
+                    .setLastVersion(2)
+                    .build());
+        }
+
         assertExactResult(cluster.await(sweepAt(1, 0)), SCANS, 1);
 
         assertExactResult(cluster.await(sweepAt(3, 0)), SCANS, 3);

@@ -117,6 +117,9 @@ final class TestCluster {
     /** The catalog size that deltas report. With 1, joining again is cheaper than any delta. */
     int ruleCount = 1;
 
+    /** Every delta also has these forms. */
+    final List<RuleForm> furtherForms = new ArrayList<>();
+
     long deltaDelayNanos = 1_000_000;
     String deltaHashPrefix = "hash-";
     BiConsumer<Scan, Processor> beforeScoring = (_, _) -> {};
@@ -307,6 +310,7 @@ final class TestCluster {
                 .setFromVersion(range.getFromVersion())
                 .setToVersion(range.getToVersion())
                 .setContentHash(ByteString.copyFromUtf8(deltaHashPrefix + range.getToVersion()))
+                .addAllForms(furtherForms)
                 .setRuleCount(ruleCount);
         for (long version = range.getFromVersion(); version <= range.getToVersion(); version++) {
             delta.addForms(RuleForm.newBuilder()

@@ -2,7 +2,6 @@ package io.shunt.rules;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,21 +67,20 @@ final class AffixTrie {
     }
 
     /**
-     * For each entry that extends from {@code firstIndex}, shortest first, passes the index past it: that of a gap, -1 or
-     * the length of {@code name}.
+     * Returns the index past the longest entry that extends from {@code firstIndex} at most to {@code limit}: that of a gap,
+     * -1 or the length of {@code name}. Without an entry, it returns the index before {@code firstIndex}.
      */
-    void findEntries(NormalizedText name, int firstIndex, IntConsumer onEntry) {
+    int skipEntry(NormalizedText name, int firstIndex, int limit) {
+        int entryEnd = firstIndex - step;
         Node node = root;
-        for (int index = firstIndex; node != null; index += step) {
+        for (int index = firstIndex; node != null && step * (limit - index) >= 0; index += step) {
             boolean isOutside = index < 0 || index == name.length();
             if (!isOutside && !NormalizedText.isGap(name.charAt(index))) {
                 node = node.findChild(name.charAt(index));
             } else if (node.endsEntry && (isOutside || !name.isInsideAcronym(index))) {
-                onEntry.accept(index);
-            }
-            if (isOutside) {
-                return;
+                entryEnd = index;
             }
         }
+        return entryEnd;
     }
 }

@@ -4,9 +4,9 @@ package io.shunt.rules;
  * A static decision tree that selects the few rules that a scan can match. It lives in one {@code int[]}, so a node costs
  * no object header and about one cache miss.
  *
- * <p>A node is a header, a hash table and a range list. The table maps the key of a list item to the rules that have it:
- * a child node, which discriminates on their next condition, or the complemented ordinal of a single rule. The range list
- * holds the rules that have no further key. It is a k-d tree in preorder, whose entries are a link and one coordinate for
+ * <p>A node is a header, a hash table, a list of ordinals and a range list. The table maps the key of a list item to the rules that have it:
+ * a child node, which discriminates on their next condition, or the complemented ordinal of a single rule. The ordinals
+ * are those of the rules that {@link TreeLayout} only lists. The range list holds the other rules that have no further key. It is a k-d tree in preorder, whose entries are a link and one coordinate for
  * each dimension of {@link Bounds}. The link is a complemented ordinal or, for an inner entry that holds the minimum
  * coordinates of a subtree, the offset after that subtree.
  */
@@ -15,7 +15,8 @@ final class CandidateTree {
     static final int KIND_MASK = 0;
     static final int SLOT_COUNT = 1;
     static final int END = 2;
-    static final int HEADER_SIZE = 3;
+    static final int LISTED_COUNT = 3;
+    static final int HEADER_SIZE = 4;
 
     /** A slot is a key and a link. The root has offset 0, so the link 0 marks an empty slot. */
     static final int SLOT_SIZE = 2;
@@ -24,6 +25,10 @@ final class CandidateTree {
 
     CandidateTree(int[] data) {
         this.data = data;
+    }
+
+    long getHeapBytes() {
+        return (long) Integer.BYTES * data.length;
     }
 
     /** Returns the index at which linear probing for {@code key} starts. */
@@ -53,7 +58,11 @@ final class CandidateTree {
             }
         }
         int end = data[node + END];
-        for (int entry = table + slotCount * SLOT_SIZE; entry < end; ) {
+        int entry = table + slotCount * SLOT_SIZE;
+        for (int listEnd = entry + data[node + LISTED_COUNT]; entry < listEnd; entry++) {
+            ordinals.add(data[entry]);
+        }
+        while (entry < end) {
             int link = data[entry];
             boolean isDominated = isDominated(entry + 1, point);
             if (isDominated && link < 0) {

@@ -3,25 +3,22 @@ package io.shunt.rules;
 import static io.shunt.rules.CandidateTree.END;
 import static io.shunt.rules.CandidateTree.HEADER_SIZE;
 import static io.shunt.rules.CandidateTree.KIND_MASK;
+import static io.shunt.rules.CandidateTree.LISTED_COUNT;
 import static io.shunt.rules.CandidateTree.SLOT_COUNT;
 import static io.shunt.rules.CandidateTree.SLOT_SIZE;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Lays out a {@link CandidateTree}. */
 final class CandidateTreeBuilder {
-    /** A rule is repeated for each combination of its lists' items, up to this many times per item. */
-    private static final int MAX_COPIES_PER_ITEM = 8;
-
     private static final int MAX_LEAF_SIZE = 6;
 
     private final RuleStore rules;
     private final int dimensionCount;
     private final Runnable checkpoint;
     private final IntList data;
-
-    /** For each rule, the kinds on which the tree discriminates. */
-    private final byte[] kindMasks;
+    private final TreeLayout layout;
 
     /** For each rule, the offset of its point in {@link #coordinates}. Rules without bounds share the first point. */
     private final int[] pointOffsets;
@@ -33,14 +30,13 @@ final class CandidateTreeBuilder {
         this.dimensionCount = dimensionCount;
         this.checkpoint = checkpoint;
         data = new IntList(8 * rules.size());
-        kindMasks = new byte[rules.size()];
+        layout = new TreeLayout(rules, dimensionCount, checkpoint);
         pointOffsets = new int[rules.size()];
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             coordinates.add(Bounds.UNBOUNDED);
         }
         for (int ordinal = 0; ordinal < rules.size(); ordinal++) {
             checkpoint.run();
-            kindMasks[ordinal] = (byte) selectKinds(ordinal);
             Bounds bounds = rules.findBounds(ordinal);
             if (bounds != null) {
                 pointOffsets[ordinal] = coordinates.size();
@@ -60,27 +56,6 @@ final class CandidateTreeBuilder {
         return new CandidateTree(builder.data.toArray());
     }
 
-    /** Selects the most selective kinds whose cross product keeps the tree linear in the size of the rules. */
-    private int selectKinds(int ordinal) {
-        if (rules.getKeyEnd(ordinal) - rules.getKeyStart(ordinal) == 1) {
-            return 1 << Terms.getKind(rules.getKey(rules.getKeyStart(ordinal)));
-        }
-        int[] keyCounts = new int[Terms.KIND_COUNT];
-        for (int index = rules.getKeyStart(ordinal); index < rules.getKeyEnd(ordinal); index++) {
-            keyCounts[Terms.getKind(rules.getKey(index))]++;
-        }
-        long maxCopyCount = (long) MAX_COPIES_PER_ITEM * (rules.getKeyEnd(ordinal) - rules.getKeyStart(ordinal));
-        long copyCount = 1;
-        int kindMask = 0;
-        for (int kind = 0; kind < Terms.KIND_COUNT; kind++) {
-            if (keyCounts[kind] > 0 && copyCount * keyCounts[kind] <= maxCopyCount) {
-                copyCount *= keyCounts[kind];
-                kindMask |= 1 << kind;
-            }
-        }
-        return kindMask;
-    }
-
     /** Writes a node that discriminates on kinds from {@code firstKind}, and its descendants. Returns its offset. */
     private int writeNode(int[] ordinals, int firstKind) {
         long[] postings = collectPostings(ordinals, firstKind);
@@ -91,13 +66,17 @@ final class CandidateTreeBuilder {
             kindMask |= 1 << Terms.getKind(getHigh(postings[start]));
         }
         int slotCount = 2 * keyCount;
-        int node = data.reserve(HEADER_SIZE + slotCount * SLOT_SIZE);
+        int tableEnd = HEADER_SIZE + slotCount * SLOT_SIZE;
+        // The root's table is most of a large tree, and must not be copied for the sake of a few children.
+        data.ensureCapacity(data.size() + tableEnd + tableEnd / 16);
+        int node = data.reserve(tableEnd);
         IntList unkeyedOrdinals = new IntList();
         for (int ordinal : ordinals) {
-            if ((kindMasks[ordinal] >> firstKind) == 0) {
-                unkeyedOrdinals.add(ordinal);
+            if ((layout.getKindMask(ordinal) >> firstKind) == 0) {
+                (layout.isListed(ordinal) ? data : unkeyedOrdinals).add(ordinal);
             }
         }
+        data.set(node + LISTED_COUNT, data.size() - node - tableEnd);
         writeRangeList(unkeyedOrdinals.toArray());
         data.set(node + KIND_MASK, kindMask);
         data.set(node + SLOT_COUNT, slotCount);
@@ -122,24 +101,29 @@ final class CandidateTreeBuilder {
 
     /** Returns the sorted pairs of key and ordinal for each rule's first kind from {@code firstKind}. */
     private long[] collectPostings(int[] ordinals, int firstKind) {
-        int maxCount = 0;
-        for (int ordinal : ordinals) {
-            maxCount += rules.getKeyEnd(ordinal) - rules.getKeyStart(ordinal);
-        }
-        long[] postings = new long[maxCount];
+        long[] postings = new long[listPostings(ordinals, firstKind, null)];
+        listPostings(ordinals, firstKind, postings);
+        Arrays.sort(postings);
+        return postings;
+    }
+
+    /** Returns the number of postings, and stores them unless {@code postings} is null. */
+    private int listPostings(int[] ordinals, int firstKind, long @Nullable [] postings) {
         int count = 0;
         for (int ordinal : ordinals) {
-            int kind = Integer.numberOfTrailingZeros((kindMasks[ordinal] >> firstKind) << firstKind);
+            int kind = Integer.numberOfTrailingZeros((layout.getKindMask(ordinal) >> firstKind) << firstKind);
             for (int index = rules.getKeyStart(ordinal);
                     kind < Terms.KIND_COUNT && index < rules.getKeyEnd(ordinal);
                     index++) {
                 if (Terms.getKind(rules.getKey(index)) == kind) {
-                    postings[count++] = pack(rules.getKey(index), ordinal);
+                    if (postings != null) {
+                        postings[count] = pack(rules.getKey(index), ordinal);
+                    }
+                    count++;
                 }
             }
         }
-        Arrays.sort(postings, 0, count);
-        return Arrays.copyOf(postings, count);
+        return count;
     }
 
     /** Writes one k-d tree for each set of bounded dimensions, because a subtree that mixes them excludes nothing. */

@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.ibm.icu.util.VersionInfo;
 import io.shunt.api.Action;
+import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Validated and normalized rules, which one process can compile for {@link RuleIndex#applyCompiled} in others. Not
@@ -34,8 +36,22 @@ public final class CompiledRules {
 
     /** Throws {@link ShuntException} if {@link RuleValidator} rejects {@code rule}. */
     public void add(Rule rule) {
+        add(rule, Long.MAX_VALUE);
+    }
+
+    /**
+     * Like {@link #add(Rule)}, and returns the rule's compiled size: about the heap that it takes in a {@link RuleIndex}. If
+     * that exceeds {@code maxBytes}, the result is any larger number, and this instance must be discarded.
+     */
+    public long add(Rule rule, long maxBytes) {
         CompiledConditions conditions = RuleValidator.compile(rule, scorerNames);
-        store.add(rule.id(), rule.action() == Action.BLOCK, conditions);
+        return store.add(rule.id(), rule.action() == Action.BLOCK, conditions, maxBytes);
+    }
+
+    /** Returns what {@link #add(Rule, long)} returns, whichever scorer {@code rule} names. */
+    public static long measureRule(Rule rule, long maxBytes) {
+        String scorer = Objects.requireNonNullElse(rule.conditions().scorer(), Conditions.DEFAULT_SCORER);
+        return new CompiledRules(List.of(scorer), 1).add(rule, maxBytes);
     }
 
     public ByteString encode() {

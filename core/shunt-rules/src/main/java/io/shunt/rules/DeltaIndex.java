@@ -11,15 +11,22 @@ import io.shunt.protocol.wire.VersionDelta;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The compiled forms of a {@link VersionDelta}. All other rules are alike in its versions, so a scan's match under one
  * version and the forms that match the scan give its match under any other. Thread-safe.
  */
 public final class DeltaIndex {
-    private final List<Form> forms = new ArrayList<>();
+    private static final int FORM_OVERHEAD_BYTES = 80;
+
+    private final List<Form> forms;
+    private final long heapBytes;
     private final RuleIndex index;
     private final int[] maxScores;
 
@@ -52,29 +59,94 @@ public final class DeltaIndex {
                     blockingCount += form.blocks() ? 1 : 0;
                 }
             }
-            Verdict verdict = blockingCount > 0 ? Verdict.BLOCK : ruleIds.isEmpty() ? Verdict.CLEAR : Verdict.INSPECT;
-            return new CountedMatch(new RuleMatcher.Match(verdict, List.copyOf(ruleIds)), blockingCount);
+            return new CountedMatch(
+                    new RuleMatcher.Match(getVerdict(ruleIds.size(), blockingCount), List.copyOf(ruleIds)),
+                    blockingCount);
+        }
+
+        /**
+         * Returns the mildest verdict from {@code firstVersion} to {@code lastVersion} of a scan that has this match under
+         * {@code matchVersion}. It takes one pass over the sorted starts and ends of the forms.
+         */
+        public Verdict findMildestVerdict(
+                List<Form> matchingForms, long matchVersion, long firstVersion, long lastVersion) {
+            List<Form> blockingForms =
+                    matchingForms.stream().filter(Form::blocks).toList();
+            return getVerdict(
+                    findMinCount(match.ruleIds().size(), matchingForms, matchVersion, firstVersion, lastVersion),
+                    findMinCount(blockingRuleCount, blockingForms, matchVersion, firstVersion, lastVersion));
+        }
+
+        /** Returns the lowest number of rules in a range of versions, if there are {@code ruleCount} in {@code version}. */
+        private static int findMinCount(
+                int ruleCount, List<Form> forms, long version, long firstVersion, long lastVersion) {
+            int count = ruleCount;
+            NavigableMap<Long, Integer> changeByVersion = new TreeMap<>(Map.of(firstVersion, 0));
+            for (Form form : forms) {
+                count -= form.isIn(version) ? 1 : 0;
+                changeByVersion.merge(Math.max(firstVersion, form.firstVersion()), 1, Integer::sum);
+                changeByVersion.merge(Math.max(firstVersion, form.lastVersion() + 1), -1, Integer::sum);
+            }
+            int minCount = Integer.MAX_VALUE;
+            for (int change : changeByVersion.headMap(lastVersion, true).values()) {
+                count += change;
+                minCount = Math.min(minCount, count);
+            }
+            return minCount;
+        }
+
+        private static Verdict getVerdict(int ruleCount, int blockingCount) {
+            return blockingCount > 0 ? Verdict.BLOCK : ruleCount == 0 ? Verdict.CLEAR : Verdict.INSPECT;
         }
     }
 
-    /** Throws {@link ShuntException} if a form is invalid, as when its scorer is not in {@code scorerNames}. */
-    public DeltaIndex(VersionDelta delta, List<String> scorerNames) {
-        var rules = new CompiledRules(scorerNames, delta.getFormsCount());
+    private DeltaIndex(List<Form> forms, long formBytes, RuleIndex index) {
+        this.forms = forms;
+        this.index = index;
+        heapBytes = formBytes + index.getHeapBytes();
+        maxScores = new int[index.getScorerNames().size()];
+        Arrays.fill(maxScores, Integer.MAX_VALUE);
+    }
+
+    /**
+     * Returns null as soon as the compiled size of the forms exceeds {@code maxBytes}.
+     *
+     * @param checkpoint runs between short steps, and may throw
+     * @throws ShuntException if a form is invalid, as when its scorer is not in {@code scorerNames}
+     */
+    public static @Nullable DeltaIndex compile(
+            VersionDelta delta, List<String> scorerNames, long maxBytes, Runnable checkpoint) {
+        var rules = new RuleStore(delta.getFormsCount());
+        List<Form> forms = new ArrayList<>(delta.getFormsCount());
+        long formBytes = 0;
+        long ruleBytes = 0;
         for (RuleForm form : delta.getFormsList()) {
+            checkpoint.run();
             Rule rule = CatalogCodec.decodeRule(form.getRule());
             boolean blocks = rule.action() == Action.BLOCK;
+            formBytes +=
+                    FORM_OVERHEAD_BYTES + (long) Character.BYTES * rule.id().length();
             // The forms of a rule share its id, so the index knows each by its position.
-            rules.store.add(Integer.toString(forms.size()), blocks, RuleValidator.compile(rule, scorerNames));
+            ruleBytes += rules.add(
+                    Integer.toString(forms.size()),
+                    blocks,
+                    RuleValidator.compile(rule, scorerNames),
+                    maxBytes - formBytes - ruleBytes);
+            if (formBytes + ruleBytes > maxBytes) {
+                return null;
+            }
             forms.add(new Form(rule.id(), blocks, form.getFirstVersion(), form.getLastVersion()));
         }
-        index = RuleIndex.build(List.of(), scorerNames).applyCompiled(rules.encode(), List.of(), () -> {});
-        maxScores = new int[scorerNames.size()];
-        Arrays.fill(maxScores, Integer.MAX_VALUE);
+        return new DeltaIndex(forms, formBytes, new RuleIndex(List.copyOf(scorerNames), rules, checkpoint));
+    }
+
+    public long getHeapBytes() {
+        return heapBytes;
     }
 
     /** Returns whether a form matches {@code scan} with some scores. */
     public boolean isCandidate(ScanFields scan) {
-        return index.match(scan, maxScores).verdict() != Verdict.CLEAR;
+        return index.hasBaseMatch(scan, maxScores);
     }
 
     public List<Form> findForms(ScanFields scan, int[] scores) {

@@ -62,11 +62,19 @@ final class IntList {
 
     /** Appends {@code count} elements and returns the index of the first. They are 0 unless the list has shrunk. */
     int reserve(int count) {
-        if (size + count > values.length) {
-            values = Arrays.copyOf(values, Math.max(size + count, size + size / 2));
-        }
+        ensureCapacity(size + count);
         size += count;
         return size - count;
+    }
+
+    void ensureCapacity(int capacity) {
+        if (capacity > values.length) {
+            values = Arrays.copyOf(values, Math.max(capacity, size + size / 2));
+        }
+    }
+
+    long getHeapBytes() {
+        return (long) Integer.BYTES * values.length;
     }
 
     void clear() {

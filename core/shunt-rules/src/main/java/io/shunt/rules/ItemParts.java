@@ -1,6 +1,7 @@
 package io.shunt.rules;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -15,12 +16,11 @@ final class ItemParts {
 
     private ItemParts() {}
 
-    /** Returns {@code item} and its parts. */
     static List<String> splitItem(RuleField field, String item) {
         if (!hasSeparator(item)) {
-            return List.of(item);
+            return Collections.emptyList();
         }
-        List<String> parts = new ArrayList<>(List.of(item));
+        List<String> parts = new ArrayList<>();
         for (String part : BAR.split(item, -1)) {
             if (part.length() < item.length() && (field != RuleField.PARTY || isName(part))) {
                 parts.add(part);
@@ -29,7 +29,7 @@ final class ItemParts {
                 addSides(SLASH.split(part, -1), parts);
             }
         }
-        return parts;
+        return List.copyOf(parts);
     }
 
     private static boolean hasSeparator(String item) {

@@ -72,6 +72,10 @@ final class KeyFilter {
         }
     }
 
+    long getHeapBytes() {
+        return (long) Long.BYTES * words.length + 2 * TrigramFilter.TABLE_BYTES;
+    }
+
     void addTerm(int key) {
         rootKindMask |= 1 << Terms.getKind(key);
         addKey(key);

@@ -60,6 +60,9 @@ public final class LegalForms {
             カ ド ユ ｶ ﾄﾞ ﾕ 一社 一財 公社 公財 医 合 同 名 学 宗 有 株 特非 独 相 社 福 股 財 資 명 사 유 유한 자 재 주 합 합명 합자
             """.split("\\s"));
 
+    /** No letter of an abbreviation precedes this character. */
+    private static final char FIRST_HANGUL_JAMO = '\u1100';
+
     private static final Pattern ABBREVIATION = Pattern.compile("(?:^|[(（])\\h*(?:%s|%s)\\h*(?:[)）]|\\z)"
             .formatted(
                     String.join("|", ABBREVIATIONS),
@@ -83,7 +86,9 @@ public final class LegalForms {
         var ends = new BitSet();
         ends.set(name.length());
         for (int end = name.length(); end > 0; end = ends.previousSetBit(end - 1)) {
-            backwardTrie.findEntries(name, end - 1, gap -> ends.set(gap < 0 ? name.length() : gap));
+            for (int gap = 0; (gap = backwardTrie.skipEntry(name, end - 1, gap + 1)) < end; ) {
+                ends.set(gap);
+            }
         }
         return ends;
     }
@@ -93,7 +98,9 @@ public final class LegalForms {
         var starts = new BitSet();
         starts.set(0);
         for (int start = 0; start >= 0; start = starts.nextSetBit(start + 1)) {
-            forwardTrie.findEntries(name, start, gap -> starts.set(gap == name.length() ? 0 : gap + 1));
+            for (int gap = name.length(); (gap = forwardTrie.skipEntry(name, start, gap - 1)) >= start; ) {
+                starts.set(gap + 1);
+            }
         }
         if (starts.length() > 1) {
             // "A & B Trading" does not start with the form "AB", and "AB and Sons" is not "and Sons".
@@ -114,6 +121,11 @@ public final class LegalForms {
 
     /** Returns {@code item} with a hyphen instead of each parenthesized abbreviation, such as {@code (株)}. */
     static String removeAbbreviations(String item) {
-        return ABBREVIATION.matcher(item).replaceAll("-");
+        for (int index = 0; index < item.length(); index++) {
+            if (item.charAt(index) >= FIRST_HANGUL_JAMO) {
+                return ABBREVIATION.matcher(item).replaceAll("-");
+            }
+        }
+        return item;
     }
 }

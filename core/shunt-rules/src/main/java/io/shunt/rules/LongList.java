@@ -51,6 +51,10 @@ final class LongList {
         return Arrays.binarySearch(values, start, end, value) >= 0;
     }
 
+    long getHeapBytes() {
+        return (long) Long.BYTES * values.length;
+    }
+
     void truncate(int newSize) {
         size = newSize;
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Removes the titles and suffixes of personal names, which do not move with their neighbors when a name is inverted. */
 final class NameAffixes {
@@ -25,7 +26,7 @@ final class NameAffixes {
         for (NormalizedText reading : readings) {
             if (reading.findComma(0) < reading.length()) {
                 NormalizedText stripped = removeAffixes(reading, 0, reading.length());
-                if (stripped.length() < reading.length()) {
+                if (stripped != null) {
                     result = Arrays.copyOf(result, result.length + 1);
                     result[result.length - 1] = stripped;
                 }
@@ -34,36 +35,36 @@ final class NameAffixes {
         return result;
     }
 
-    /** Returns a range of {@code name} without the suffixes and titles of each section between commas. */
-    static NormalizedText removeAffixes(NormalizedText name, int start, int end) {
+    /** Returns a range of {@code name} without the suffixes and titles of each section between commas, or null if it has none. */
+    static @Nullable NormalizedText removeAffixes(NormalizedText name, int start, int end) {
         List<String> sections = new ArrayList<>();
+        boolean hasAffix = false;
         for (int sectionStart = start, sectionEnd; sectionStart < end; sectionStart = sectionEnd + 1) {
             sectionEnd = Math.min(end, name.findComma(sectionStart));
             int coreEnd = skipSuffixes(name, sectionStart, sectionEnd);
             int coreStart = skipTitles(name, sectionStart, coreEnd);
+            hasAffix |= coreEnd - coreStart < sectionEnd - sectionStart;
             if (coreStart < coreEnd) {
                 sections.add(name.getPhrase(coreStart, coreEnd));
             }
         }
-        return NormalizedText.joinSections(sections);
+        return hasAffix ? NormalizedText.joinSections(sections) : null;
     }
 
     /** Returns the end of a range without its suffixes, which is below {@code start} if it has nothing else. */
     static int skipSuffixes(NormalizedText name, int start, int end) {
-        int[] coreEnd = {end};
-        for (int previousEnd = end + 1; coreEnd[0] > start && coreEnd[0] < previousEnd; ) {
-            previousEnd = coreEnd[0];
-            SUFFIX_TRIE.findEntries(name, previousEnd - 1, gap -> coreEnd[0] = gap + 1 >= start ? gap : coreEnd[0]);
+        int coreEnd = end;
+        for (int gap; (gap = SUFFIX_TRIE.skipEntry(name, coreEnd - 1, start - 1)) < coreEnd; ) {
+            coreEnd = gap;
         }
-        return coreEnd[0];
+        return coreEnd;
     }
 
     private static int skipTitles(NormalizedText name, int start, int end) {
-        int[] coreStart = {start};
-        for (int previousStart = start - 1; coreStart[0] < end && coreStart[0] > previousStart; ) {
-            previousStart = coreStart[0];
-            TITLE_TRIE.findEntries(name, previousStart, gap -> coreStart[0] = gap <= end ? gap + 1 : coreStart[0]);
+        int coreStart = start;
+        for (int gap; (gap = TITLE_TRIE.skipEntry(name, coreStart, end)) >= coreStart; ) {
+            coreStart = gap + 1;
         }
-        return coreStart[0];
+        return coreStart;
     }
 }

@@ -2,19 +2,32 @@ package io.shunt.rules;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
 /** Expands the items of {@code party} and {@code keyword} to the phrases that a scan's text is searched for. */
 final class Phrases {
     /** No ideograph precedes this character. */
     private static final char FIRST_CJK_CHARACTER = '\u3000';
 
-    /** No letter of {@link LegalForms#ABBREVIATIONS} precedes this character. */
-    private static final char FIRST_HANGUL_JAMO = '\u1100';
+    /** A phrase adds at least this to a rule's compiled size, besides its text. */
+    private static final int PHRASE_OVERHEAD_BYTES = 24;
 
-    private Phrases() {}
+    private List<String> phrases = List.of();
+
+    /** The index of the current item's first phrase. */
+    private int itemStart;
+
+    private long remainingBytes;
+
+    /** One item can expand to thousands of times its size, so the expansion ends when the phrases exceed {@code maxBytes}. */
+    Phrases(long maxBytes) {
+        remainingBytes = maxBytes;
+    }
+
+    /** Returns whether a result of {@link #expand} is incomplete. */
+    boolean isTooLarge() {
+        return remainingBytes < 0;
+    }
 
     /** Throws {@link io.shunt.api.ShuntException} if an item is invalid. It is much faster than {@link #expand}. */
     static void validate(RuleField field, List<String> items) {
@@ -28,18 +41,35 @@ final class Phrases {
     }
 
     /** Returns at least one phrase, unless {@code items} is empty. */
-    static List<String> expand(RuleField field, List<String> items) {
+    List<String> expand(RuleField field, List<String> items) {
         if (items.isEmpty()) {
             return List.of();
         }
-        List<String> phrases = new ArrayList<>(items.size());
+        phrases = new ArrayList<>(items.size());
         for (String item : items) {
-            Set<String> variants = new LinkedHashSet<>();
-            ItemParts.splitItem(field, item).forEach(part -> addPart(field, part, variants));
-            phrases.addAll(variants);
+            if (isTooLarge()) {
+                break;
+            }
+            itemStart = phrases.size();
+            addPart(field, item);
+            for (String part : ItemParts.splitItem(field, item)) {
+                addPart(field, part);
+            }
         }
         // A stored rule version can have an item of only filler letters. Its condition must not become absent.
         return phrases.isEmpty() ? List.of(NormalizedText.UNMATCHABLE_PHRASE) : phrases;
+    }
+
+    private void addVariant(String phrase) {
+        for (int index = itemStart; index < phrases.size(); index++) {
+            if (phrases.get(index).equals(phrase)) {
+                return;
+            }
+        }
+        if (!isTooLarge()) {
+            phrases.add(phrase);
+            remainingBytes -= PHRASE_OVERHEAD_BYTES + (long) Character.BYTES * phrase.length();
+        }
     }
 
     private static boolean hasToken(String item) {
@@ -63,55 +93,64 @@ final class Phrases {
         return false;
     }
 
-    private static void addPart(RuleField field, String part, Set<String> phrases) {
-        addSpellings(field, part, phrases);
-        if (field == RuleField.PARTY && part.chars().anyMatch(character -> character >= FIRST_HANGUL_JAMO)) {
+    private void addPart(RuleField field, String part) {
+        addSpellings(field, part);
+        if (field == RuleField.PARTY) {
             String name = LegalForms.removeAbbreviations(part);
             if (!name.equals(part)) {
-                addSpellings(field, name, phrases);
+                addSpellings(field, name);
             }
         }
     }
 
-    private static void addSpellings(RuleField field, String item, Set<String> phrases) {
+    private void addSpellings(RuleField field, String item) {
         if (hasIdeograph(item)) {
-            HanVariants.getSpellings(item).forEach(spelling -> addReadings(field, spelling, phrases));
+            HanVariants.getSpellings(item).forEach(spelling -> addReadings(field, spelling));
         } else {
-            addReadings(field, item, phrases);
+            addReadings(field, item);
         }
     }
 
-    private static void addReadings(RuleField field, String item, Set<String> phrases) {
+    private void addReadings(RuleField field, String item) {
         for (NormalizedText reading : NormalizedText.createReadings(item)) {
             if (reading.length() > 0 && field == RuleField.PARTY) {
-                addNameVariants(reading, LegalForms.COMMON, phrases);
-                // What looks like a rarer form can be the name itself: "OOO Est" is not "OOO".
-                String core = LegalForms.ALL.getCore(reading);
-                if (core.length() < reading.length()
-                        && !core.equals(LegalForms.COMMON.getCore(reading))
-                        && !LegalForms.COMMON.isForm(core)) {
-                    addNameVariants(reading, LegalForms.ALL, phrases);
-                }
+                addName(reading);
             } else if (reading.length() > 0) {
-                phrases.add(reading.toString());
+                addVariant(reading.toString());
             }
         }
+    }
+
+    private void addName(NormalizedText name) {
+        BitSet ends = LegalForms.ALL.findEnds(name);
+        int coreEnd = ends.nextSetBit(0);
+        BitSet starts = LegalForms.ALL.findStarts(name, coreEnd);
+        int coreStart = starts.length() - 1;
+        if (coreEnd - coreStart < name.length()) {
+            BitSet commonEnds = LegalForms.COMMON.findEnds(name);
+            BitSet commonStarts = LegalForms.COMMON.findStarts(name, commonEnds.nextSetBit(0));
+            addNameVariants(name, commonStarts, commonEnds);
+            // What looks like a rarer form can be the name itself: "OOO Est" is not "OOO".
+            if ((commonEnds.nextSetBit(0) == coreEnd && commonStarts.length() == starts.length())
+                    || LegalForms.COMMON.isForm(name.getPhrase(coreStart, coreEnd))) {
+                return;
+            }
+        }
+        addNameVariants(name, starts, ends);
     }
 
     /** Adds the name with and without its legal forms, but no variant that can only occur where a shorter one does. */
-    private static void addNameVariants(NormalizedText name, LegalForms forms, Set<String> phrases) {
-        BitSet ends = forms.findEnds(name);
+    private void addNameVariants(NormalizedText name, BitSet starts, BitSet ends) {
         int coreEnd = ends.nextSetBit(0);
-        BitSet starts = forms.findStarts(name, coreEnd);
         int coreStart = starts.length() - 1;
         int wordStart = coreStart;
         while (wordStart > 0 && name.charAt(wordStart - 1) != NormalizedText.HARD_GAP) {
             wordStart = starts.previousSetBit(wordStart - 1);
         }
         for (int end = coreEnd; end > 0; end = ends.nextSetBit(end + 1)) {
-            phrases.add(name.getPhrase(coreStart, end));
+            addVariant(name.getPhrase(coreStart, end));
             if (wordStart < coreStart) {
-                phrases.add(name.getPhrase(wordStart, end));
+                addVariant(name.getPhrase(wordStart, end));
             }
             if (end < name.length() && name.charAt(end) == NormalizedText.HARD_GAP) {
                 break;
@@ -120,31 +159,31 @@ final class Phrases {
         // What looks like a legal form can belong to a person's name, which is then inverted whole: "KIM, Se Hun".
         boolean hasLegalForm = coreEnd - coreStart < name.length();
         if (name.findComma(coreStart) < coreEnd) {
-            phrases.add(invertName(name, coreStart, coreEnd));
+            addVariant(invertName(name, coreStart, coreEnd));
             if (hasLegalForm) {
-                phrases.add(invertName(name, 0, name.length()));
+                addVariant(invertName(name, 0, name.length()));
             }
         } else if (hasLegalForm && name.findComma(0) == name.length()) {
-            phrases.add(name.toString());
+            addVariant(name.toString());
         }
-        addVariantsWithoutAffixes(name, coreStart, coreEnd, phrases);
+        addVariantsWithoutAffixes(name, coreStart, coreEnd);
         if (hasLegalForm && (name.findComma(coreStart) < coreEnd || name.findComma(0) == name.length())) {
-            addVariantsWithoutAffixes(name, 0, name.length(), phrases);
+            addVariantsWithoutAffixes(name, 0, name.length());
         }
     }
 
-    private static void addVariantsWithoutAffixes(NormalizedText name, int start, int end, Set<String> phrases) {
+    private void addVariantsWithoutAffixes(NormalizedText name, int start, int end) {
         int suffixGap = NameAffixes.skipSuffixes(name, start, end);
         // One word is no person's whole name: "Fund II" is not "Fund".
         if (suffixGap > start
                 && suffixGap < end
                 && name.getPhrase(start, suffixGap).indexOf(NormalizedText.HARD_GAP) >= 0) {
-            phrases.add(name.getPhrase(start, suffixGap));
+            addVariant(name.getPhrase(start, suffixGap));
         }
         if (name.findComma(start) < end) {
             NormalizedText stripped = NameAffixes.removeAffixes(name, start, end);
-            if (stripped.findComma(0) < stripped.length()) {
-                phrases.add(invertName(stripped, 0, stripped.length()));
+            if (stripped != null && stripped.findComma(0) < stripped.length()) {
+                addVariant(invertName(stripped, 0, stripped.length()));
             }
         }
     }

@@ -31,7 +31,7 @@ public final class RuleIndex implements RowMatcher {
     private final KeyFilter filter;
 
     /** Creates an index in which {@code rules} are the base. */
-    private RuleIndex(List<String> scorerNames, RuleStore rules, Runnable checkpoint) {
+    RuleIndex(List<String> scorerNames, RuleStore rules, Runnable checkpoint) {
         this.scorerNames = scorerNames;
         dimensionCount = Bounds.getDimensionCount(scorerNames.size());
         base = new Segment(rules, dimensionCount, checkpoint);
@@ -139,6 +139,16 @@ public final class RuleIndex implements RowMatcher {
         return scorerNames;
     }
 
+    /** Returns at least the size of the arrays that this index retains. */
+    public long getHeapBytes() {
+        return getHeapBytesNotIn(this) + base.getHeapBytes() + filter.getHeapBytes();
+    }
+
+    /** Like {@link #getHeapBytes}, without what this index shares with {@code other}, which is of another version. */
+    public long getHeapBytesNotIn(RuleIndex other) {
+        return base.equals(other.base) ? delta.getHeapBytes() + deletedBaseOrdinals.size() / Byte.SIZE : getHeapBytes();
+    }
+
     public int getRuleCount() {
         return base.rules.size() - deletedBaseOrdinals.cardinality() + delta.rules.size();
     }
@@ -158,6 +168,18 @@ public final class RuleIndex implements RowMatcher {
             count += segment.rules.isBlocking(segment.findOrdinal(id, hash)) ? 1 : 0;
         }
         return count;
+    }
+
+    /** Returns whether a rule of the base segment matches, deleted or not. It stops at the first. */
+    boolean hasBaseMatch(ScanFields scan, int[] scores) {
+        ScanFeatures features = loadFeatures(scan, scores);
+        IntList ordinals = base.findCandidates(features);
+        for (int index = 0; index < ordinals.size(); index++) {
+            if (base.rules.matches(ordinals.get(index), features)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns how many rules of the base segment {@link #match} evaluates. */

@@ -32,11 +32,16 @@ final class RuleStore {
 
     private static final int MAX_PAIRED_KEY_COUNT = 16;
 
+    // The bytes that a rule's parts take in a store and its index, for getCompiledBytes.
+    private static final int RULE_BYTES = Integer.BYTES * (RECORD_SIZE + 4);
+    private static final int ROOT_KEY_BYTES = Integer.BYTES * 2 * CandidateTree.SLOT_SIZE;
+    private static final int FILTER_ENTRY_BYTES = 2;
+
     /** Ends with a record that has only the starts. */
     private final IntList records;
 
     /** The strings of a rule are its id, its party and keyword phrases in order of key, and its sorted exemptions. */
-    private final StringBuilder text;
+    private final ChunkedText text;
 
     private final IntList stringOffsets;
 
@@ -50,7 +55,7 @@ final class RuleStore {
 
     RuleStore(int expectedRuleCount) {
         records = new IntList(RECORD_SIZE * (expectedRuleCount + 1));
-        text = new StringBuilder(24 * expectedRuleCount);
+        text = new ChunkedText(24 * expectedRuleCount);
         stringOffsets = new IntList(2 * expectedRuleCount);
         words = new LongList(expectedRuleCount);
         keys = new IntList(2 * expectedRuleCount);
@@ -67,7 +72,8 @@ final class RuleStore {
         keys = IntList.readFrom(encoded);
         byte[] textBytes = new byte[encoded.remaining()];
         encoded.get(textBytes);
-        text = new StringBuilder(new String(textBytes, UTF_8));
+        text = new ChunkedText(textBytes.length);
+        text.append(new String(textBytes, UTF_8));
         size = records.size() / RECORD_SIZE - 1;
     }
 
@@ -99,10 +105,24 @@ final class RuleStore {
     }
 
     void add(String id, boolean blocks, CompiledConditions conditions) {
+        add(id, blocks, conditions, Long.MAX_VALUE);
+    }
+
+    /**
+     * Returns the rule's compiled size. If that exceeds {@code maxBytes}, it may stop early and return any larger number,
+     * and this store must be discarded.
+     */
+    long add(String id, boolean blocks, CompiledConditions conditions, long maxBytes) {
+        var expansion = new Phrases(maxBytes);
+        List<String> partyPhrases = expansion.expand(RuleField.PARTY, conditions.party);
+        List<String> keywordPhrases = expansion.expand(RuleField.KEYWORD, conditions.keyword);
+        if (expansion.isTooLarge()) {
+            return Math.max(1, maxBytes + 1);
+        }
         addString(id);
-        addPhrases(Terms.PARTY, Phrases.expand(RuleField.PARTY, conditions.party));
+        addPhrases(Terms.PARTY, partyPhrases);
         addToNewRecord(PARTY_COUNT, getField(size, PHRASE_COUNT));
-        addPhrases(Terms.KEYWORD, Phrases.expand(RuleField.KEYWORD, conditions.keyword));
+        addPhrases(Terms.KEYWORD, keywordPhrases);
         if (!conditions.exceptParty.isEmpty()) {
             conditions.exceptParty.stream()
                     .map(Exemptions::normalizeName)
@@ -122,13 +142,41 @@ final class RuleStore {
         addToNewRecord(FLAGS, flags);
         addToNewRecord(ID_HASH, hashId(id));
         finishRecord();
+        return getCompiledBytes(size - 1);
+    }
+
+    /** Returns about the heap that a rule adds to an index, apart from the budget of {@link TreeLayout}. */
+    private long getCompiledBytes(int ordinal) {
+        int firstString = getField(ordinal, FIRST_STRING);
+        int endString = getField(ordinal + 1, FIRST_STRING);
+        long bytes = RULE_BYTES
+                + (long) Character.BYTES * (stringOffsets.get(endString) - stringOffsets.get(firstString))
+                + (long) Integer.BYTES * (endString - firstString)
+                + (long) Long.BYTES * (getField(ordinal + 1, FIRST_WORD) - getField(ordinal, FIRST_WORD))
+                + (long) FILTER_ENTRY_BYTES * (countPairs(ordinal) + getField(ordinal, PREFIX_COUNT));
+        for (int index = getKeyStart(ordinal); index < getKeyEnd(ordinal); index++) {
+            // The later kinds have few values, whose slots all rules share.
+            boolean needsSlot = Terms.getKind(keys.get(index)) <= Terms.HS_PREFIX;
+            bytes += Integer.BYTES + FILTER_ENTRY_BYTES + (needsSlot ? ROOT_KEY_BYTES : Integer.BYTES);
+        }
+        return bytes;
+    }
+
+    /** Counts two bytes for each character, although most take one. */
+    long getHeapBytes() {
+        return records.getHeapBytes()
+                + (long) Character.BYTES * text.length()
+                + stringOffsets.getHeapBytes()
+                + words.getHeapBytes()
+                + keys.getHeapBytes();
     }
 
     void addCopy(RuleStore source, int ordinal) {
         int firstString = source.getField(ordinal, FIRST_STRING);
         int endString = source.getField(ordinal + 1, FIRST_STRING);
         int shift = text.length() - source.stringOffsets.get(firstString);
-        text.append(source.text.substring(source.stringOffsets.get(firstString), source.stringOffsets.get(endString)));
+        text.append(
+                source.text.subSequence(source.stringOffsets.get(firstString), source.stringOffsets.get(endString)));
         for (int string = firstString; string < endString; string++) {
             stringOffsets.add(source.stringOffsets.get(string + 1) + shift);
         }
@@ -304,7 +352,7 @@ final class RuleStore {
     }
 
     private String getString(int string) {
-        return text.substring(stringOffsets.get(string), stringOffsets.get(string + 1));
+        return text.subSequence(stringOffsets.get(string), stringOffsets.get(string + 1));
     }
 
     private int getField(int ordinal, int field) {
@@ -312,7 +360,8 @@ final class RuleStore {
     }
 
     private void addString(String string) {
-        stringOffsets.add(text.append(string).length());
+        text.append(string);
+        stringOffsets.add(text.length());
     }
 
     private void addPhrases(int kind, List<String> phrases) {

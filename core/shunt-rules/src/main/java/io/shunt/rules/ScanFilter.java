@@ -1,36 +1,89 @@
 package io.shunt.rules;
 
 import io.shunt.api.Conditions;
+import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.ScanFields;
+import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.ScanRecord;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** The {@code where} of a sweep. */
-public final class ScanFilter {
+/**
+ * The compiled {@code where} of a sweep, which selects every scan if it has no condition. Its time per scan is logarithmic
+ * in the sizes of the lists. Thread-safe.
+ */
+public final class ScanFilter implements Predicate<ScanFields> {
     private static final int[] NO_SCORES = {};
 
-    private ScanFilter() {}
+    /** A string, its array and a reference to it, without the characters. */
+    private static final int STRING_OVERHEAD_BYTES = 56;
 
-    /**
-     * Returns a thread-safe predicate, which selects every scan if there is no condition. Its time per scan is
-     * logarithmic in the sizes of the lists.
-     *
-     * @throws ShuntException if a condition is invalid or tests a score
-     */
-    public static Predicate<ScanFields> compile(Conditions where) {
+    private static final int SET_ENTRY_BYTES = 40;
+
+    private final RuleStore rules;
+    private final KeyFilter filter;
+    private final Set<String> parcels;
+
+    private ScanFilter(RuleStore rules, List<String> parcels) {
+        this.rules = rules;
+        this.filter = KeyFilter.create(rules, () -> {});
+        this.parcels = new HashSet<>(parcels);
+    }
+
+    /** Throws {@link ShuntException} if a condition is invalid or tests a score. */
+    public static ScanFilter compile(Conditions where) {
+        return compile(where, Long.MAX_VALUE);
+    }
+
+    /** Also throws {@link ShuntException} with {@code LIMIT_EXCEEDED}, as soon as the compiled size exceeds {@code maxBytes}. */
+    public static ScanFilter compile(Conditions where, long maxBytes) {
         var rules = new RuleStore(1);
-        rules.add("where", /* blocks= */ false, parseConditions(where));
-        KeyFilter filter = KeyFilter.create(rules, () -> {});
-        Set<String> parcels = new HashSet<>(where.parcel());
-        return scan -> (parcels.isEmpty() || parcels.contains(scan.getText(ScanRecord.PARCEL_FIELD_NUMBER)))
+        if (rules.add("where", /* blocks= */ false, parseConditions(where), maxBytes) > maxBytes) {
+            throw createSizeError(maxBytes);
+        }
+        return new ScanFilter(rules, where.parcel());
+    }
+
+    public static ShuntException createSizeError(long maxBytes) {
+        return new ShuntException(
+                ErrorCode.LIMIT_EXCEEDED,
+                "where has over %d bytes with all spellings of its names and keywords; use fewer or shorter items"
+                        .formatted(maxBytes));
+    }
+
+    /** Returns about the heap that {@code where} takes as a parsed message, which is many times its size if its items are short. */
+    public static long estimateParsedBytes(ConditionsRecord where) {
+        int itemCount = where.getPartyCount()
+                + where.getExceptPartyCount()
+                + where.getKeywordCount()
+                + where.getHsPrefixCount()
+                + where.getOriginCount()
+                + where.getDestinationCount()
+                + where.getUnNumberCount()
+                + where.getMissingCount()
+                + where.getParcelCount();
+        return (long) STRING_OVERHEAD_BYTES * itemCount + (long) Character.BYTES * where.getSerializedSize();
+    }
+
+    @Override
+    public boolean test(ScanFields scan) {
+        return (parcels.isEmpty() || parcels.contains(scan.getText(ScanRecord.PARCEL_FIELD_NUMBER)))
                 && rules.matches(0, ScanFeatures.load(scan, NO_SCORES, filter));
     }
 
-    /** Throws what {@link #compile} throws, in a fraction of its time. */
+    public long getHeapBytes() {
+        return rules.getHeapBytes()
+                + filter.getHeapBytes()
+                + parcels.stream()
+                        .mapToLong(parcel ->
+                                SET_ENTRY_BYTES + STRING_OVERHEAD_BYTES + (long) Character.BYTES * parcel.length())
+                        .sum();
+    }
+
+    /** Throws what {@link #compile(Conditions)} throws, in a fraction of its time. */
     public static void validate(Conditions where) {
         parseConditions(where);
     }

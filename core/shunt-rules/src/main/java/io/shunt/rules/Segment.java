@@ -21,6 +21,10 @@ final class Segment {
         tree = CandidateTreeBuilder.build(rules, dimensionCount, checkpoint);
     }
 
+    long getHeapBytes() {
+        return rules.getHeapBytes() + tree.getHeapBytes() + (long) Integer.BYTES * idSlots.length;
+    }
+
     private void addId(int ordinal) {
         int hash = rules.getIdHash(ordinal);
         int slot = hash & (idSlots.length - 1);

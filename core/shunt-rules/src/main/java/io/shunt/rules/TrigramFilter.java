@@ -20,6 +20,7 @@ final class TrigramFilter {
 
     private static final int TRIGRAM_LENGTH = 3;
     private static final int TABLE_SIZE = 1 << 11;
+    static final int TABLE_BYTES = Long.BYTES * TABLE_SIZE;
 
     /** Three shifts move a character out of the table's index. */
     private static final int HASH_SHIFT = 4;

@@ -1,7 +1,8 @@
 package io.shunt.worker;
 
+import com.google.protobuf.ByteString;
+import io.shunt.api.Limits;
 import io.shunt.protocol.BackgroundExecutor;
-import io.shunt.protocol.ScanFields;
 import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.ScanPage;
@@ -11,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,8 +26,11 @@ public final class FilteredScanSource {
     /** Bounds the pages that wait in memory for the executor. */
     static final int MAX_BACKGROUND_READ_COUNT = 4;
 
-    /** Bounds the heap that the predicates of unfinished lists hold. */
+    /** Bounds the heap that the filters of unfinished lists hold. */
     static final int MAX_WHERE_ID_COUNT = 8;
+
+    /** Bounds the filters that waiting reads name by id, which {@link Worker} does not count. */
+    private static final int MAX_NAMED_WHERE_BYTES = MAX_WHERE_ID_COUNT * Limits.MAX_FILTER_BYTES;
 
     private static final Logger LOG = LoggerFactory.getLogger(FilteredScanSource.class);
     private static final int MAX_INLINE_WHERE_BYTES = 1 << 10;
@@ -37,14 +40,11 @@ public final class FilteredScanSource {
         void accept(ScanPage page, int retainedBytes);
     }
 
-    /** {@code predicate} is present if the request has an id instead of its {@code where}. */
+    /** {@code namedWhere} is present if the request has an id instead of its {@code where}. */
     private record Read(
-            Task request,
-            @Nullable Predicate<ScanFields> predicate,
-            BooleanSupplier isCancelled,
-            PageConsumer onPage) {}
+            Task request, @Nullable ByteString namedWhere, BooleanSupplier isCancelled, PageConsumer onPage) {}
 
-    private record FilteredPage(ScanPage page, Predicate<ScanFields> predicate) {}
+    private record FilteredPage(ScanPage page, ByteString where) {}
 
     private final ScanSource source;
     private final BackgroundExecutor executor;
@@ -53,8 +53,8 @@ public final class FilteredScanSource {
     private final Queue<Read> waitingReads = new ArrayDeque<>();
     private final RandomGenerator random;
 
-    /** In order of last use. The ids are random, so none from before a restart names another predicate. */
-    private final SequencedMap<Long, Predicate<ScanFields>> predicateById = new LinkedHashMap<>();
+    /** In order of last use. The ids are random, so none from before a restart names another filter. */
+    private final SequencedMap<Long, ByteString> whereById = new LinkedHashMap<>();
 
     private int backgroundReadCount;
 
@@ -67,15 +67,15 @@ public final class FilteredScanSource {
     /** Like {@link ScanSource#read}, but {@code onPage} may never run once {@code isCancelled} holds. */
     void read(Task request, BooleanSupplier isCancelled, PageConsumer onPage) {
         ConditionsRecord where = request.getWhere();
-        Predicate<ScanFields> predicate = predicateById.get(request.getWhereId());
-        if (request.getWhereId() != 0 && predicate == null) {
+        ByteString namedWhere = whereById.get(request.getWhereId());
+        if (request.getWhereId() != 0 && (namedWhere == null || sumNamedWhereBytes() > MAX_NAMED_WHERE_BYTES)) {
             onPage.accept(
                     ScanPage.newBuilder()
                             .setStatus(ScanPage.Status.PARTIAL)
                             .setNextCursor(request.getRange().getCursor())
                             .build(),
                     0);
-        } else if (predicate == null
+        } else if (namedWhere == null
                 && where.getPartyCount() + where.getKeywordCount() == 0
                 && where.getSerializedSize() <= MAX_INLINE_WHERE_BYTES) {
             source.read(
@@ -84,9 +84,16 @@ public final class FilteredScanSource {
                             inlineFilter.filterPage(page, request.hasWhere() ? where : null),
                             page.getSerializedSize()));
         } else {
-            waitingReads.add(new Read(request, predicate, isCancelled, onPage));
+            waitingReads.add(new Read(request, namedWhere, isCancelled, onPage));
             startBackgroundReads();
         }
+    }
+
+    private long sumNamedWhereBytes() {
+        return waitingReads.stream()
+                .mapToLong(read ->
+                        read.namedWhere() == null ? 0 : read.namedWhere().size())
+                .sum();
     }
 
     private void startBackgroundReads() {
@@ -101,21 +108,26 @@ public final class FilteredScanSource {
     private void filterInBackground(Read read, ScanPage page) {
         executor.submit(
                 () -> {
-                    Predicate<ScanFields> predicate = read.predicate() != null
-                            ? read.predicate()
-                            : backgroundFilter.getPredicate(read.request().getWhere());
-                    return new FilteredPage(PageFilter.applyPredicate(page, predicate), predicate);
+                    ByteString where = read.namedWhere() != null
+                            ? read.namedWhere()
+                            : read.request().getWhere().toByteString();
+                    return new FilteredPage(
+                            PageFilter.applyPredicate(page, backgroundFilter.getPredicate(where)), where);
                 },
                 filtered -> finishRead(read, addWhereId(read.request(), filtered), page.getSerializedSize()),
                 failure -> {
-                    LOG.error(
-                            "Filtering a page of group_id={} failed",
-                            read.request().getRange().getGroupId(),
-                            failure);
+                    boolean isTooLarge = PageFilter.isSizeError(failure);
+                    if (!isTooLarge) {
+                        LOG.error(
+                                "Filtering a page of group_id={} failed",
+                                read.request().getRange().getGroupId(),
+                                failure);
+                    }
                     finishRead(
                             read,
                             ScanPage.newBuilder()
-                                    .setStatus(ScanPage.Status.UNAVAILABLE)
+                                    .setStatus(
+                                            isTooLarge ? ScanPage.Status.FILTER_TOO_LARGE : ScanPage.Status.UNAVAILABLE)
                                     .build(),
                             0);
                 });
@@ -123,14 +135,14 @@ public final class FilteredScanSource {
 
     /** Lets the next page of a list do without its {@code where}, which can be as large as the page. */
     private ScanPage addWhereId(Task request, FilteredPage filtered) {
-        predicateById.remove(request.getWhereId());
+        whereById.remove(request.getWhereId());
         if (filtered.page().getStatus() != ScanPage.Status.PARTIAL) {
             return filtered.page();
         }
         long whereId = random.nextLong(1, Long.MAX_VALUE);
-        predicateById.putLast(whereId, filtered.predicate());
-        if (predicateById.size() > MAX_WHERE_ID_COUNT) {
-            predicateById.pollFirstEntry();
+        whereById.putLast(whereId, filtered.where());
+        if (whereById.size() > MAX_WHERE_ID_COUNT) {
+            whereById.pollFirstEntry();
         }
         return filtered.page().toBuilder().setWhereId(whereId).build();
     }

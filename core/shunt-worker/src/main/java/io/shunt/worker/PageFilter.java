@@ -1,28 +1,42 @@
 package io.shunt.worker;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.RuleCodec;
 import io.shunt.protocol.ScanFields;
 import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.ScanPage;
+import io.shunt.protocol.wire.VersionDelta;
+import io.shunt.rules.DeltaIndex;
 import io.shunt.rules.ScanFilter;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Applies a sweep's {@code where} to pages, and caches the compiled predicates. Not thread-safe. */
+/** Applies a sweep's {@code where} to pages, and caches compiled filters within a limit on their heap. Not thread-safe. */
 public final class PageFilter {
     static final int MAX_ENTRY_COUNT = 64;
 
-    private static final int MAX_ENCODED_BYTES = 8 * Limits.MAX_FILTER_BYTES;
+    /** The newest entry stays even if it is larger. */
+    static final long MAX_HEAP_BYTES = Limits.MAX_COMPILED_FILTER_BYTES;
 
     /** In order of last use. */
-    private final SequencedMap<ByteString, Predicate<ScanFields>> predicateByEncoding = new LinkedHashMap<>();
+    private final SequencedMap<Key, Entry> entryByKey = new LinkedHashMap<>();
 
-    private int encodedBytes;
+    private long heapBytes;
+
+    /** {@code scorerNames} is null for a {@code where}, and present for a delta. */
+    private record Key(ByteString encoding, @Nullable List<String> scorerNames) {}
+
+    private record Entry(Predicate<ScanFields> predicate, long heapBytes) {}
 
     /** Returns {@code page} with only the rows that pass {@code where}. */
     public ScanPage filterPage(ScanPage page, @Nullable ConditionsRecord where) {
@@ -43,16 +57,45 @@ public final class PageFilter {
     }
 
     Predicate<ScanFields> getPredicate(ConditionsRecord where) {
-        ByteString encoding = where.toByteString();
-        Predicate<ScanFields> predicate = predicateByEncoding.get(encoding);
-        if (predicate == null) {
-            predicate = ScanFilter.compile(RuleCodec.decode(where));
-            encodedBytes += encoding.size();
+        return getPredicate(where.toByteString());
+    }
+
+    /** Throws {@link ShuntException} past {@link Limits#MAX_COMPILED_FILTER_BYTES}. */
+    Predicate<ScanFields> getPredicate(ByteString encodedWhere) {
+        return getOrCompile(new Key(encodedWhere, null), () -> {
+            ConditionsRecord where = CatalogCodec.parse(ConditionsRecord.parser(), encodedWhere);
+            ScanFilter filter = ScanFilter.compile(RuleCodec.decode(where), Limits.MAX_COMPILED_FILTER_BYTES);
+            return new Entry(filter, filter.getHeapBytes());
+        });
+    }
+
+    static boolean isSizeError(Exception failure) {
+        return failure instanceof ShuntException refusal && refusal.getCode() == ErrorCode.LIMIT_EXCEEDED;
+    }
+
+    /** Selects at least the scans that a form of {@code delta} may match. The coordinator tests them again. */
+    Predicate<ScanFields> getCandidateFilter(ByteString delta, List<String> scorerNames) {
+        return getOrCompile(new Key(delta, scorerNames), () -> {
+            DeltaIndex index = DeltaIndex.compile(
+                    CatalogCodec.parse(VersionDelta.parser(), delta),
+                    scorerNames,
+                    Limits.MAX_COMPILED_FILTER_BYTES,
+                    () -> {});
+            return index == null ? new Entry(_ -> true, 0) : new Entry(index::isCandidate, index.getHeapBytes());
+        });
+    }
+
+    private Predicate<ScanFields> getOrCompile(Key key, Supplier<Entry> compiler) {
+        Entry entry = entryByKey.get(key);
+        if (entry == null) {
+            entry = compiler.get();
+            heapBytes += key.encoding().size() + entry.heapBytes();
         }
-        predicateByEncoding.putLast(encoding, predicate);
-        while (predicateByEncoding.size() > MAX_ENTRY_COUNT || encodedBytes > MAX_ENCODED_BYTES) {
-            encodedBytes -= predicateByEncoding.pollFirstEntry().getKey().size();
+        entryByKey.putLast(key, entry);
+        while (entryByKey.size() > (heapBytes > MAX_HEAP_BYTES ? 1 : MAX_ENTRY_COUNT)) {
+            Map.Entry<Key, Entry> oldest = entryByKey.pollFirstEntry();
+            heapBytes -= oldest.getKey().encoding().size() + oldest.getValue().heapBytes();
         }
-        return predicate;
+        return entry.predicate();
     }
 }

@@ -2,7 +2,6 @@ package io.shunt.worker;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.RowKeySet;
 import io.shunt.protocol.ScanFields;
 import io.shunt.protocol.ScanParser;
@@ -11,60 +10,34 @@ import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.SliceReply;
 import io.shunt.protocol.wire.SliceRequest;
-import io.shunt.protocol.wire.VersionDelta;
-import io.shunt.rules.DeltaIndex;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the distinct rows of one slice after another, and lists their candidates. Not thread-safe. */
 final class SliceCollector implements SliceSource.RowVisitor {
-    private static final int MAX_CACHED_DELTA_BYTES = 2 << 20;
-    private static final int MAX_CACHED_DELTA_COUNT = 16;
-
     private final ScanParser parser = new ScanParser();
-    private final PageFilter whereCache = new PageFilter();
+    private final PageFilter filterCache = new PageFilter();
     private final RowKeySet keys = new RowKeySet();
     private final RowKeySet listedKeys = new RowKeySet();
     private final List<KeyedScan> listedRows = new ArrayList<>();
 
-    /** In order of last use. */
-    private final SequencedMap<DeltaKey, DeltaIndex> indexByDelta = new LinkedHashMap<>();
-
     private SliceRequest request = SliceRequest.getDefaultInstance();
-    private @Nullable DeltaIndex filter;
+    private @Nullable Predicate<ScanFields> filter;
     private @Nullable Predicate<ScanFields> where;
     private int listedBytes;
 
-    private record DeltaKey(ByteString delta, List<String> scorerNames) {}
-
     void startSlice(SliceRequest newRequest) {
         request = newRequest;
-        filter = request.hasDelta() ? getIndex(new DeltaKey(request.getDelta(), request.getScorerNamesList())) : null;
-        where = request.hasWhere() ? whereCache.getPredicate(request.getWhere()) : null;
+        filter = request.hasDelta()
+                ? filterCache.getCandidateFilter(request.getDelta(), request.getScorerNamesList())
+                : null;
+        where = request.hasWhere() ? filterCache.getPredicate(request.getWhere()) : null;
         keys.clear();
         listedKeys.clear();
         listedRows.clear();
         listedBytes = 0;
-    }
-
-    private DeltaIndex getIndex(DeltaKey key) {
-        DeltaIndex index = indexByDelta.get(key);
-        if (index == null) {
-            index = new DeltaIndex(CatalogCodec.parse(VersionDelta.parser(), key.delta()), key.scorerNames());
-        }
-        indexByDelta.putLast(key, index);
-        while (indexByDelta.size() > MAX_CACHED_DELTA_COUNT
-                || indexByDelta.keySet().stream()
-                                .mapToInt(cached -> cached.delta().size())
-                                .sum()
-                        > MAX_CACHED_DELTA_BYTES) {
-            indexByDelta.pollFirstEntry();
-        }
-        return index;
     }
 
     SliceReply buildReply() {
@@ -96,7 +69,7 @@ final class SliceCollector implements SliceSource.RowVisitor {
         }
         keys.append(keyHigh, keyLow);
         if (request.getListsRows()
-                && (filter == null || filter.isCandidate(locateFields(bytes, payloadOffset, payloadLength)))
+                && (filter == null || filter.test(locateFields(bytes, payloadOffset, payloadLength)))
                 && listedKeys.add(keyHigh, keyLow)) {
             listedRows.add(KeyedScan.newBuilder()
                     .setKeyHigh(keyHigh)

@@ -76,6 +76,9 @@ public final class SliceReader {
                     .build());
             return;
         }
+        // The worker no longer counts the filter of a cancelled read.
+        Read runningRead = reads.peek();
+        reads.removeIf(read -> read.isCancelled().getAsBoolean() && !read.equals(runningRead));
         reads.add(new Read(request, isCancelled, onReply));
         if (reads.size() == 1) {
             startRead(reads.element());
@@ -96,7 +99,9 @@ public final class SliceReader {
                 Executors.callable(() -> collector.startSlice(read.request())),
                 _ -> readPage(read, ByteString.EMPTY),
                 failure -> {
-                    LOG.error("Cannot compile the delta of a recall", failure);
+                    if (!PageFilter.isSizeError(failure)) {
+                        LOG.error("Cannot compile the filter of a slice", failure);
+                    }
                     refuseRead(ScanPage.Status.UNAVAILABLE);
                 });
     }

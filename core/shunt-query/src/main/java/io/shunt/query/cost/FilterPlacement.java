@@ -1,5 +1,6 @@
 package io.shunt.query.cost;
 
+import io.shunt.api.Limits;
 import io.shunt.protocol.SliceSource;
 
 /**
@@ -14,10 +15,12 @@ public final class FilterPlacement {
     private static final double DELTA_BYTE_COST = 4;
 
     private final int deltaBytes;
+    private final boolean fitsReplica;
     private double rowCount;
     private double candidateCount;
 
-    public FilterPlacement(int deltaBytes) {
+    public FilterPlacement(int deltaBytes, long compiledBytes) {
+        fitsReplica = compiledBytes <= Limits.MAX_COMPILED_FILTER_BYTES;
         this.deltaBytes = deltaBytes;
     }
 
@@ -34,6 +37,6 @@ public final class FilterPlacement {
 
     public boolean prefersPushdown() {
         double sliceBytes = Math.min(FULL_SLICE_BYTES, SliceSource.MAX_LISTED_BYTES / getSelectivity());
-        return DELTA_BYTE_COST * deltaBytes < (1 - getSelectivity()) * sliceBytes;
+        return fitsReplica && DELTA_BYTE_COST * deltaBytes < (1 - getSelectivity()) * sliceBytes;
     }
 }

@@ -12,6 +12,11 @@ sealed interface Aggregation permits RowAggregation, PartAggregation {
 
     boolean isFinished();
 
+    /** Returns true if {@link #takePage} can make progress. Otherwise it later resumes or fails {@code sender}. */
+    default boolean preparePage(ResultSender sender) {
+        return true;
+    }
+
     /** Adds the next rows to the counts of {@code summary}, and returns those that the result lists, encoded. */
     List<ByteString> takePage(ResultSummary.Builder summary);
 

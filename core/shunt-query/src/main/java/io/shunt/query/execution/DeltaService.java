@@ -8,6 +8,7 @@ import io.shunt.api.ShuntException;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.DeltaSource;
 import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.Failures;
 import io.shunt.protocol.Processor;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.Failure;
@@ -15,19 +16,30 @@ import io.shunt.protocol.wire.GetDelta;
 import io.shunt.protocol.wire.VersionDelta;
 import io.shunt.query.plan.Snapshot;
 import io.shunt.rules.DeltaIndex;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches the delta between two rule versions, and runs the work on it off the event loop. */
 public final class DeltaService {
+    /** Ordinary rules compile to less than this multiple of their encoding. */
+    private static final long USUAL_EXPANSION = 10;
+
+    private static final long MIN_COMPILED_BYTES = 128 << 10;
+
     private final EventLoop loop;
     private final DeltaSource source;
     private final Processor processor;
     private final long joinCostNanos;
 
     /** A verified {@link VersionDelta}. {@code ruleCount} is the size of its last version. */
-    record Delta(ByteString encoding, DeltaIndex index, int ruleCount) {}
+    record Delta(ByteString encoding, DeltaIndex index, int ruleCount) {
+        long getHeapBytes() {
+            return encoding.size() + index.getHeapBytes();
+        }
+    }
 
     /** {@code joinCostNanos} is the stand-in cost of joining one row with the whole catalog. */
     public DeltaService(EventLoop loop, DeltaSource source, Processor processor, long joinCostNanos) {
@@ -41,8 +53,12 @@ public final class DeltaService {
         return loop.nanoTime();
     }
 
-    /** Runs one of the callbacks later. {@code proposal} is an encoded {@code RuleDelta} that follows {@code target}. */
+    /**
+     * Runs one of the callbacks later, unless {@code pipeline} closes. {@code proposal} is an encoded {@code RuleDelta} that
+     * follows {@code target}. The pipeline's memory includes {@link Delta#getHeapBytes} until the caller releases that.
+     */
     void loadDelta(
+            RowPipeline pipeline,
             long fromVersion,
             Snapshot target,
             ByteString proposal,
@@ -60,22 +76,89 @@ public final class DeltaService {
         source.readDelta(request, timeoutNanos, response -> {
             if (response.hasFailure()) {
                 onFailure.accept(response.getFailure());
-            } else {
-                runInBackground(() -> compileDelta(response.getPayload(), fromVersion, target), onLoaded, onFailure);
+            } else if (!pipeline.isClosed()) {
+                new Compilation(pipeline, response.getPayload(), fromVersion, target, onLoaded, onFailure)
+                        .start(MIN_COMPILED_BYTES
+                                + USUAL_EXPANSION * response.getPayload().size());
             }
         });
     }
 
-    private static Delta compileDelta(ByteString encoding, long fromVersion, Snapshot target) {
-        VersionDelta delta = CatalogCodec.parse(VersionDelta.parser(), encoding);
-        if (delta.getFromVersion() != fromVersion
-                || delta.getToVersion() != target.ruleVersion()
-                || !delta.getContentHash().equals(target.contentHash())) {
-            throw new ShuntException(
-                    ErrorCode.CATALOG_UNAVAILABLE,
-                    "a catalog replica has another history of rule_version=" + target.ruleVersion());
+    /** Compiles a delta within memory that it has reserved before, and starts again with more if that is too little. */
+    private final class Compilation {
+        private final RowPipeline pipeline;
+        private final ByteString encoding;
+        private final long fromVersion;
+        private final Snapshot target;
+        private final Consumer<Delta> onLoaded;
+        private final Consumer<Failure> onFailure;
+
+        Compilation(
+                RowPipeline pipeline,
+                ByteString encoding,
+                long fromVersion,
+                Snapshot target,
+                Consumer<Delta> onLoaded,
+                Consumer<Failure> onFailure) {
+            this.pipeline = pipeline;
+            this.encoding = encoding;
+            this.fromVersion = fromVersion;
+            this.target = target;
+            this.onLoaded = onLoaded;
+            this.onFailure = onFailure;
         }
-        return new Delta(encoding, new DeltaIndex(delta, target.scorerNames()), delta.getRuleCount());
+
+        void start(long maxCompiledBytes) {
+            // Growing arrays and sorting keys take about as much again as the result.
+            long reservedBytes = encoding.size() + 2 * maxCompiledBytes;
+            if (tryReserve(reservedBytes)) {
+                runInBackground(
+                        () -> Optional.ofNullable(compileDelta(maxCompiledBytes)),
+                        delta -> {
+                            if (tryReserve(delta.map(Delta::getHeapBytes).orElse(0L) - reservedBytes)) {
+                                delta.ifPresentOrElse(onLoaded, () -> start(2 * maxCompiledBytes));
+                            }
+                        },
+                        failure -> {
+                            if (tryReserve(-reservedBytes)) {
+                                onFailure.accept(failure);
+                            }
+                        });
+            }
+        }
+
+        /** Returns false if the pipeline has closed, or after reporting a refusal. */
+        private boolean tryReserve(long bytes) {
+            if (pipeline.isClosed()) {
+                return false;
+            }
+            try {
+                pipeline.reserveMemory(bytes);
+                return true;
+            } catch (ShuntException e) {
+                onFailure.accept(Failures.create(
+                        e.getCode(),
+                        "%s (to compile delta_bytes=%d of changed rules)".formatted(e.getMessage(), encoding.size())));
+                return false;
+            }
+        }
+
+        private @Nullable Delta compileDelta(long maxCompiledBytes) {
+            VersionDelta delta = CatalogCodec.parse(VersionDelta.parser(), encoding);
+            if (delta.getFromVersion() != fromVersion
+                    || delta.getToVersion() != target.ruleVersion()
+                    || !delta.getContentHash().equals(target.contentHash())) {
+                throw new ShuntException(
+                        ErrorCode.CATALOG_UNAVAILABLE,
+                        "a catalog replica has another history of rule_version=" + target.ruleVersion());
+            }
+            DeltaIndex index = DeltaIndex.compile(delta, target.scorerNames(), maxCompiledBytes, () -> {
+                if (pipeline.isClosed()) {
+                    throw new ShuntException(ErrorCode.DEADLINE_EXCEEDED, "the query has ended");
+                }
+            });
+            return index == null ? null : new Delta(encoding, index, delta.getRuleCount());
+        }
     }
 
     /** Runs {@code work} on a thread of its own, so that no query waits for another's, and then one callback on the event loop. */

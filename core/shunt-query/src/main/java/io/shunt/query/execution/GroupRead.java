@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
 import io.shunt.api.RowKey;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.Failures;
@@ -14,6 +15,7 @@ import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.replan.TaskStatus;
+import io.shunt.rules.ScanFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -234,6 +236,9 @@ final class GroupRead {
         void onRefusal(ScanPage.Status status, long nowNanos) {
             if (isObsolete()) {
                 return;
+            }
+            if (status == ScanPage.Status.FILTER_TOO_LARGE) {
+                throw ScanFilter.createSizeError(Limits.MAX_COMPILED_FILTER_BYTES);
             }
             if (status == ScanPage.Status.BUSY) {
                 isBusy = true;

@@ -72,6 +72,7 @@ final class PartExecution implements RowPipeline.Listener {
     void start(double expectedRowCount, long nowNanos) {
         pipeline.runStep(nowNanos, () -> {
             pipeline.admit(expectedRowCount, nowNanos);
+            pipeline.reserveMemory(SweepExecution.estimateRequestBytes(getQuery()));
             scan.start(nowNanos);
         });
     }

@@ -3,13 +3,12 @@ package io.shunt.query.execution;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.ScanFields;
-import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.wire.RecallQuery;
 import io.shunt.rules.DeltaIndex;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which of a recall's joined candidates its result lists. Not thread-safe. */
+/** Decides which of a recall's joined candidates its result lists. Thread-safe. */
 final class RecallComparison {
     private final DeltaIndex index;
     private final long sinceVersion;
@@ -17,15 +16,22 @@ final class RecallComparison {
     private final long resultVersion;
     private final long readRowCount;
     private final @Nullable JoinDelta joinDelta;
-    private final ScanParser parser = new ScanParser();
+    private final DeltaService deltas;
 
-    record Difference(RuleMatcher.Match match, Verdict previousVerdict) {}
+    /** A row is listed unless it has the match that it had under the first version, and no version since was milder. */
+    record Difference(boolean isListed, RuleMatcher.Match match, Verdict previousVerdict, int comparedRuleCount) {}
 
     /** The changes from the pinned version to the newer one under which the rows were joined. */
     record JoinDelta(DeltaIndex index, long joinedVersion) {}
 
     RecallComparison(
-            DeltaIndex index, RecallQuery query, long pinnedVersion, @Nullable JoinDelta joinDelta, long readRowCount) {
+            DeltaService deltas,
+            DeltaIndex index,
+            RecallQuery query,
+            long pinnedVersion,
+            @Nullable JoinDelta joinDelta,
+            long readRowCount) {
+        this.deltas = deltas;
         this.index = index;
         this.sinceVersion = query.getSinceVersion();
         this.pinnedVersion = pinnedVersion;
@@ -43,32 +49,26 @@ final class RecallComparison {
         return readRowCount;
     }
 
-    /** Returns null if the row has the match that it had under the first version, and no version since was milder. */
-    @Nullable
-    Difference findDifference(Row row) {
-        ScanFields scan = parser.locateFields(row.payload);
-        DeltaIndex.CountedMatch pinned = joinDelta == null
-                ? row.getCountedMatch()
-                : row.getCountedMatch()
-                        .translate(
-                                joinDelta.index().findForms(scan, row.scores),
-                                joinDelta.joinedVersion(),
-                                pinnedVersion);
-        List<DeltaIndex.Form> forms = index.findForms(scan, row.scores);
-        RuleMatcher.Match match = computeMatch(pinned, forms, resultVersion);
-        RuleMatcher.Match previousMatch = computeMatch(pinned, forms, sinceVersion);
-        // A verdict becomes milder only where a form ends.
-        boolean isListed = !match.equals(previousMatch)
-                || forms.stream()
-                        .filter(form -> form.lastVersion() < resultVersion)
-                        .anyMatch(form -> computeMatch(pinned, forms, form.lastVersion() + 1)
-                                        .verdict()
-                                        .compareTo(match.verdict())
-                                < 0);
-        return isListed ? new Difference(match, previousMatch.verdict()) : null;
+    RecallDifferences createDifferences(List<Row> rows) {
+        return new RecallDifferences(this, deltas, rows);
     }
 
-    private RuleMatcher.Match computeMatch(DeltaIndex.CountedMatch pinned, List<DeltaIndex.Form> forms, long version) {
-        return pinned.translate(forms, pinnedVersion, version).match();
+    Difference compareRow(ScanFields scan, int[] scores, DeltaIndex.CountedMatch joined) {
+        List<DeltaIndex.Form> joinForms =
+                joinDelta == null ? List.of() : joinDelta.index().findForms(scan, scores);
+        DeltaIndex.CountedMatch pinned =
+                joinDelta == null ? joined : joined.translate(joinForms, joinDelta.joinedVersion(), pinnedVersion);
+        List<DeltaIndex.Form> forms = index.findForms(scan, scores);
+        RuleMatcher.Match match =
+                pinned.translate(forms, pinnedVersion, resultVersion).match();
+        RuleMatcher.Match previousMatch =
+                pinned.translate(forms, pinnedVersion, sinceVersion).match();
+        boolean isListed = !match.equals(previousMatch)
+                || pinned.findMildestVerdict(forms, pinnedVersion, sinceVersion, resultVersion) != match.verdict();
+        return new Difference(
+                isListed,
+                match,
+                previousMatch.verdict(),
+                joinForms.size() + forms.size() + match.ruleIds().size());
     }
 }

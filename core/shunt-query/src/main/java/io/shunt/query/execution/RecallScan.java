@@ -66,8 +66,8 @@ final class RecallScan implements PartInput {
 
     private final RowIndex candidateIndex;
     private Pass pass;
-    private FilterPlacement placement = new FilterPlacement(0);
-    private int reservedDeltaBytes;
+    private FilterPlacement placement = new FilterPlacement(0, 0);
+    private long reservedDeltaBytes;
     private int rebaseCount;
     private long startNanos;
 
@@ -148,6 +148,8 @@ final class RecallScan implements PartInput {
         groups.clear();
         listedSlices.clear();
         rebaseCount++;
+        pipeline.reserveMemory(-reservedDeltaBytes);
+        reservedDeltaBytes = 0;
         pass = new Pass(snapshot);
         pipeline.reopenInput();
         startPass();
@@ -155,23 +157,27 @@ final class RecallScan implements PartInput {
 
     private void startPass() {
         loadDelta(query.getSinceVersion(), pass.snapshot, query.getProposal(), delta -> {
-            pipeline.reserveMemory(4L * (delta.encoding().size() - reservedDeltaBytes));
-            reservedDeltaBytes = delta.encoding().size();
             pass.delta = delta;
-            placement = new FilterPlacement(reservedDeltaBytes);
+            placement =
+                    new FilterPlacement(delta.encoding().size(), delta.index().getHeapBytes());
             ((PlanNode.QuorumScan) pipeline.getPlan().getLeaf()).ranges().forEach(this::addGroup);
             continueReads(deltas.nanoTime());
         });
     }
 
     private void loadDelta(long fromVersion, Snapshot target, ByteString proposal, Consumer<DeltaService.Delta> step) {
+        Consumer<DeltaService.Delta> boundStep = bindToPass(step);
         deltas.loadDelta(
+                pipeline,
                 fromVersion,
                 target,
                 proposal,
                 Limits.MAX_REQUEST_BYTES,
                 pipeline.getDeadlineNanos() - deltas.nanoTime(),
-                bindToPass(step),
+                delta -> {
+                    reservedDeltaBytes += delta.getHeapBytes();
+                    boundStep.accept(delta);
+                },
                 bindToPass(pipeline::fail));
     }
 
@@ -378,7 +384,7 @@ final class RecallScan implements PartInput {
         // An earlier pass may have read an unconfirmed or expiring candidate that this one has not.
         long rowCount = pass.rowCount + pipeline.getLedger().getRows().size() - pass.candidateCount;
         pipeline.setComparison(new RecallComparison(
-                requireNonNull(pass.delta).index(), query, pass.snapshot.ruleVersion(), joinDelta, rowCount));
+                deltas, requireNonNull(pass.delta).index(), query, pass.snapshot.ruleVersion(), joinDelta, rowCount));
         pipeline.closeInput(nowNanos);
     }
 

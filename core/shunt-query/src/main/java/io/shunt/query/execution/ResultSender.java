@@ -7,6 +7,7 @@ import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.FailedRows;
 import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultPage;
 import io.shunt.protocol.wire.ResultSummary;
@@ -48,6 +49,9 @@ final class ResultSender implements Cancellable {
             loop.schedule(BACKPRESSURE_POLL_NANOS, this::sendPages);
             return;
         }
+        if (!aggregation.preparePage(this)) {
+            return;
+        }
         List<ByteString> page = aggregation.takePage(summary);
         if (aggregation.isFinished()) {
             request.respond(Response.newBuilder().setResult(summary.addAllRows(page)));
@@ -69,6 +73,16 @@ final class ResultSender implements Cancellable {
             summary.setPageCount(summary.getPageCount() + 1).clearFlaggedScans().clearFailedRows();
         }
         loop.execute(this::sendPages);
+    }
+
+    void resume() {
+        query.runStep(this::sendPages);
+    }
+
+    void fail(Failure failure) {
+        if (!cancelled) {
+            query.fail(failure);
+        }
     }
 
     @Override

@@ -29,6 +29,7 @@ final class RowAggregation implements Aggregation {
     private final ScoreFailures scoreFailures;
     private final RowVerdictCodec codec;
     private final @Nullable RecallComparison comparison;
+    private final @Nullable RecallDifferences differences;
     private final boolean isPart;
     private final Map<String, int[]> rowCountByRuleId = new LinkedHashMap<>();
     private int joinedRowCount;
@@ -41,6 +42,7 @@ final class RowAggregation implements Aggregation {
         this.scoreFailures = pipeline.getScoreFailures();
         this.codec = codec;
         this.comparison = pipeline.findComparison();
+        this.differences = comparison == null ? null : comparison.createDifferences(rows);
         this.isPart = pipeline.getLane() == Lane.SWEEP;
     }
 
@@ -50,13 +52,21 @@ final class RowAggregation implements Aggregation {
     }
 
     @Override
+    public boolean preparePage(ResultSender sender) {
+        return differences == null || differences.prepareBatch(sender);
+    }
+
+    @Override
     public List<ByteString> takePage(ResultSummary.Builder summary) {
         List<ByteString> page = new ArrayList<>(Math.min(rows.size(), PAGE_ROW_COUNT));
-        int endIndex =
-                Math.min(rows.size(), nextRowIndex + (comparison == null ? MAX_VISITED_ROW_COUNT : PAGE_ROW_COUNT / 4));
+        int endIndex = Math.min(rows.size(), nextRowIndex + MAX_VISITED_ROW_COUNT);
         long pageBytes = 0;
         while (nextRowIndex < endIndex && page.size() < PAGE_ROW_COUNT && pageBytes < TARGET_PAGE_BYTES) {
-            Row row = rows.get(nextRowIndex++);
+            Row row = rows.get(nextRowIndex);
+            if (differences != null && !differences.hasNext() && row.state != Row.State.FAILED) {
+                break;
+            }
+            nextRowIndex++;
             if (row.state == Row.State.FAILED) {
                 summary.addFailedRows(scoreFailures.getFailure(row));
                 pageBytes += scoreFailures.getFailure(row).getSerializedSize();
@@ -67,7 +77,7 @@ final class RowAggregation implements Aggregation {
             joinedRowCount++;
             rowBytes += row.payload.size() + MemoryBudget.ROW_OVERHEAD_BYTES;
             ByteString listedRow =
-                    comparison == null ? aggregateRow(row, match, summary) : compareRow(row, comparison, summary);
+                    differences == null ? aggregateRow(row, match, summary) : compareRow(row, differences, summary);
             if (listedRow != null) {
                 page.add(listedRow);
                 pageBytes += listedRow.size() + (isPart ? row.payload.size() : 0);
@@ -86,9 +96,9 @@ final class RowAggregation implements Aggregation {
         return operator.listsClearRows() || match.verdict() != Verdict.CLEAR ? listRow(row, match, summary) : null;
     }
 
-    private @Nullable ByteString compareRow(Row row, RecallComparison recall, ResultSummary.Builder summary) {
-        RecallComparison.Difference difference = recall.findDifference(row);
-        return difference == null
+    private @Nullable ByteString compareRow(Row row, RecallDifferences recall, ResultSummary.Builder summary) {
+        RecallComparison.Difference difference = recall.takeNext();
+        return !difference.isListed()
                 ? null
                 : RowVerdictCodec.addPreviousVerdict(
                         listRow(row, difference.match(), summary), difference.previousVerdict());

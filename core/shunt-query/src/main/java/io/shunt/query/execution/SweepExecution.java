@@ -88,8 +88,15 @@ public final class SweepExecution extends QueryExecution {
         }
     }
 
+    /** Returns the heap that a sweep's {@code where} and proposal take in its root, and again in each part. */
+    static long estimateRequestBytes(SweepQuery query) {
+        return ScanFilter.estimateParsedBytes(query.getWhere())
+                + query.getRecall().getProposal().size();
+    }
+
     @Override
     void start(long nowNanos) {
+        memory.reserve(estimateRequestBytes(query));
         versionCheckedNanos = nowNanos;
         requestPin(pins, this::onPinned);
     }

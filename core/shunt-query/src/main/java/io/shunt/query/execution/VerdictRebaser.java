@@ -7,7 +7,9 @@ import io.shunt.query.plan.Snapshot;
 import io.shunt.rules.DeltaIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,9 @@ final class VerdictRebaser {
     private static final int MAX_DELTA_BYTES = 1 << 20;
 
     private static final int MAX_COHORT_ROW_COUNT = 4_096;
+
+    /** Bounds the changed rows and their rule ids that the event loop commits in one step. */
+    private static final int MAX_BATCH_SIZE = 20_000;
 
     private final RowPipeline pipeline;
     private final DeltaService deltas;
@@ -102,6 +107,15 @@ final class VerdictRebaser {
         private final List<Cohort> staleCohorts;
         private final Snapshot target;
 
+        /** The share of the catalog with which the rows of each version are joined. */
+        private final Map<Long, Double> shareByVersion = new HashMap<>();
+
+        private long deltaBytes;
+
+        // The next row to test.
+        private int cohortIndex;
+        private int position;
+
         Pass(List<Cohort> staleCohorts, Snapshot target) {
             this.staleCohorts = staleCohorts;
             this.target = target;
@@ -109,6 +123,7 @@ final class VerdictRebaser {
 
         void start() {
             deltas.loadDelta(
+                    pipeline,
                     staleCohorts.stream()
                             .mapToLong(cohort -> cohort.version)
                             .min()
@@ -118,7 +133,10 @@ final class VerdictRebaser {
                     MAX_DELTA_BYTES,
                     // A silent catalog must leave time to join again.
                     (pipeline.getDeadlineNanos() - deltas.nanoTime()) / 4,
-                    delta -> runStep(() -> onDelta(delta)),
+                    delta -> {
+                        deltaBytes = delta.getHeapBytes();
+                        runStep(() -> onDelta(delta));
+                    },
                     _ -> runStep(() -> pipeline.rejoinRows(deltas.nanoTime())));
         }
 
@@ -129,17 +147,22 @@ final class VerdictRebaser {
             if (pipeline.predictLocalJoinNanos(joinCount) > pipeline.predictRejoinNanos()) {
                 pipeline.rejoinRows(deltas.nanoTime());
             } else {
-                deltas.runInBackground(
-                        () -> findChangesUnlessAbandoned(delta),
-                        changes -> runStep(() -> commitChanges(changes)),
-                        failure -> runStep(() -> pipeline.fail(failure)));
+                startBatch(delta);
             }
         }
 
-        /** Returns the share of the catalog with which the rows of {@code cohort} are joined. */
+        private void startBatch(DeltaService.Delta delta) {
+            deltas.runInBackground(
+                    () -> findChangesUnlessAbandoned(delta),
+                    changes -> runStep(() -> commitChanges(changes, delta)),
+                    failure -> runStep(() -> pipeline.fail(failure)));
+        }
+
         private double computeShare(DeltaService.Delta delta, Cohort cohort) {
-            return (double) delta.index().countDifferences(cohort.version, target.ruleVersion())
-                    / Math.max(1, delta.ruleCount());
+            return shareByVersion.computeIfAbsent(
+                    cohort.version,
+                    version -> (double) delta.index().countDifferences(version, target.ruleVersion())
+                            / Math.max(1, delta.ruleCount()));
         }
 
         private List<Change> findChangesUnlessAbandoned(DeltaService.Delta delta) {
@@ -158,30 +181,43 @@ final class VerdictRebaser {
         private List<Change> findChanges(DeltaService.Delta delta) {
             List<Change> changes = new ArrayList<>();
             var parser = new ScanParser();
-            for (Cohort cohort : staleCohorts) {
-                if (!equals(runningPass)) {
-                    break;
-                }
+            int batchSize = 0;
+            while (cohortIndex < staleCohorts.size()
+                    && batchSize < MAX_BATCH_SIZE
+                    && equals(runningPass)
+                    && !pipeline.isClosed()) {
+                Cohort cohort = staleCohorts.get(cohortIndex);
                 double costFactorSum = 0;
-                for (int position = 0; position < cohort.rowCount; position++) {
-                    Row row = pipeline.getLedger().getRows().get(cohort.rowIndexes[position]);
+                while (position < cohort.rowCount && batchSize < MAX_BATCH_SIZE) {
+                    Row row = pipeline.getLedger().getRows().get(cohort.rowIndexes[position++]);
                     ScanFields scan = parser.locateFields(row.payload);
                     costFactorSum += scan.getCostFactor();
                     List<DeltaIndex.Form> forms = delta.index().findForms(scan, row.scores);
                     if (!forms.isEmpty()) {
-                        changes.add(new Change(
-                                row, row.getCountedMatch().translate(forms, cohort.version, target.ruleVersion())));
+                        DeltaIndex.CountedMatch match =
+                                row.getCountedMatch().translate(forms, cohort.version, target.ruleVersion());
+                        changes.add(new Change(row, match));
+                        batchSize +=
+                                Math.max(forms.size(), match.match().ruleIds().size());
                     }
                 }
                 deltas.burnJoinCost(costFactorSum * computeShare(delta, cohort));
+                if (position == cohort.rowCount) {
+                    cohortIndex++;
+                    position = 0;
+                }
             }
             return changes;
         }
 
-        private void commitChanges(List<Change> changes) {
+        private void commitChanges(List<Change> changes, DeltaService.Delta delta) {
             for (Change change : changes) {
                 pipeline.setMatch(change.row(), change.match());
                 pipeline.getLedger().saveVerdict(change.row());
+            }
+            if (cohortIndex < staleCohorts.size()) {
+                startBatch(delta);
+                return;
             }
             staleCohorts.forEach(cohort -> cohort.version = target.ruleVersion());
             runningPass = null;
@@ -191,6 +227,10 @@ final class VerdictRebaser {
         private void runStep(Runnable step) {
             if (equals(runningPass)) {
                 pipeline.runStep(deltas.nanoTime(), step);
+            }
+            if (!equals(runningPass) && !pipeline.isClosed()) {
+                pipeline.reserveMemory(-deltaBytes);
+                deltaBytes = 0;
             }
         }
     }
