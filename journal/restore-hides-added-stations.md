@@ -11,6 +11,8 @@ with 50 of 60 confirmed scans.
 disagree with the catalog refuses all reads and tells its peers, which refuse too. The peers matter, because a guessed group can have a read
 quorum of nodes without any such row. The refusal ends when the groups match, the rows expire, or the operator creates `accept-loss`.
 
+Peers ignore the warning of a node that knows fewer groups than they do. In the first version, one restart beside a stale catalog replica stopped all their reads.
+
 The node stays ready until the catalog has a rule version, so that `cluster up` returns and the restore can run.
 
 Storing each group's definition in the state files was rejected: the disks of both earlier releases lack it, and they are the case that was reported.

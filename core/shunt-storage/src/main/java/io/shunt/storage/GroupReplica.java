@@ -71,6 +71,8 @@ final class GroupReplica implements Merge.Owner {
     private boolean isClosed;
     /** The replicas, this one included, that have rows which sweeps cannot find, as a bit mask. */
     private int replicasWithMisplacedRows;
+    /** Of this node's topology. */
+    private int groupCount;
 
     private long mergedRowCount;
     private @Nullable Merge merge;
@@ -143,9 +145,11 @@ final class GroupReplica implements Merge.Owner {
     }
 
     /** While any replica has misplaced rows, all refuse reads, because the rows may belong to this group's stations. */
-    void setMisplacedRows(boolean hasMisplacedRows) {
-        if (hasMisplacedRows != hasMisplacedRows(ownIndex)) {
-            replicasWithMisplacedRows ^= 1 << ownIndex;
+    void setMisplacedRows(boolean hasMisplacedRows, int newGroupCount) {
+        boolean hasChanged = hasMisplacedRows != hasMisplacedRows(ownIndex) || newGroupCount != groupCount;
+        groupCount = newGroupCount;
+        recordMisplacedRows(ownIndex, hasMisplacedRows);
+        if (hasChanged) {
             exchangeStatus();
         }
     }
@@ -404,8 +408,9 @@ final class GroupReplica implements Merge.Owner {
             return -1;
         }
         store.clocks.recordTime(senderId, status.getWallTimeMillis());
-        if (status.getHasMisplacedRows() != hasMisplacedRows(peerIndex)) {
-            replicasWithMisplacedRows ^= 1 << peerIndex;
+        // A peer whose topology is from a stale catalog replica takes the rows of later groups as misplaced.
+        if (status.getGroupCount() >= groupCount) {
+            recordMisplacedRows(peerIndex, status.getHasMisplacedRows());
         }
         if (history.addRecentIncarnations(status.getRecentIncarnationsList())) {
             store.state.markDirty();
@@ -414,6 +419,12 @@ final class GroupReplica implements Merge.Owner {
             startIncarnation();
         }
         return peerIndex;
+    }
+
+    private void recordMisplacedRows(int replicaIndex, boolean hasMisplacedRows) {
+        if (hasMisplacedRows != hasMisplacedRows(replicaIndex)) {
+            replicasWithMisplacedRows ^= 1 << replicaIndex;
+        }
     }
 
     private boolean hasMisplacedRows(int replicaIndex) {
@@ -425,6 +436,7 @@ final class GroupReplica implements Merge.Owner {
                 .setWallTimeMillis(loop.wallTimeMillis())
                 .addAllRecentIncarnations(history.getRecentIncarnations())
                 .setHasMisplacedRows(hasMisplacedRows(ownIndex))
+                .setGroupCount(groupCount)
                 .build();
     }
 

@@ -29,18 +29,11 @@ import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.StorageMessage;
 import io.shunt.protocol.wire.TimeRange;
-import io.shunt.protocol.wire.WriteAck;
-import io.shunt.protocol.wire.WriteBatch;
-import io.shunt.protocol.wire.WriteReply;
-import io.shunt.protocol.wire.WriteRequest;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,26 +44,18 @@ import org.slf4j.LoggerFactory;
 public final class ScanReplica implements Component, ScanSource, SliceSource {
     private static final Logger LOG = LoggerFactory.getLogger(ScanReplica.class);
 
-    /** A batch whose rows are appended, and the incarnation that appended them. */
-    private record PendingAck(GroupReplica replica, long incarnation, WriteAck.Builder ack) {}
-
     private final NodeContext context;
     private final ScanStore store;
     private final PageReader reader;
     private final Scrubber scrubber;
     private final RollbackDetector rollbackDetector;
-    private final RowBuffer incomingRows = new RowBuffer();
+    private final StationCheck stationCheck;
+    private final WriteHandler writeHandler;
     private final Map<Integer, GroupReplica> replicaByGroupId = new TreeMap<>();
-    /** The acknowledgements of the commit that has just ended. */
-    private final Map<Peer, WriteReply.Builder> replyByWriter = new LinkedHashMap<>();
-
-    private final LongAdder writtenRowCounter;
-    private final LongAdder droppedBatchCounter;
     private @Nullable String address;
     /** Empty until the node has a topology from the catalog. */
     private Topology topology = new Topology(ClusterState.getDefaultInstance());
 
-    private @Nullable StoredStation misplacedStation;
     private boolean hasRuleVersion;
 
     /**
@@ -85,14 +70,12 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             @Override
             public void onOpened() {
                 replicaByGroupId.values().forEach(ScanReplica.this::openReplica);
-                checkStations();
+                stationCheck.checkStore(topology);
             }
 
             @Override
             public void onStationsChanged(Set<StoredStation> stations) {
-                if (stations.stream().anyMatch(ScanReplica.this::isMisplaced)) {
-                    checkStations();
-                }
+                stationCheck.checkChange(stations, topology);
             }
 
             @Override
@@ -118,15 +101,19 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
 
             @Override
             public void afterWaiters() {
-                sendReplies();
+                writeHandler.sendReplies();
             }
         });
         Metrics metrics = context.metrics();
         this.reader = new PageReader(store, disk, readExecutor, metrics);
         this.scrubber = new Scrubber(context, store, disk, readExecutor);
         this.rollbackDetector = new RollbackDetector(context, store, replicaByGroupId.values());
-        this.writtenRowCounter = metrics.getCounter("storage_written_rows_total");
-        this.droppedBatchCounter = metrics.getCounter("storage_dropped_batches_total");
+        this.stationCheck = new StationCheck(context.nodeId(), store, replicaByGroupId.values());
+        this.writeHandler = new WriteHandler(
+                store,
+                replicaByGroupId,
+                () -> streamRecoveringReplicas().findAny().isPresent(),
+                metrics);
         metrics.registerGauge(
                 "storage_recovering_groups", () -> streamRecoveringReplicas().count());
     }
@@ -157,7 +144,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             updateReplicas(topology.getState().getGroupsList());
             store.setOnlyReplica(
                     replicaByGroupId.values().stream().anyMatch(replica -> replica.group.getReplicasCount() == 1));
-            checkStations();
+            stationCheck.checkStore(topology);
         }
         if (previous.getEpoch() == 0) {
             rollbackDetector.start(topology.getMembers(NodeRole.CATALOG).stream()
@@ -188,26 +175,6 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         replica.open(topology.isGroupStarted(replica.group.getId()), topology.isGroupEmpty(replica.group.getId()));
     }
 
-    /** A catalog that has lost its state must guess the groups of added stations, and can guess wrong. */
-    private void checkStations() {
-        StoredStation previous = misplacedStation;
-        misplacedStation = store.findStation(this::isMisplaced);
-        if (previous == null && misplacedStation != null) {
-            LOG.error("Refusing reads, because {}", describeMisplacement(misplacedStation));
-        }
-        replicaByGroupId.values().forEach(replica -> replica.setMisplacedRows(misplacedStation != null));
-    }
-
-    private boolean isMisplaced(StoredStation station) {
-        return topology.getEpoch() > 0 && !station.matches(topology, context.nodeId());
-    }
-
-    private static String describeMisplacement(StoredStation station) {
-        return ("this disk has scans of station=%s in group %d, where the catalog's groups do not place them; restore "
-                        + "the catalog that stored them, or create the file scans/%s and restart to accept their loss")
-                .formatted(station.name(), station.groupId(), ScanStore.ACCEPT_LOSS_FILE_NAME);
-    }
-
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         if (sender.getTokenHash() != null) {
@@ -219,7 +186,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         }
         StorageMessage message = envelope.getStorage();
         if (message.hasWriteRequest()) {
-            write(sender, message.getWriteRequest());
+            writeHandler.write(sender, message.getWriteRequest());
         } else if (message.hasRepairRequest()) {
             GroupReplica replica =
                     replicaByGroupId.get(message.getRepairRequest().getGroupId());
@@ -248,7 +215,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                                 .map(GroupReplica::describeRecovery)
                                 .orElse(null),
                         // Until the first rule version no sweep runs, and a restore can still correct the groups.
-                        hasRuleVersion && misplacedStation != null ? describeMisplacement(misplacedStation) : null,
+                        hasRuleVersion ? stationCheck.getFailure() : null,
                         store.purgePolicy.getUnreadyReason())
                 .filter(Objects::nonNull)
                 .findFirst()
@@ -276,7 +243,8 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 : query.getRange().getFromNanos();
         if (!slice.getSkipsExpiredRows()
                 && fromNanos
-                        < getAcceptedRange().getFromNanos() - MILLISECONDS.toNanos(store.window.getReadGraceMillis())) {
+                        < store.getAcceptedRange().getFromNanos()
+                                - MILLISECONDS.toNanos(store.window.getReadGraceMillis())) {
             onPage.accept(createEmptyPage(ScanPage.Status.OUTSIDE_RETENTION));
             return;
         }
@@ -317,7 +285,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 || range.getTo().getNano() != 0
                 || !range.getStationsList().containsAll(replica.group.getStationsList())
                 || range.getFrom().getEpochSecond()
-                        <= Rows.toEpochSecond(getAcceptedRange().getFromNanos())) {
+                        <= Rows.toEpochSecond(store.getAcceptedRange().getFromNanos())) {
             return null;
         }
         var total = new Bucket();
@@ -360,88 +328,6 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 .filter(replica -> !replica.isReady()
                         && (!topology.isGroupEmpty(replica.group.getId())
                                 || replica.group.getStationsList().contains(context.nodeId())));
-    }
-
-    private TimeRange getAcceptedRange() {
-        TimeRange range = store.window.getRange();
-        long watermarkNanos = SECONDS.toNanos(store.state.getWatermarkSecond());
-        return watermarkNanos > range.getFromNanos()
-                ? range.toBuilder().setFromNanos(watermarkNanos).build()
-                : range;
-    }
-
-    /** Drops a batch that it cannot store now; the writer retries it if the quorum needs this replica. */
-    private void write(Peer sender, WriteRequest request) {
-        TimeRange acceptedRange = getAcceptedRange();
-        List<PendingAck> pendingAcks = new ArrayList<>(request.getBatchesCount());
-        int byteCount = 0;
-        // On a full disk, the memory for unwritten rows is left to the merges that reads wait for.
-        boolean yieldsToMerges = store.writer.getFailure() != null
-                && streamRecoveringReplicas().findAny().isPresent();
-        for (WriteBatch batch : request.getBatchesList()) {
-            GroupReplica replica = replicaByGroupId.get(batch.getGroupId());
-            RowBuffer rows = incomingRows.load(batch.getRows());
-            if (replica == null
-                    || yieldsToMerges
-                    || !store.writer.hasCapacity()
-                    || !Rows.isWellFormed(rows, batch.getGroupId())) {
-                droppedBatchCounter.increment();
-                continue;
-            }
-            if (replica.group.getReplicasCount() == 1) {
-                // Peers are preferable, because a coordinator may share this node's machine.
-                store.clocks.recordTime(sender.getId(), request.getWallTimeMillis());
-            }
-            if (store.isWatermarkAhead()
-                    && Rows.streamOffsets(rows)
-                            .anyMatch(offset ->
-                                    Rows.getEpochSecond(rows.getArray(), offset) < store.state.getWatermarkSecond())) {
-                lowerWatermark();
-                droppedBatchCounter.increment();
-                continue;
-            }
-            WriteAck.Builder ack = WriteAck.newBuilder().setBatchId(batch.getBatchId());
-            writtenRowCounter.add(store.append(rows, offset -> {
-                boolean accepted = RetentionWindow.contains(acceptedRange, Rows.getEpochNanos(rows.getArray(), offset));
-                if (!accepted) {
-                    ack.setAcceptedRange(acceptedRange);
-                }
-                return accepted;
-            }));
-            byteCount += rows.getSize();
-            pendingAcks.add(new PendingAck(replica, replica.getIncarnation(), ack));
-        }
-        if (!pendingAcks.isEmpty()) {
-            // A duplicate waits too, because its first copy may not be durable yet.
-            store.writer.runAfterWrite(pendingAcks.size(), byteCount, () -> addAcks(sender, pendingAcks));
-        }
-    }
-
-    /** This node's clock and a scan are both before the watermark. If the peers' clocks are too, the site's time was corrected. */
-    private void lowerWatermark() {
-        if (store.purgePolicy.isInFuture(store.state.getWatermarkSecond())) {
-            store.reload();
-        } else {
-            replicaByGroupId.values().forEach(GroupReplica::exchangeStatus);
-        }
-    }
-
-    private void addAcks(Peer writer, List<PendingAck> pendingAcks) {
-        for (PendingAck pending : pendingAcks) {
-            GroupReplica replica = pending.replica();
-            if (replica.canAcknowledge() && replica.getIncarnation() == pending.incarnation()) {
-                replyByWriter
-                        .computeIfAbsent(writer, _ -> WriteReply.newBuilder())
-                        .addAcks(pending.ack().addAllIncarnations(replica.getIncarnations()));
-            }
-        }
-    }
-
-    private void sendReplies() {
-        replyByWriter.forEach((writer, reply) -> writer.send(Envelope.newBuilder()
-                .setStorage(StorageMessage.newBuilder().setWriteReply(reply))
-                .build()));
-        replyByWriter.clear();
     }
 
     private static TimeRange toTimeRange(ScanRange range) {

@@ -10,6 +10,7 @@ import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Metrics;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.wire.StoreState;
+import io.shunt.protocol.wire.TimeRange;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -229,6 +230,14 @@ final class ScanStore implements SegmentWriter.Owner {
             state.watermark.raise(epochSecond, index.listSeconds(state.getWatermarkSecond(), epochSecond));
             state.markDirty();
         }
+    }
+
+    TimeRange getAcceptedRange() {
+        TimeRange range = window.getRange();
+        long watermarkNanos = SECONDS.toNanos(state.getWatermarkSecond());
+        return watermarkNanos > range.getFromNanos()
+                ? range.toBuilder().setFromNanos(watermarkNanos).build()
+                : range;
     }
 
     /** Returns whether the watermark would refuse a scan with the time of this node's wall clock. */

@@ -5,12 +5,14 @@ import static io.shunt.protocol.wire.ScanPage.Status.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ScanRange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -86,6 +88,18 @@ class GroupDefinitionTest {
         }
 
         assertThat(List.of(0, 1, 2, 3)).allMatch(index -> cluster.readStatus(index) == COMPLETE);
+    }
+
+    @Test
+    void answersBesideAPeerWhoseTopologyIsStale() {
+        Topology staleTopology = cluster.topology;
+        storeInAddedStation();
+
+        cluster.topology = staleTopology;
+        cluster.restart(0, cluster.get(0).disk);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(List.of(1, 2, 3)).allMatch(index -> cluster.readStatus(index) == COMPLETE);
     }
 
     private List<RowKey> storeInAddedStation() {
