@@ -147,7 +147,11 @@ final class Backups {
             throw ShuntException.invalidArgument("version_floor=%d, expected from the backup's version %d to %d"
                     .formatted(floor, backupVersion, MAX_VERSION_FLOOR));
         }
-        ClusterState.Builder topology = current.toBuilder().clearTokens();
+        ClusterState.Builder topology = current.toBuilder();
+        RevokedTokens.revoke(topology, _ -> true);
+        if (lineage.getAwaitsRestore()) {
+            topology.setRetentionMillis(backup.getRetentionMillis());
+        }
         restoreStations(topology, backup);
         Lineages.continueLineage(topology, backup, floor);
         return TopologyChanges.apply(
@@ -165,7 +169,10 @@ final class Backups {
                 .filter(node -> current.findMember(node.getId()) == null)
                 .toList();
         boolean hasSameNodes = missingNodes.isEmpty() || !Collections.disjoint(intakeNodes, topology.getMembersList());
-        if (hasSameNodes && backup.getGroupsList().containsAll(topology.getGroupsList())) {
+        // Surviving disks have the backup's groups even if the cluster file's were generated again.
+        if (hasSameNodes
+                && (topology.getLineage().getAwaitsRestore()
+                        || backup.getGroupsList().containsAll(topology.getGroupsList()))) {
             topology.addAllMembers(missingNodes).clearGroups().addAllGroups(backup.getGroupsList());
         }
         TopologyChanges.placeNewStations(topology);

@@ -99,7 +99,14 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     @Override
     public void forward(
             CatalogRequest request, TokenGrant grant, long timeoutNanos, Consumer<CatalogResponse> onResponse) {
+        boolean awaitsRestore = requireNonNull(pinner)
+                .getStablePin()
+                .topology()
+                .getState()
+                .getLineage()
+                .getAwaitsRestore();
         List<TokenRole> permittedRoles = switch (request.getKindCase()) {
+            case RESTORE_BACKUP_PAGE -> awaitsRestore ? grant.getRolesList() : List.of(TokenRole.OPERATOR);
             case CHANGE_RULES -> List.of(TokenRole.ANALYST);
             case GET_RULES, GET_HISTORY -> List.of(TokenRole.ANALYST, TokenRole.OPERATOR);
             case GET_ACTIVE_VERSION -> grant.getRolesList();
@@ -108,7 +115,10 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         if (Collections.disjoint(permittedRoles, grant.getRolesList())) {
             String message = "token name='%s' has roles=%s, but %s needs one of %s"
                     .formatted(grant.getName(), grant.getRolesList(), request.getKindCase(), permittedRoles);
-            refuse(ErrorCode.PERMISSION_DENIED, message, onResponse);
+            refuse(
+                    ErrorCode.PERMISSION_DENIED,
+                    awaitsRestore ? FirstTopology.AWAITS_RESTORE_MESSAGE : message,
+                    onResponse);
         } else if (request.getSerializedSize() - request.getPayload().size() > MAX_HEADER_BYTES
                 || request.getPayload().size() > Limits.MAX_REQUEST_BYTES) {
             String message = "the request has %d bytes, expected at most %d of rules and %d of other fields"

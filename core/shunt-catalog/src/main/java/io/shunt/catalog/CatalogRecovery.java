@@ -1,16 +1,21 @@
 package io.shunt.catalog;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
-import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
+import java.util.Collection;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a catalog that may have lost state from serving, until it has committed what the other nodes recorded of that
  * state. This applies to an empty catalog, which cannot tell its first start from the loss of every disk, and to a
- * replica whose disk the operator has declared trusted. See journal/catalog-recovery.md.
+ * replica whose disk the operator has declared trusted. It also stops a catalog whose recovery missed a node that knows more. See journal/catalog-recovery.md.
  */
 final class CatalogRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogRecovery.class);
@@ -28,6 +33,10 @@ final class CatalogRecovery {
     private final ReplicatedLog log;
     private final CatalogStateMachine stateMachine;
     private final Runnable onChanged;
+    /** The nodes whose records the topology omits. */
+    private final Set<String> conflictingIds = new TreeSet<>();
+
+    private Cancellable conflictPoll = () -> {};
     private @Nullable WitnessSurvey survey;
     private boolean isCommitting;
     private boolean isFinished;
@@ -40,10 +49,18 @@ final class CatalogRecovery {
     }
 
     boolean isFinished() {
-        return isFinished;
+        return isFinished && conflictingIds.isEmpty();
+    }
+
+    static String describeConflict(Collection<String> nodeIds) {
+        return "the catalog was recovered without %s, which recorded a later or unrelated history; repeat the steps for the loss of every catalog disk, with all nodes running"
+                .formatted(nodeIds);
     }
 
     String describeProgress() {
+        if (!conflictingIds.isEmpty()) {
+            return describeConflict(conflictingIds);
+        }
         return survey == null ? "the catalog is initializing" : survey.describeProgress();
     }
 
@@ -62,7 +79,7 @@ final class CatalogRecovery {
             return;
         }
         if (survey == null && (!isEmpty || isLeader())) {
-            survey = new WitnessSurvey(context, knownTopology, onChanged);
+            survey = new WitnessSurvey(context, knownTopology, log.isDiskTrusted(), onChanged);
         }
         WitnessRecord summary = survey == null ? null : survey.findSummary();
         if (summary == null || isCommitting) {
@@ -70,7 +87,10 @@ final class CatalogRecovery {
         }
         if (isEmpty) {
             if (isLeader()) {
-                commit(state, CatalogState.createCommand().setTopology(createTopology(knownTopology, summary)));
+                ClusterState.Builder topology = FirstTopology.create(
+                                knownTopology, requireNonNull(survey), log.isDiskTrusted())
+                        .setCatalogId(context.loop().random().nextLong() | 1);
+                commit(state, CatalogState.createCommand().setTopology(topology));
             }
         } else if (!hasLostState(state, summary)) {
             isFinished = true;
@@ -92,45 +112,59 @@ final class CatalogRecovery {
         } else if (survey != null) {
             survey.onReply(sender.getId(), record);
         }
+        if (!isFromReplica) {
+            checkConflict(sender.getId(), record, state.topology());
+        }
+    }
+
+    /** A conflict outlasts its node, and ends only when that node has no such record any more. */
+    private void checkConflict(String nodeId, WitnessRecord record, ClusterState topology) {
+        if (!record.getHasConflict() || !Lineages.omitsRecord(topology, nodeId, record)) {
+            if (conflictingIds.remove(nodeId)) {
+                onChanged.run();
+            }
+        } else if (conflictingIds.add(nodeId)) {
+            LOG.error("this replica stops serving: {}", describeConflict(conflictingIds));
+            pollConflicts();
+            onChanged.run();
+        }
+    }
+
+    private void pollConflicts() {
+        WitnessSurvey.requestRecords(context, conflictingIds);
+        conflictPoll.cancel();
+        if (!conflictingIds.isEmpty()) {
+            conflictPoll = context.loop().schedule(REPORT_INTERVAL_NANOS, this::pollConflicts);
+        }
     }
 
     private static boolean hasLostState(CatalogState state, WitnessRecord summary) {
-        return summary.getTopology().getEpoch() > state.topology().getEpoch()
+        long unprovenVersion = findFirstUnprovenVersion(state, summary);
+        return hasLostTopology(state.topology(), summary.getTopology())
+                || (unprovenVersion > 0 && unprovenVersion <= summary.getHighestVersion())
                 || summary.getHighestVersion()
                         > Math.max(
                                 state.headVersion(),
                                 state.topology().getLineage().getHighestVersion());
     }
 
+    /** Nodes record only committed topologies, whereas the last one on a trusted disk may never have been committed. */
+    private static boolean hasLostTopology(ClusterState topology, ClusterState recorded) {
+        return recorded.getEpoch() >= topology.getEpoch() && !recorded.equals(topology);
+    }
+
     /**
-     * Settings and addresses come from the cluster file, in which the operator may have replaced the lost machines. Its
-     * scorers may not have been activated yet, or may have been superseded.
+     * Returns the first version whose number may have meant other rules, or 0. A leader extends and activates only committed
+     * versions, so that can be an inactive head, or one that the replicas activated before their survey ended.
      */
-    private ClusterState createTopology(ClusterState clusterFile, WitnessRecord summary) {
-        ClusterState.Builder topology = clusterFile.toBuilder()
-                .setEpoch(1)
-                .setCatalogId(context.loop().random().nextLong() | 1);
-        if (summary.hasTopology()) {
-            ClusterState recorded = summary.getTopology();
-            LOG.warn(
-                    "the catalog is empty, but other nodes have seen version={}; restore a backup",
-                    summary.getHighestVersion());
-            Topology configured = new Topology(clusterFile);
-            recorded.getMembersList().stream()
-                    .filter(member ->
-                            member.getRole() != NodeRole.CATALOG && configured.findMember(member.getId()) == null)
-                    .forEach(topology::addMembers);
-            topology.clearTokens()
-                    .addAllTokens(recorded.getTokensList())
-                    .clearGroups()
-                    .addAllGroups(recorded.getGroupsList())
-                    .clearScorerNames()
-                    .addAllScorerNames(recorded.getScorerNamesList())
-                    .setScorerDigest(recorded.getScorerDigest());
-            TopologyChanges.placeNewStations(topology);
-            Lineages.continueLineage(topology, recorded, summary.getHighestVersion());
-        }
-        return topology.build();
+    private static long findFirstUnprovenVersion(CatalogState state, WitnessRecord summary) {
+        boolean isHeadProven = state.getPublishedVersion() <= state.activeVersion()
+                || summary.getActiveVersionsList().contains(state.getId().getHead());
+        return summary.getActiveVersionsList().stream()
+                .filter(id -> state.hasVersion(id.getVersion()) && !state.hasVersion(id))
+                .mapToLong(VersionId::getVersion)
+                .min()
+                .orElse(isHeadProven ? 0 : state.headVersion());
     }
 
     private void recover(CatalogState state, WitnessRecord summary) {
@@ -141,16 +175,20 @@ final class CatalogRecovery {
                 summary.getHighestVersion(),
                 summary.getTopology().getEpoch());
         ClusterState newest =
-                summary.getTopology().getEpoch() > state.topology().getEpoch()
-                        ? summary.getTopology()
-                        : state.topology();
+                hasLostTopology(state.topology(), summary.getTopology()) ? summary.getTopology() : state.topology();
+        long discardedVersion = findFirstUnprovenVersion(state, summary);
+        CatalogState remaining = discardedVersion == 0 ? state : state.discardVersions(discardedVersion);
         ClusterState.Builder topology = newest.toBuilder();
-        Lineages.continueLineage(topology, newest, summary.getHighestVersion());
-        CatalogCommand.Builder command = CatalogState.createCommand().setTopology(topology);
-        if (state.getPublishedVersion() > 0) {
+        Lineages.continueLineage(topology, newest, Math.max(summary.getHighestVersion(), state.getPublishedVersion()));
+        topology.getLineageBuilder()
+                .addAllUnsurveyedNodeIds(summary.getUnsurveyedNodeIdsList())
+                .setAwaitsRestore(newest.getLineage().getAwaitsRestore());
+        CatalogCommand.Builder command =
+                CatalogState.createCommand().setTopology(topology).setFirstDiscardedVersion(discardedVersion);
+        if (remaining.getPublishedVersion() > 0) {
             Lineages.republishIfSuperseded(
                     command,
-                    state.getVersion(state.headVersion()).getInfo(),
+                    remaining.getVersion(remaining.headVersion()).getInfo(),
                     context.loop().wallTimeMillis());
         }
         commit(state, command);

@@ -121,7 +121,12 @@ public final class CatalogReplica implements Component {
             case PIN_REQUEST -> answerPin(sender, message.getPinRequest());
 
             case FORWARDED_REQUEST -> requestServer.onRequest(sender, message.getForwardedRequest());
-            case FETCH_VERSION -> versionServer.onFetch(sender, message.getFetchVersion());
+            case FETCH_VERSION -> {
+                // The recovery may yet discard the last version on a trusted disk.
+                if (isCurrent || !log.isDiskTrusted()) {
+                    versionServer.onFetch(sender, message.getFetchVersion());
+                }
+            }
             case STATE_COMPARISON_REQUEST ->
                 replica.divergence().onRequest(sender, message.getStateComparisonRequest());
             case STATE_COMPARISON_REPLY ->

@@ -41,7 +41,7 @@ record CatalogState(
         RecentTopologyChanges recentChanges,
         long rejectedCommandCount) {
     /**
-     * Format 2 adds gaps between versions and between epochs, and format 3 the base state of a command. Data in an
+     * Format 2 adds gaps between versions and between epochs, and format 3 a command's base state and discarded versions. Data in an
      * earlier format is valid in each later one.
      */
     static final int FORMAT_VERSION = 3;
@@ -226,6 +226,32 @@ record CatalogState(
         if (command.hasBaseHeadVersion() && command.getBaseHeadVersion() != headVersion) {
             return this;
         }
+        if (command.getFirstDiscardedVersion() > 0) {
+            return base.equals(getId())
+                    ? discardVersions(command.getFirstDiscardedVersion()).extend(command)
+                    : this;
+        }
+        return extend(command);
+    }
+
+    /** Returns the state without {@code firstVersion} and all later versions. */
+    CatalogState discardVersions(long firstVersion) {
+        long lastVersion =
+                CatalogCodec.getPreviousVersion(getVersion(firstVersion).getInfo());
+        History remaining = new History();
+        listVersions(0, lastVersion).forEach(remaining::append);
+        return new CatalogState(
+                remaining,
+                lastVersion,
+                Math.min(activeVersion, lastVersion),
+                restoring,
+                topology,
+                topologyHash,
+                recentChanges,
+                rejectedCommandCount);
+    }
+
+    private CatalogState extend(CatalogCommand command) {
         boolean hasVersions = command.getVersionsCount() > 0;
         boolean followsEpoch = command.hasBaseEpoch()
                 ? command.getBaseEpoch() == topology.getEpoch()

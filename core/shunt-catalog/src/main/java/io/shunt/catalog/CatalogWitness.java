@@ -1,16 +1,21 @@
 package io.shunt.catalog;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.BackgroundExecutor;
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Component;
 import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.CatalogPosition;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.LogPosition;
+import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
 import io.shunt.protocol.wire.WitnessReply;
@@ -18,6 +23,7 @@ import io.shunt.protocol.wire.WitnessRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +38,9 @@ public final class CatalogWitness implements Component {
     /** Further requests are dropped, and their senders repeat them. */
     private static final int MAX_PENDING_REPLY_COUNT = 64;
 
+    private static final long CONFLICT_REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+    private final NodeContext context;
     private final EventLoop loop;
     private final WitnessStore store;
     private final BackgroundExecutor background;
@@ -43,41 +52,96 @@ public final class CatalogWitness implements Component {
     private WitnessRecord durableRecord;
     private long grantedVoteId;
     private boolean isWriting;
+    private Cancellable conflictReport = () -> {};
 
-    public CatalogWitness(EventLoop loop, WitnessStore store, BackgroundExecutor background) throws IOException {
-        this.loop = loop;
+    public CatalogWitness(NodeContext context, WitnessStore store, BackgroundExecutor background) throws IOException {
+        this.context = context;
+        loop = context.loop();
         this.store = store;
         this.background = background;
         record = store.readRecord();
         durableRecord = record;
     }
 
+    /** Returns whether {@code topology} was recovered without this node, and lacks something that the node has recorded. */
+    public boolean conflictsWith(Topology topology) {
+        return Lineages.omitsRecord(topology.getState(), context.nodeId(), record);
+    }
+
     @Override
     public void onTopology(Topology topology) {
         ClusterState state = topology.getState();
-        if (state.getEpoch() > 0 && state.getCatalogId() != record.getTopology().getCatalogId()) {
-            record = record.toBuilder().setTopology(state).clearPosition().build();
+        conflictReport.cancel();
+        if (conflictsWith(topology)) {
+            record = record.toBuilder().setHasConflict(true).build();
+            reportConflict(CatalogMessages.getReplicaIds(topology));
+        } else if (state.getEpoch() > 0
+                && state.getCatalogId() != record.getTopology().getCatalogId()) {
+            record = WitnessRecord.newBuilder()
+                    .setTopology(state)
+                    .setHighestVersion(record.getHighestVersion())
+                    .build();
         } else if (state.getEpoch() > record.getTopology().getEpoch()) {
-            record = record.toBuilder().setTopology(state).build();
+            record = record.toBuilder().setTopology(state).clearHasConflict().build();
         }
         flushRecord();
+    }
+
+    @Override
+    public @Nullable String getUnreadyReason() {
+        return record.getHasConflict() ? CatalogRecovery.describeConflict(List.of(context.nodeId())) : null;
+    }
+
+    private void reportConflict(List<String> replicaIds) {
+        replicaIds.forEach(id -> sendRecord(context.network().getPeer(id)));
+        conflictReport = loop.schedule(CONFLICT_REPORT_INTERVAL_NANOS, () -> reportConflict(replicaIds));
+    }
+
+    private void sendRecord(Peer replica) {
+        replica.send(Envelope.newBuilder()
+                .setWitness(WitnessMessage.newBuilder().setSurveyReply(record))
+                .build());
     }
 
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         if (envelope.hasCatalog()) {
             CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
-            if (raiseVersion(Math.max(
-                    message.getAnnouncement().getHeadVersion(),
-                    message.getPinReply().getPosition().getActiveVersion()))) {
-                flushRecord();
+            if (message.hasAnnouncement()) {
+                recordVersions(
+                        message.getAnnouncement().getPosition(),
+                        message.getAnnouncement().getHeadVersion());
+            } else if (message.hasPinReply()) {
+                recordVersions(
+                        message.getPinReply().getPosition(),
+                        message.getPinReply().getPosition().getActiveVersion());
             }
         } else if (envelope.getWitness().hasRequest()) {
             answerRequest(sender, envelope.getWitness().getRequest());
         } else if (envelope.getWitness().hasSurveyRequest()) {
-            sender.send(Envelope.newBuilder()
-                    .setWitness(WitnessMessage.newBuilder().setSurveyReply(record))
-                    .build());
+            sendRecord(sender);
+        }
+    }
+
+    private void recordVersions(CatalogPosition position, long headVersion) {
+        if (record.hasTopology()
+                && position.getCatalogId() != record.getTopology().getCatalogId()) {
+            return;
+        }
+        boolean isNewlyActive = !position.getContentHash().isEmpty()
+                && (record.getActiveVersionsCount() == 0
+                        || position.getActiveVersion()
+                                > record.getActiveVersions(0).getVersion());
+        if (isNewlyActive) {
+            record = record.toBuilder()
+                    .clearActiveVersions()
+                    .addActiveVersions(VersionId.newBuilder()
+                            .setVersion(position.getActiveVersion())
+                            .setContentHash(position.getContentHash()))
+                    .build();
+        }
+        if (raiseVersion(headVersion) || isNewlyActive) {
+            flushRecord();
         }
     }
 

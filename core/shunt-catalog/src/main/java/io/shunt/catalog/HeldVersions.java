@@ -5,10 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.shunt.api.Limits;
 import io.shunt.protocol.wire.VersionId;
 import io.shunt.rules.RuleIndex;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +26,11 @@ final class HeldVersions {
     /** An index shares its unchanged rules with its predecessor, so old versions cost about the size of the changes. */
     private static final long MAX_SUPERSEDED_BYTES = 16 << 20;
 
+    private static final int MAX_VERSION_COUNT = Long.SIZE;
+
     private final NavigableMap<Long, Entry> entryByVersion = new TreeMap<>();
     private final Map<Long, Long> supersededNanosByVersion = new HashMap<>();
+    private final List<Long> earlierVersions = new ArrayList<>();
     private long mask;
 
     /** {@code transferBytes} is the size of the delta from the previous entry. */
@@ -45,6 +51,11 @@ final class HeldVersions {
         return mask;
     }
 
+    /** Returns the versions that are too low for the mask. The next eviction changes the list. */
+    List<Long> getEarlierVersions() {
+        return earlierVersions;
+    }
+
     void add(Entry entry, long activeVersion, long nowNanos) {
         entryByVersion.put(entry.id().getVersion(), entry);
         evict(activeVersion, nowNanos);
@@ -58,13 +69,16 @@ final class HeldVersions {
         long newestVersion = getNewestId().getVersion();
         long successorBytes = 0;
         mask = 0;
+        earlierVersions.clear();
+        int heldCount = 0;
+        long predecessorVersion = Objects.requireNonNullElse(entryByVersion.lowerKey(activeVersion), 0L);
         for (Iterator<Entry> entries = entryByVersion.descendingMap().values().iterator(); entries.hasNext(); ) {
             Entry entry = entries.next();
             long version = entry.id().getVersion();
-            boolean isEvicted = newestVersion - version >= Long.SIZE;
+            boolean isEvicted = heldCount == MAX_VERSION_COUNT;
             if (version < Math.min(activeVersion, newestVersion)) {
                 long ageNanos = nowNanos - supersededNanosByVersion.computeIfAbsent(version, _ -> nowNanos);
-                boolean isOverBudget = successorBytes > MAX_SUPERSEDED_BYTES && version < activeVersion - 1;
+                boolean isOverBudget = successorBytes > MAX_SUPERSEDED_BYTES && version < predecessorVersion;
                 isEvicted |= ageNanos > (isOverBudget ? MIN_RETENTION_NANOS : RETENTION_NANOS);
             }
             successorBytes += version <= activeVersion ? entry.transferBytes() : 0;
@@ -72,7 +86,12 @@ final class HeldVersions {
                 entries.remove();
                 supersededNanosByVersion.remove(version);
             } else {
-                mask |= 1L << (newestVersion - version);
+                heldCount++;
+                if (newestVersion - version < Long.SIZE) {
+                    mask |= 1L << (newestVersion - version);
+                } else {
+                    earlierVersions.add(version);
+                }
             }
         }
     }

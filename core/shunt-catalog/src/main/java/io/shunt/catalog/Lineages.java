@@ -6,6 +6,7 @@ import io.shunt.protocol.wire.CatalogLineage;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
+import io.shunt.protocol.wire.WitnessRecord;
 
 /** Numbers the versions and epochs of a catalog that has lost state, so that no number is used twice. */
 final class Lineages {
@@ -36,6 +37,24 @@ final class Lineages {
                         .setVersionFloor(version == 0 ? 0 : version + SAFETY_MARGIN));
         // A group may have started in a lost epoch.
         topology.clearEmptyGroupIds();
+    }
+
+    /** Returns whether the recovery behind {@code topology} did not reach the node, which has a later or unrelated history. */
+    static boolean omitsRecord(ClusterState topology, String nodeId, WitnessRecord record) {
+        CatalogLineage lineage = topology.getLineage();
+        ClusterState recorded = record.getTopology();
+        if (!record.hasTopology() || !lineage.getUnsurveyedNodeIdsList().contains(nodeId)) {
+            return false;
+        }
+        boolean hasLaterEpoch = recorded.getEpoch() > lineage.getHighestEpoch();
+        if (recorded.getCatalogId() == topology.getCatalogId()) {
+            return hasLaterEpoch
+                    && recorded.getEpoch() < topology.getEpoch()
+                    && !recorded.getLineage().equals(lineage);
+        }
+        return hasLaterEpoch
+                || record.getHighestVersion() > lineage.getVersionFloor()
+                || getOriginalCatalogId(recorded) != getOriginalCatalogId(topology);
     }
 
     static VersionInfo.Builder createNextVersionInfo(long headVersion, ClusterState topology) {

@@ -45,6 +45,9 @@ final class RequestEvaluator {
     Decision evaluate(CatalogState state, Request request) {
         try {
             CatalogRequest header = request.getHeader();
+            if (state.topology().getLineage().getAwaitsRestore() && !header.hasRestoreBackupPage()) {
+                throw new ShuntException(ErrorCode.PERMISSION_DENIED, FirstTopology.AWAITS_RESTORE_MESSAGE);
+            }
             return switch (header.getKindCase()) {
                 case CHANGE_RULES -> changeRules(state, request);
                 case GET_RULES -> respond(getRules(state, header.getGetRules(), request.getPinnedVersion()));
@@ -127,7 +130,7 @@ final class RequestEvaluator {
     }
 
     private CatalogResponse.Builder getRules(CatalogState state, GetRules request, long pinnedVersion) {
-        checkHasVersion(pinnedVersion);
+        checkHasVersion(state, pinnedVersion);
         long version = request.hasVersion() ? request.getVersion() : pinnedVersion;
         if (version < 1 || version > pinnedVersion) {
             throw ShuntException.invalidArgument("version=%d, expected 1 to %d".formatted(version, pinnedVersion));
@@ -160,7 +163,7 @@ final class RequestEvaluator {
     }
 
     private static CatalogResponse.Builder getBackupPage(CatalogState state, Request request) {
-        checkHasVersion(request.getPinnedVersion());
+        checkHasVersion(state, request.getPinnedVersion());
         long afterVersion = request.getHeader().getGetBackupPage().getAfterVersion();
         BackupPage page = Backups.createPage(state, afterVersion, request.getPinnedVersion());
         return CatalogResponse.newBuilder()
@@ -168,8 +171,8 @@ final class RequestEvaluator {
                 .setPayload(page.toByteString());
     }
 
-    private static void checkHasVersion(long pinnedVersion) {
-        if (pinnedVersion == 0) {
+    private static void checkHasVersion(CatalogState state, long pinnedVersion) {
+        if (pinnedVersion == 0 || state.activeVersion() == 0) {
             throw new ShuntException(ErrorCode.NO_RULE_VERSION, "the catalog has no rule version yet");
         }
     }

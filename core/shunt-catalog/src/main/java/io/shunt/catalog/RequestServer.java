@@ -98,9 +98,13 @@ final class RequestServer {
 
     /** Called after each change of the state or of the leader. */
     void update() {
-        long activeVersion = replica.getState().activeVersion();
+        CatalogState state = replica.getState();
+        long activeVersion = state.activeVersion();
         for (Call call : List.copyOf(unfinishedCallById.values())) {
-            if (call.heldResponse != null && call.awaitedVersion <= activeVersion) {
+            if (call.heldResponse != null && !state.hasVersion(call.awaitedVersion)) {
+                // A recovery has discarded the version, so the coordinator's next poll starts the change again.
+                forget(call);
+            } else if (call.heldResponse != null && call.awaitedVersion <= activeVersion) {
                 finish(call, call.heldResponse);
             } else if (CatalogCodec.isWrite(call.forwarded.getRequest())
                     && !(replica.isLeader() && replica.isCurrent())) {
@@ -124,9 +128,15 @@ final class RequestServer {
 
     private boolean canServe(ForwardedRequest forwarded) {
         CatalogState state = replica.getState();
+        boolean isWrite = CatalogCodec.isWrite(forwarded.getRequest());
+        // Coordinators that outlive a recovery keep pinning a lost version until a write supersedes it. Only the leader
+        // knows that none has.
+        boolean isPinLost = replica.isLeader()
+                && forwarded.getPinnedVersion() <= state.topology().getLineage().getVersionFloor()
+                && (isWrite || state.activeVersion() == 0);
         return replica.isCurrent()
-                && (replica.isLeader() || !CatalogCodec.isWrite(forwarded.getRequest()))
-                && state.activeVersion() >= forwarded.getPinnedVersion()
+                && (replica.isLeader() || !isWrite)
+                && (state.activeVersion() >= forwarded.getPinnedVersion() || isPinLost)
                 && state.topology().getEpoch() >= forwarded.getPinnedEpoch();
     }
 

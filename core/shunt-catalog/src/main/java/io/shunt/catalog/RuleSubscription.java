@@ -103,6 +103,11 @@ public final class RuleSubscription implements Component, RuleVersions {
     }
 
     @Override
+    public List<Long> getEarlierVersions() {
+        return held.getEarlierVersions();
+    }
+
+    @Override
     public void onTopology(Topology newTopology) {
         topology = newTopology;
         replicaIds = CatalogMessages.getReplicaIds(newTopology);

@@ -102,6 +102,14 @@ final class RuleTable {
     }
 
     private void advanceTo(CatalogState state, long targetVersion) {
+        if (!state.hasVersion(version)) {
+            // A recovery has discarded it.
+            version = 0;
+            encoded = null;
+            predecessor = null;
+            overlay.clear();
+            setBase(SortedRules.EMPTY);
+        }
         if (version < targetVersion) {
             advance(
                     state,

@@ -12,11 +12,14 @@ import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.SetDraining;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Applies an operator's request to the topology. A refusal is a {@link ShuntException}. */
@@ -106,10 +109,20 @@ final class TopologyChanges {
                 .forEach(group -> topology.addEmptyGroupIds(group.getId()));
     }
 
-    /** Gives a replica group to each intake node that has none. */
+    /**
+     * Gives a replica group to each intake node that has none. It takes them one at a time, in the order of the members, so
+     * that a recovery arrives at the groups that their additions had created.
+     */
     static void placeNewStations(ClusterState.Builder topology) {
-        List<ReplicaGroup> groups = ReplicaPlacement.addGroups(topology.getMembersList(), topology.getGroupsList());
-        topology.clearGroups().addAllGroups(groups);
+        Topology current = new Topology(topology.build());
+        Map<Boolean, List<Member>> stationsByHasGroup = current.getMembers(NodeRole.INTAKE).stream()
+                .collect(Collectors.partitioningBy(station -> current.findGroup(station.getId()) != null));
+        List<Member> stations = new ArrayList<>(stationsByHasGroup.getOrDefault(true, List.of()));
+        for (Member station : stationsByHasGroup.getOrDefault(false, List.of())) {
+            stations.add(station);
+            List<ReplicaGroup> groups = ReplicaPlacement.addGroups(stations, topology.getGroupsList());
+            topology.clearGroups().addAllGroups(groups);
+        }
     }
 
     private void setDraining(String nodeId, boolean isDraining) {
@@ -188,7 +201,7 @@ final class TopologyChanges {
                 remaining.stream().anyMatch(grant -> grant.getRolesList().contains(TokenRole.OPERATOR)),
                 "name='%s' is the last operator token; create another first",
                 name);
-        topology.clearTokens().addAllTokens(remaining);
+        RevokedTokens.revoke(topology, grant -> grant.getName().equals(name));
     }
 
     private static boolean isSameToken(TokenGrant left, TokenGrant right) {

@@ -8,10 +8,12 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,20 +23,34 @@ import org.jspecify.annotations.Nullable;
 final class WitnessSurvey {
     private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
-    /** Once a majority has answered, the survey ends after this long without a further answer. */
+    /** Once the answers suffice, the survey ends after this long without a further answer. */
     private static final long STRAGGLER_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
     private final NodeContext context;
     private final long catalogId;
+    private final boolean countsEmptyRecords;
     private final Runnable onFinished;
     private final Set<String> nodeIds = new HashSet<>();
     private final Set<String> unansweredIds = new TreeSet<>();
+    private final Set<String> emptyIds = new HashSet<>();
+    private final Set<VersionId> activeVersions = new LinkedHashSet<>();
+    private final Set<Long> revokedTokenIds = new LinkedHashSet<>();
+
     private final WitnessRecord.Builder summary = WitnessRecord.newBuilder();
+
+    /** Of the records without a conflict. */
+    private ClusterState newestTopology = ClusterState.getDefaultInstance();
+
     private long lastAnswerNanos;
     private boolean isFinished;
 
-    /** Starts the survey. Unless {@code topology} is a cluster file's, the topologies of other catalogs are ignored. */
-    WitnessSurvey(NodeContext context, ClusterState topology, Runnable onFinished) {
+    /**
+     * Starts the survey. Unless {@code topology} is a cluster file's, the topologies of other catalogs are ignored.
+     *
+     * @param countsEmptyRecords the operator's override, with which any majority of answers suffices
+     */
+    WitnessSurvey(NodeContext context, ClusterState topology, boolean countsEmptyRecords, Runnable onFinished) {
+        this.countsEmptyRecords = countsEmptyRecords;
         this.context = context;
         this.onFinished = onFinished;
         catalogId = topology.getCatalogId();
@@ -49,8 +65,23 @@ final class WitnessSurvey {
     }
 
     String describeProgress() {
-        return "asking the other nodes what they know of an earlier catalog; %d of %d have not answered"
-                .formatted(unansweredIds.size(), nodeIds.size());
+        return "asking the other nodes what they know of an earlier catalog; %d of %d have not answered, such as %s%s"
+                .formatted(
+                        unansweredIds.size(),
+                        nodeIds.size(),
+                        unansweredIds.stream().limit(5).toList(),
+                        hasMajority() && !hasEnoughAnswers()
+                                ? "; start them, on empty disks if necessary (override: --trust-catalog-disk on every replica)"
+                                : "");
+    }
+
+    boolean hasAnswer(String nodeId) {
+        return nodeIds.contains(nodeId) && !unansweredIds.contains(nodeId);
+    }
+
+    /** Returns whether the node has answered that it knows no catalog. */
+    boolean hasEmptyRecord(String nodeId) {
+        return emptyIds.contains(nodeId);
     }
 
     void cancel() {
@@ -63,15 +94,43 @@ final class WitnessSurvey {
         }
         lastAnswerNanos = context.loop().nanoTime();
         summary.setHighestVersion(Math.max(summary.getHighestVersion(), record.getHighestVersion()));
-        ClusterState topology = record.getTopology();
-        if (topology.getEpoch() > summary.getTopology().getEpoch()
-                && (catalogId == 0 || catalogId == topology.getCatalogId())) {
-            summary.setTopology(topology);
-            addNodes(topology).forEach(member -> context.network().setAddress(member.getId(), member.getAddress()));
+        if (!record.hasTopology()) {
+            emptyIds.add(nodeId);
+            summary.setHasUnrecordedHistory(summary.getHasUnrecordedHistory() || record.getHasUnrecordedHistory());
+        } else if (catalogId == 0 || catalogId == record.getTopology().getCatalogId()) {
+            addRecord(record);
         }
         if (unansweredIds.isEmpty()) {
             finish();
         }
+    }
+
+    /** For an empty catalog, the history of a node that has refused a recovery precedes that recovery's, whose epochs are higher. */
+    private void addRecord(WitnessRecord record) {
+        ClusterState topology = record.getTopology();
+        activeVersions.addAll(record.getActiveVersionsList());
+        revokedTokenIds.addAll(topology.getRevokedTokenIdsList());
+        if (!record.getHasConflict() && topology.getEpoch() > newestTopology.getEpoch()) {
+            newestTopology = topology;
+        }
+        boolean hasConflict = catalogId == 0 && record.getHasConflict();
+        if (hasConflict == summary.getHasConflict()
+                ? topology.getEpoch() > summary.getTopology().getEpoch()
+                : hasConflict) {
+            summary.setTopology(topology).setHasConflict(hasConflict);
+            addNodes(topology).forEach(member -> context.network().setAddress(member.getId(), member.getAddress()));
+        }
+    }
+
+    private boolean hasMajority() {
+        return 2 * unansweredIds.size() < nodeIds.size();
+    }
+
+    /** An empty record proves nothing about the nodes that are silent. */
+    private boolean hasEnoughAnswers() {
+        return countsEmptyRecords
+                ? hasMajority()
+                : !summary.getHasConflict() && 2 * (unansweredIds.size() + emptyIds.size()) < nodeIds.size();
     }
 
     /** Returns the members that are new to the survey. */
@@ -90,20 +149,30 @@ final class WitnessSurvey {
         if (isFinished) {
             return;
         }
-        boolean hasMajority = 2 * unansweredIds.size() < nodeIds.size();
+
         if (unansweredIds.isEmpty()
-                || (hasMajority && context.loop().nanoTime() - lastAnswerNanos >= STRAGGLER_TIMEOUT_NANOS)) {
+                || (hasEnoughAnswers() && context.loop().nanoTime() - lastAnswerNanos >= STRAGGLER_TIMEOUT_NANOS)) {
             finish();
             return;
         }
-        Envelope request = Envelope.newBuilder()
-                .setWitness(WitnessMessage.newBuilder().setSurveyRequest(true))
-                .build();
-        unansweredIds.forEach(nodeId -> context.network().getPeer(nodeId).send(request));
+        requestRecords(context, unansweredIds);
         context.loop().schedule(RETRY_INTERVAL_NANOS, this::sendRequests);
     }
 
+    static void requestRecords(NodeContext context, Set<String> nodeIds) {
+        Envelope request = Envelope.newBuilder()
+                .setWitness(WitnessMessage.newBuilder().setSurveyRequest(true))
+                .build();
+        nodeIds.forEach(nodeId -> context.network().getPeer(nodeId).send(request));
+    }
+
     private void finish() {
+        summary.addAllActiveVersions(activeVersions).addAllUnsurveyedNodeIds(unansweredIds);
+        if (summary.getHasConflict()) {
+            ClusterState.Builder merged = summary.getTopologyBuilder()
+                    .setEpoch(Math.max(summary.getTopology().getEpoch(), newestTopology.getEpoch()));
+            RevokedTokens.mergeRevocations(merged, revokedTokenIds, newestTopology.getTokensList());
+        }
         isFinished = true;
         onFinished.run();
     }

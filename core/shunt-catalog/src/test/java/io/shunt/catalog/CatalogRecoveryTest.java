@@ -18,9 +18,11 @@ import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.RestoreOptions;
+import io.shunt.protocol.wire.SetDraining;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import io.shunt.protocol.wire.VersionInfo;
+import io.shunt.protocol.wire.WitnessRecord;
 import io.shunt.testkit.SimulatedNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -213,6 +215,188 @@ class CatalogRecoveryTest {
         assertThat(pinTopology().getGroupsList())
                 .hasSize(3)
                 .isEqualTo(BackupPage.parseFrom(backup).getTopology().getGroupsList());
+    }
+
+    /** Release 0.2.0 wrote it: 20 versions that each add two rules. */
+    @Test
+    void restoresBackupOfFormat2() throws IOException {
+        try (InputStream input = getClass().getResourceAsStream("format-2.backup")) {
+            backup = BackupPage.parseDelimitedFrom(input).toByteString();
+        }
+        cluster.witnessStoreById.clear();
+        loseCatalog(List.of());
+
+        call(createRestore(RestoreOptions.newBuilder().setVersionFloor(20).setNewToken(TestCluster.ADMIN)));
+
+        assertThat(listVersions()).hasSize(20);
+        assertThat(cluster.getRules(GetRules.newBuilder()).rules()).hasSize(40);
+    }
+
+    @Test
+    void emptyCatalogKeepsRecordedRetentionAndMembers() {
+        call(CatalogRequest.newBuilder()
+                .setSetDraining(SetDraining.newBuilder().setNodeId("intake-1").setDraining(true)));
+        Member removed = TestCluster.createMember("rule-1", NodeRole.RULE, 0);
+        cluster.clusterFile.addMembers(removed).setRetentionMillis(5_000);
+        call(CatalogRequest.newBuilder().setAddMember(removed));
+        cluster.start("rule-1");
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        call(CatalogRequest.newBuilder().setRemoveMember("rule-1"));
+        call(CatalogRequest.newBuilder()
+                .setReplaceMember(Member.newBuilder().setId("intake-2").setAddress("new:7000")));
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        lostTopology = pinTopology();
+
+        loseCatalog(List.of("intake-2"));
+
+        assertThat(pinTopology().getRetentionMillis()).isEqualTo(lostTopology.getRetentionMillis());
+        assertHasLostTopology();
+    }
+
+    @Test
+    void emptyCatalogWaitsForSurvivorsBehindAMajorityOfEmptyDisks() {
+        cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
+        cluster.clusterFile.clearMembers().addAllMembers(lostTopology.getMembersList());
+        loseCatalog(List.of("intake-0"));
+        cluster.scheduler.runFor(Duration.ofMinutes(2));
+        assertThat(cluster.replicaById.get("catalog-0").getUnreadyReason()).contains("[intake-0]");
+
+        cluster.start("intake-0");
+
+        assertHasLostTopology();
+        assertThat(cluster.upsert("imported")).isEqualTo(RECOVERED_VERSION);
+    }
+
+    @Test
+    void lateSurvivorStopsTheCatalogUntilARecoveryIncludesIt() {
+        overrideSurveyWithoutSurvivor();
+        call(CatalogRequest.newBuilder().setCreateToken(NEW_GRANT));
+        call(CatalogRequest.newBuilder().setRevokeToken("admin"));
+
+        cluster.start("intake-0");
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+        cluster.nodeById.get("intake-0").crash();
+
+        CompletableFuture<Pin> pin = cluster.startPin("coordinator-0");
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        assertThat(pin).isNotDone();
+        assertThat(cluster.replicaById.get("catalog-1").getUnreadyReason()).contains("recovered without [intake-0]");
+
+        cluster.log.trustedIds = List.of();
+        loseCatalog(List.of());
+
+        // Each history has revoked one of the cluster file's tokens.
+        assertThat(pinTopology().getTokensList()).containsExactly(NEW_GRANT);
+        assertThat(pinTopology().getGroupsList()).isEqualTo(lostTopology.getGroupsList());
+        assertThat(pinTopology().getLineage().getVersionFloor()).isEqualTo(RECOVERED_VERSION - 1);
+    }
+
+    @Test
+    void catalogResumesWhenTheLateSurvivorIsEmptied() {
+        overrideSurveyWithoutSurvivor();
+        cluster.start("intake-0");
+        cluster.runUntil(() -> cluster.replicaById.get("catalog-1").getUnreadyReason() != null);
+
+        cluster.witnessStoreById.remove("intake-0");
+        cluster.restart("intake-0");
+
+        assertThat(cluster.upsert("imported")).isEqualTo(1);
+    }
+
+    @Test
+    void lateSurvivorThatKnowsNoMoreJoins() throws IOException {
+        loseCatalog(List.of("intake-0"));
+        cluster.upsert("imported");
+
+        cluster.start("intake-0");
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+
+        assertThat(cluster.witnessStoreById.get("intake-0").readRecord().getTopology())
+                .isEqualTo(pinTopology());
+    }
+
+    @Test
+    void disksWithoutARecordPermitOnlyARestoreThatReplacesTokens() throws IOException {
+        loseCatalogAndRecords();
+        // The restriction outlasts a second loss.
+        loseCatalog(List.of());
+
+        assertThat(pinTopology().getTokensList())
+                .flatMap(TokenGrant::getRolesList)
+                .containsOnly(TokenRole.MONITOR);
+        assertThat(pinTopology().getRetentionMillis())
+                .isGreaterThan(Duration.ofDays(365).toMillis());
+        cluster.assertRefused(TestCluster.createUpsert("imported"), ErrorCode.PERMISSION_DENIED, "--version-floor");
+        cluster.assertRefused(
+                createRestore(RestoreOptions.newBuilder()).build(), ErrorCode.CONFIRMATION_REQUIRED, "--version-floor");
+
+        call(createRestore(RestoreOptions.newBuilder().setVersionFloor(2).setNewToken(NEW_GRANT)));
+
+        assertThat(pinTopology().getTokensList()).containsExactly(NEW_GRANT);
+        assertThat(pinTopology().getRetentionMillis()).isEqualTo(lostTopology.getRetentionMillis());
+        assertThat(pinTopology().getGroupsList()).isEqualTo(lostTopology.getGroupsList());
+        assertThat(pinTopology().getLineage().getAwaitsRestore()).isFalse();
+    }
+
+    @Test
+    void overrideAcceptsTheClusterFileDespiteDisksWithoutARecord() throws IOException {
+        loseCatalogAndRecords();
+
+        cluster.log.trustedIds = REPLICA_IDS;
+        loseCatalog(List.of());
+
+        assertThat(cluster.upsert("imported")).isEqualTo(1);
+        assertThat(pinTopology().getRetentionMillis()).isEqualTo(5_000);
+    }
+
+    @Test
+    void restoreGivesEachStationThatTheBackupLacksItsOwnGroup() throws IOException {
+        call(CatalogRequest.newBuilder().setAddMember(TestCluster.createMember("intake-6", NodeRole.INTAKE, 2)));
+        lostTopology = pinTopology();
+        loseCatalogAndRecords();
+
+        call(createRestore(RestoreOptions.newBuilder().setVersionFloor(2).setNewToken(NEW_GRANT)));
+
+        assertThat(pinTopology().getGroupsList()).hasSize(4).isEqualTo(lostTopology.getGroupsList());
+    }
+
+    @Test
+    void workerKeepsTheActiveVersionAcrossSkippedNumbers() {
+        backup = readBackup();
+        loseCatalog(List.of());
+        call(createRestore(RestoreOptions.newBuilder()));
+        awaitWorker(2);
+        Pin pin = cluster.pin("coordinator-0");
+
+        cluster.upsert("next");
+
+        RuleSubscription worker = cluster.workerById.get("rule-0");
+        assertThat(worker.findMatcher(2, pin.contentHash())).isNotNull();
+        assertThat(worker.getEarlierVersions()).containsExactly(2L);
+    }
+
+    /** Only intake-0 keeps its disk, and it is down. */
+    private void overrideSurveyWithoutSurvivor() {
+        cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
+        cluster.clusterFile.clearMembers().addAllMembers(lostTopology.getMembersList());
+        cluster.log.trustedIds = REPLICA_IDS;
+        loseCatalog(List.of("intake-0"));
+        cluster.scheduler.runFor(Duration.ofSeconds(15));
+    }
+
+    /** The disk of intake-0 is as release 0.1.0 left it, and the cluster file has a shorter retention. */
+    private void loseCatalogAndRecords() throws IOException {
+        cluster.nodeById.values().forEach(SimulatedNode::crash);
+        cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
+        cluster.witnessStoreById
+                .get("intake-0")
+                .writeRecord(
+                        WitnessRecord.newBuilder().setHasUnrecordedHistory(true).build());
+        cluster.clusterFile
+                .clearMembers()
+                .addAllMembers(lostTopology.getMembersList())
+                .setRetentionMillis(5_000);
+        loseCatalog(List.of());
     }
 
     private void assertRecovered() {

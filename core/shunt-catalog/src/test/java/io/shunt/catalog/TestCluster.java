@@ -184,7 +184,7 @@ final class TestCluster {
     private CatalogWitness createWitness(NodeContext context) {
         try {
             return new CatalogWitness(
-                    context.loop(),
+                    context,
                     witnessStoreById.computeIfAbsent(context.nodeId(), _ -> new WitnessStore.InMemory()),
                     new SimulatedBackgroundExecutor((SimulatedEventLoop) context.loop(), () -> 100_000));
         } catch (IOException e) {

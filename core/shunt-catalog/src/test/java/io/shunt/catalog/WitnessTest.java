@@ -8,6 +8,7 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.WitnessRecord;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
@@ -92,7 +93,7 @@ class WitnessTest {
             WitnessStore store = storeById.computeIfAbsent(nodeId, _ -> new WitnessStore.InMemory());
             BackgroundExecutor background =
                     new SimulatedBackgroundExecutor(node.getLoop(), () -> writeDuration.toNanos());
-            node.start(topology, new CatalogWitness(node.getLoop(), store, background));
+            node.start(topology, new CatalogWitness(node.getContext(), store, background));
         }
     }
 
@@ -196,6 +197,41 @@ class WitnessTest {
         Files.write(file.path(), content);
 
         assertThat(file.readRecord()).isEqualTo(WitnessRecord.getDefaultInstance());
+    }
+
+    @Test
+    void reportsUnrecordedHistoryOnlyForFilesThatPrecedeTheRecord(@TempDir Path directory) throws IOException {
+        Path path = directory.resolve("witness");
+        Path scans =
+                Files.createDirectories(directory.resolve("scans/lost+found")).getParent();
+        WitnessFile.open(path, List.of(scans));
+        Files.createFile(scans.resolve("state"));
+        assertThat(WitnessFile.open(path, List.of(scans)).readRecord().getHasUnrecordedHistory())
+                .isFalse();
+
+        Files.delete(path);
+
+        assertThat(WitnessFile.open(path, List.of(scans)).readRecord().getHasUnrecordedHistory())
+                .isTrue();
+    }
+
+    /** Release 0.2.0 wrote it. */
+    @Test
+    void readsAFileOfFormat1() throws Exception {
+        WitnessRecord record = WitnessFile.open(
+                        Path.of(getClass().getResource("format-1.witness").toURI()), List.of())
+                .readRecord();
+
+        assertThat(record.getHighestVersion()).isEqualTo(20);
+        assertThat(record.getTopology().getTokensList())
+                .map(TokenGrant::getName)
+                .containsExactly("test", "fixture");
+        assertThat(record.getPosition().getEntryTerm()).isEqualTo(1);
+    }
+
+    @Test
+    void readsAnUnreadableFileAsEmpty(@TempDir Path directory) throws IOException {
+        assertThat(new WitnessFile(directory).readRecord()).isEqualTo(WitnessRecord.getDefaultInstance());
     }
 
     private void runUntilIdle() {

@@ -1,6 +1,7 @@
 package io.shunt.protocol;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rule versions that a join worker holds. Only the event loop calls it. */
@@ -14,4 +15,9 @@ public interface RuleVersions {
 
     /** Returns a mask in which bit {@code i} is set if the worker holds {@code getNewestVersion() - i}. */
     long getVersionMask();
+
+    /** Returns the held versions that are too low for the mask, after a recovery of the catalog has skipped numbers. */
+    default List<Long> getEarlierVersions() {
+        return List.of();
+    }
 }

@@ -101,6 +101,7 @@ public final class Worker implements Component {
         if (ruleVersions != null) {
             load.setNewestRuleVersion(ruleVersions.getNewestVersion())
                     .setRuleVersionMask(ruleVersions.getVersionMask());
+            ruleVersions.getEarlierVersions().forEach(load::addEarlierRuleVersions);
         }
         return load.build();
     }

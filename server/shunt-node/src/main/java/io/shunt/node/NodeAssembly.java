@@ -58,6 +58,7 @@ public final class NodeAssembly implements Component {
     private final FaultDecorators faults;
     private final List<Component> components = new ArrayList<>();
     private final SharedState shared;
+    private final @Nullable CatalogWitness witness;
     private Topology topology;
     private Consumer<Runnable> drainAction = Runnable::run;
     private boolean draining;
@@ -91,6 +92,10 @@ public final class NodeAssembly implements Component {
         this.faults = faults;
         topology = new Topology(clusterFile.config().toClusterState());
         MemberConfig member = clusterFile.config().getMember(LoopIds.getNodeId(context.nodeId()));
+        // The witness inspects the disk before any other component writes to it.
+        witness = member.role() != NodeRole.CATALOG && LoopIds.getLoopIndex(context.nodeId()) == 0
+                ? new CatalogWitness(this.context, resources.openWitnessStore(), resources.createExecutor("witness"))
+                : null;
         switch (member.role()) {
             case CATALOG -> assembleCatalog();
             case COORDINATOR -> assembleCoordinator();
@@ -98,9 +103,8 @@ public final class NodeAssembly implements Component {
             case RULE, MIXED -> assembleWorker(member, null, createRuleSubscription(member));
             case NODE_ROLE_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("role=" + member.role());
         }
-        if (member.role() != NodeRole.CATALOG && LoopIds.getLoopIndex(context.nodeId()) == 0) {
-            add(new CatalogWitness(
-                    this.context.loop(), resources.openWitnessStore(), resources.createExecutor("witness")));
+        if (witness != null) {
+            add(witness);
         }
     }
 
@@ -229,6 +233,11 @@ public final class NodeAssembly implements Component {
 
     @Override
     public void onTopology(Topology newTopology) {
+        if (witness != null && witness.conflictsWith(newTopology)) {
+            // Its retention could purge this node's scans.
+            witness.onTopology(newTopology);
+            return;
+        }
         topology = newTopology;
         for (Member member : newTopology.getLoops()) {
             context.network().setAddress(member.getId(), member.getAddress());

@@ -22,14 +22,17 @@ import io.shunt.protocol.wire.TokenGrant;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Release 0.1.0 wrote the fixture: a token and 20 versions of two rules each, in a snapshot and the log after it. */
+/** Releases 0.1.0 and 0.2.0 wrote the fixtures: a token and 20 versions of two rules each, in a snapshot and the log after it. */
 class StoredFormatIT {
-    @Test
-    void opensLogAndSnapshotOfFormatOne(@TempDir Path directory) throws Exception {
-        TestCatalog.copyTree(Path.of(getClass().getResource("/format-1").toURI()), directory.resolve("catalog"));
+    @ParameterizedTest
+    @CsvSource({"/format-1, fixture", "/format-2, test fixture"})
+    void opensLogAndSnapshotOfEarlierFormat(String resource, String expectedTokenNames, @TempDir Path directory)
+            throws Exception {
+        TestCatalog.copyTree(Path.of(getClass().getResource(resource).toURI()), directory.resolve("catalog"));
         Topology clusterFile = new Topology(ClusterState.newBuilder()
                 .addMembers(Member.newBuilder()
                         .setId("catalog-0")
@@ -55,7 +58,9 @@ class StoredFormatIT {
                             .flatMap(version -> TestCatalog.createRules("change" + version, 2).stream())
                             .toList());
             assertThat(topology.getEpoch()).isEqualTo(2);
-            assertThat(topology.getTokensList()).extracting(TokenGrant::getName).containsExactly("fixture");
+            assertThat(topology.getTokensList())
+                    .extracting(TokenGrant::getName)
+                    .containsExactly(expectedTokenNames.split(" "));
         }
     }
 

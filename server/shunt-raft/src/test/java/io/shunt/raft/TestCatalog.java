@@ -104,7 +104,7 @@ final class TestCatalog implements AutoCloseable {
             node.start(
                     topology,
                     new TopologySubscription(node.context, node::setTopology),
-                    new CatalogWitness(node.context.loop(), getWitnessFile(node), node.background));
+                    new CatalogWitness(node.context, getWitnessFile(node), node.background));
         }
     }
 

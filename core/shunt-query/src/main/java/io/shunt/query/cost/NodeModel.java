@@ -114,7 +114,9 @@ public final class NodeModel {
     public boolean lacksVersion(long version) {
         long age = load.getNewestRuleVersion() - version;
         return version <= knownRuleVersion
-                && (age < 0 || age >= Long.SIZE || (load.getRuleVersionMask() >>> age & 1) == 0);
+                && (age >= Long.SIZE
+                        ? !load.getEarlierRuleVersionsList().contains(version)
+                        : age < 0 || (load.getRuleVersionMask() >>> age & 1) == 0);
     }
 
     public void recordScorerFault(long scorerDigest, long nowNanos) {

@@ -24,6 +24,7 @@ import io.shunt.storage.FileDisk;
 import io.shunt.transport.BackgroundThread;
 import io.shunt.worker.ThreadProcessor;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +82,10 @@ final class ServerResources extends ThreadResources {
     @Override
     public WitnessStore openWitnessStore() throws IOException {
         DurableFiles.createDirectories(options.dataDirectory());
-        return new WitnessFile(options.dataDirectory().resolve("witness"));
+        Path directory = options.dataDirectory();
+        return WitnessFile.open(
+                directory.resolve("witness"),
+                List.of(directory.resolve("scans"), directory.resolve(DecisionLog.DIRECTORY_NAME)));
     }
 
     @Override

@@ -1,0 +1,108 @@
+package io.shunt.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.TokenGrant;
+import io.shunt.protocol.wire.TokenRole;
+import io.shunt.protocol.wire.WitnessRecord;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Builds the first topology of an empty catalog, from what the other nodes have recorded and from the cluster file. */
+final class FirstTopology {
+    static final String AWAITS_RESTORE_MESSAGE =
+            "the catalog is empty, and nodes have data of an earlier one whose versions and revocations are unknown; run: shunt catalog restore FILE --version-floor N --new-token-file FILE";
+
+    private static final Logger LOG = LoggerFactory.getLogger(FirstTopology.class);
+
+    /** The longest that a cluster file allows, so that no scan is purged until a backup supplies the real one. */
+    private static final Duration UNKNOWN_RETENTION = Duration.ofDays(366);
+
+    private FirstTopology() {}
+
+    /** With {@code trustsClusterFile}, the operator's override, the file's tokens apply even if they may have been revoked. */
+    static ClusterState.Builder create(ClusterState clusterFile, WitnessSurvey survey, boolean trustsClusterFile) {
+        WitnessRecord summary = requireNonNull(survey.findSummary());
+        ClusterState recorded = summary.getTopology();
+        ClusterState.Builder topology = clusterFile.toBuilder().setEpoch(1);
+        boolean isHistoryUnknown = summary.getHasUnrecordedHistory();
+        if (summary.hasTopology()) {
+            LOG.warn(
+                    "the catalog is empty, but other nodes have seen version={}; restore a backup",
+                    summary.getHighestVersion());
+            isHistoryUnknown = recorded.getLineage().getAwaitsRestore();
+            topology = recorded.toBuilder().clearMembers().addAllMembers(mergeMembers(clusterFile, recorded, survey));
+            // A guess of the groups would keep a restore from taking those of its backup.
+            if (!isHistoryUnknown) {
+                TopologyChanges.placeNewStations(topology);
+            }
+            Lineages.continueLineage(topology, recorded, summary.getHighestVersion());
+        }
+        if (isHistoryUnknown && trustsClusterFile) {
+            topology.clearTokens()
+                    .addAllTokens(clusterFile.getTokensList())
+                    .setRetentionMillis(clusterFile.getRetentionMillis());
+            TopologyChanges.placeNewStations(topology);
+        } else if (isHistoryUnknown) {
+            restrictToRestore(topology, clusterFile);
+        } else if (topology.getRetentionMillis() != clusterFile.getRetentionMillis()) {
+            LOG.warn(
+                    "keeping the recorded retention_millis={}; the cluster file's {} has no effect",
+                    topology.getRetentionMillis(),
+                    clusterFile.getRetentionMillis());
+        }
+        if (summary.getUnsurveyedNodeIdsCount() > 0) {
+            topology.getLineageBuilder().addAllUnsurveyedNodeIds(summary.getUnsurveyedNodeIdsList());
+        }
+        return topology;
+    }
+
+    /**
+     * The operator may have replaced lost machines in the file, but the file may also be out of date. Outside the catalog, an
+     * entry therefore counts only if its node has answered there, and adds a member only if that node is new.
+     */
+    private static List<Member> mergeMembers(ClusterState clusterFile, ClusterState recorded, WitnessSurvey survey) {
+        Topology configured = new Topology(clusterFile);
+        Map<String, Member> memberById = new LinkedHashMap<>();
+        recorded.getMembersList().stream()
+                .filter(member -> member.getRole() != NodeRole.CATALOG || configured.findMember(member.getId()) != null)
+                .forEach(member -> memberById.put(member.getId(), member));
+        for (Member member : clusterFile.getMembersList()) {
+            String id = member.getId();
+            Member previous = memberById.get(id);
+            if (member.getRole() == NodeRole.CATALOG || (previous == null && survey.hasEmptyRecord(id))) {
+                memberById.put(id, member);
+            } else if (previous != null && survey.hasAnswer(id)) {
+                memberById.put(
+                        id,
+                        member.toBuilder().setDraining(previous.getDraining()).build());
+            }
+        }
+        return List.copyOf(memberById.values());
+    }
+
+    /** Operator tokens become monitor tokens, which {@link CatalogClient} lets restore in this state. */
+    private static void restrictToRestore(ClusterState.Builder topology, ClusterState clusterFile) {
+        LOG.warn(AWAITS_RESTORE_MESSAGE);
+        List<TokenGrant> grants = clusterFile.getTokensList().stream()
+                .filter(grant -> grant.getRolesList().contains(TokenRole.OPERATOR))
+                .map(grant -> grant.toBuilder()
+                        .clearRoles()
+                        .addRoles(TokenRole.MONITOR)
+                        .build())
+                .toList();
+        topology.clearTokens()
+                .addAllTokens(grants)
+                .setRetentionMillis(UNKNOWN_RETENTION.toMillis())
+                .getLineageBuilder()
+                .setAwaitsRestore(true);
+    }
+}

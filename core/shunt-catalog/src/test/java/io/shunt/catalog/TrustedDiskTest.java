@@ -1,0 +1,147 @@
+package io.shunt.catalog;
+
+import static io.shunt.catalog.TestCluster.createUpsert;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Rule;
+import io.shunt.api.RuleSet;
+import io.shunt.protocol.Pin;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.GetBackupPage;
+import io.shunt.protocol.wire.GetRules;
+import io.shunt.protocol.wire.RestoreOptions;
+import io.shunt.protocol.wire.TokenRole;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The replicas restart with the operator's override, on a log that the catalog had left. Other nodes keep running. */
+class TrustedDiskTest {
+    private static final List<String> REPLICA_IDS = List.of("catalog-0", "catalog-1", "catalog-2");
+
+    private final TestCluster cluster = new TestCluster(3, 1);
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "3, true", "1, false"})
+    void uncommittedVersionDoesNotTakeTheNumberOfALostOne(int lostCount, boolean isLeaderTrusted) {
+        cluster.upsert("ivory");
+        List<ByteString> disk = copyLogWith(createUpsert("amber"));
+        for (int index = 0; index < lostCount; index++) {
+            cluster.upsert("coral");
+        }
+        // The surveys now take 10 s, in which a leader without the override activates its head.
+        cluster.nodeById.get("intake-0").crash();
+
+        restartReplicas(disk, REPLICA_IDS.subList(isLeaderTrusted ? 0 : 1, 3));
+
+        cluster.assertRefused(
+                CatalogRequest.newBuilder()
+                        .setGetRules(GetRules.newBuilder().setVersion(2))
+                        .build(),
+                ErrorCode.INVALID_ARGUMENT,
+                "version=2 was lost");
+        assertThat(cluster.upsert("jade")).isEqualTo(1_003 + lostCount);
+        assertThat(cluster.getRules(GetRules.newBuilder()).rules())
+                .map(Rule::id)
+                .containsExactly("ivory", "jade");
+        Pin pin = cluster.pin("coordinator-1");
+        assertThat(cluster.workerById.get("rule-0").findMatcher(pin.ruleVersion(), pin.contentHash()))
+                .isNotNull();
+    }
+
+    @Test
+    void uncommittedTopologyDoesNotUndoARevocationOfTheSameEpoch() {
+        cluster.callSuccessfully(createTokenRequest("jade"));
+        List<ByteString> disk = copyLogWith(createTokenRequest("amber"));
+        cluster.callSuccessfully(
+                CatalogRequest.newBuilder().setRevokeToken("jade").build());
+
+        restartReplicas(disk, REPLICA_IDS);
+        cluster.restart("coordinator-1");
+
+        assertThat(cluster.pin("coordinator-1").topology().getState().getTokensList())
+                .containsExactly(TestCluster.ADMIN);
+    }
+
+    @Test
+    void currentDisksSkipNoNumber() {
+        cluster.upsert("ivory");
+
+        restartReplicas(List.copyOf(cluster.log.commands), REPLICA_IDS);
+
+        assertThat(cluster.upsert("jade")).isEqualTo(2);
+    }
+
+    @Test
+    void keepsAnInactiveHeadThatOtherNodesSawActive() {
+        cluster.upsert("ivory");
+        List<ByteString> disk = new ArrayList<>(cluster.log.commands);
+        disk.removeLast();
+
+        restartReplicas(disk, REPLICA_IDS);
+
+        assertThat(cluster.getRules(GetRules.newBuilder().setVersion(1)).rules())
+                .map(Rule::id)
+                .containsExactly("ivory");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void disksWithoutVersionsAcceptARestoreOrAChange(boolean isRestore) {
+        List<ByteString> disk = List.copyOf(cluster.log.commands);
+        cluster.upsert("ivory");
+        ByteString backup = cluster.callSuccessfully(CatalogRequest.newBuilder()
+                        .setGetBackupPage(GetBackupPage.getDefaultInstance())
+                        .build())
+                .getPayload();
+        cluster.upsert("coral");
+        restartReplicas(disk, REPLICA_IDS);
+        cluster.assertRefused(
+                CatalogRequest.newBuilder()
+                        .setGetRules(GetRules.getDefaultInstance())
+                        .build(),
+                ErrorCode.NO_RULE_VERSION,
+                "no rule version");
+
+        cluster.callSuccessfully(
+                isRestore
+                        ? CatalogRequest.newBuilder()
+                                .setRestoreBackupPage(RestoreOptions.getDefaultInstance())
+                                .setPayload(backup)
+                                .build()
+                        : createUpsert("ivory"));
+
+        RuleSet rules = cluster.getRules(GetRules.newBuilder());
+        assertThat(rules.version()).isEqualTo(1_003);
+        assertThat(rules.rules()).map(Rule::id).containsExactly("ivory");
+    }
+
+    /** Returns the log of a leader that has appended {@code request} without committing it. */
+    private List<ByteString> copyLogWith(CatalogRequest request) {
+        ByteString command = cluster.proposeWithoutCommit(request);
+        return Stream.concat(cluster.log.commands.stream(), Stream.of(command)).toList();
+    }
+
+    private void restartReplicas(List<ByteString> disk, List<String> trustedIds) {
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        REPLICA_IDS.forEach(id -> cluster.nodeById.get(id).crash());
+        cluster.log.commands.clear();
+        cluster.log.commands.addAll(disk);
+        cluster.log.trustedIds = trustedIds;
+        REPLICA_IDS.forEach(cluster::start);
+        cluster.scheduler.runFor(Duration.ofSeconds(15));
+    }
+
+    private static CatalogRequest createTokenRequest(String name) {
+        return CatalogRequest.newBuilder()
+                .setCreateToken(TestCluster.createGrant(name, TokenRole.MONITOR))
+                .build();
+    }
+}
