@@ -8,7 +8,7 @@ replaced its record with the new catalog's.
 
 **Fix.**
 
-1. The survey ends when every node has answered, or when most nodes have answered *with a record*. `--trust-catalog-disk` restores the old rule.
+1. The survey ends when every node has answered, or when most nodes have answered *with a record*. `--trust-catalog-disk` overrides that.
 2. A node writes an empty record before any other data. Files in `scans/` or `decisions/` without a record, or an unreadable record, thus prove
    an earlier cluster. If that is all that the survey finds, the file's operator tokens can only monitor and restore with `--version-floor`, which
    replaces them. Nothing is purged until the backup supplies the retention.

@@ -1,6 +1,5 @@
 package io.shunt.catalog;
 
-import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.CatalogCodec;
@@ -20,7 +19,7 @@ import java.util.Collections;
 import java.util.List;
 
 /** Splits the catalog into backup pages, and turns pages into commands. */
-final class Backups {
+public final class Backups {
     private static final int TARGET_PAGE_BYTES = 4 << 20;
 
     /** Far below the largest integer that JSON readers represent exactly. */
@@ -59,9 +58,13 @@ final class Backups {
         if (page.getVersionsCount() == 0) {
             throw ShuntException.invalidArgument("the backup page has no version");
         }
+        long abandonedVersion = findFirstAbandonedVersion(state, page);
+        if (abandonedVersion > 0) {
+            return createRestoreCommand(state.discardVersions(abandonedVersion), options, page, wallTimeMillis)
+                    .setFirstDiscardedVersion(abandonedVersion);
+        }
         CatalogCommand.Builder command = CatalogState.createCommand().setRestoring(!page.getIsLast());
-        long head = state.headVersion();
-        ByteString headHash = state.getContentHash(head);
+        VersionInfo head = state.getVersion(state.headVersion()).getInfo();
         for (StoredVersion stored : page.getVersionsList()) {
             VersionInfo info = stored.getInfo();
             long version = info.getVersion();
@@ -76,25 +79,53 @@ final class Backups {
                         "the catalog has version %d; a restore needs a new catalog".formatted(state.headVersion()));
             }
             checkNumbersUnused(state.topology(), page.getTopology());
-            headHash = ContentHashes.extend(headHash, stored.getDelta());
-            if (version <= head
-                    || CatalogCodec.getPreviousVersion(info) != head
-                    || !headHash.equals(info.getContentHash())) {
-                throw ShuntException.invalidArgument(
-                        "version=%d of the backup is corrupt or does not follow version %d".formatted(version, head));
-            }
-            head = version;
+            checkFollows(stored, head);
+            head = info;
             command.addVersions(stored);
         }
         VersionInfo backupHead = page.getVersionsList().getLast().getInfo();
         if (page.getIsLast() && command.getVersionsCount() == 0) {
             checkAlreadyRestored(state, options, backupHead.getVersion());
         } else if (page.getIsLast()) {
-            command.setTopology(restoreTopology(state.topology(), page.getTopology(), head, options))
-                    .setActivatedVersion(head);
+            command.setTopology(restoreTopology(state.topology(), page.getTopology(), head.getVersion(), options))
+                    .setActivatedVersion(head.getVersion());
             Lineages.republishIfSuperseded(command, backupHead, wallTimeMillis);
         }
         return command;
+    }
+
+    /** Throws {@link ShuntException} unless {@code stored} is intact and directly follows {@code previous}. */
+    public static void checkFollows(StoredVersion stored, VersionInfo previous) {
+        VersionInfo info = stored.getInfo();
+        if (info.getVersion() <= previous.getVersion()
+                || CatalogCodec.getPreviousVersion(info) != previous.getVersion()
+                || !ContentHashes.extend(previous.getContentHash(), stored.getDelta())
+                        .equals(info.getContentHash())) {
+            throw ShuntException.invalidArgument("version=%d of the backup is corrupt or does not follow version %d"
+                    .formatted(info.getVersion(), previous.getVersion()));
+        }
+    }
+
+    /** Returns the version from which {@code page} replaces the incomplete restore of another backup, or 0. */
+    private static long findFirstAbandonedVersion(CatalogState state, BackupPage page) {
+        if (!state.restoring()) {
+            return 0;
+        }
+        List<VersionInfo> present = state
+                .listVersions(
+                        CatalogCodec.getPreviousVersion(page.getVersions(0).getInfo()), state.headVersion())
+                .stream()
+                .limit(page.getVersionsCount())
+                .map(StoredVersion::getInfo)
+                .toList();
+        boolean isPrefix = present.equals(page.getVersionsList().stream()
+                .limit(present.size())
+                .map(StoredVersion::getInfo)
+                .toList());
+        // The last page must append a version, with which it ends the restore.
+        return !isPrefix || (page.getIsLast() && present.size() == page.getVersionsCount())
+                ? present.getFirst().getVersion()
+                : 0;
     }
 
     private static void checkNumbersUnused(ClusterState current, ClusterState backup) {
@@ -111,10 +142,7 @@ final class Backups {
         VersionInfo head = state.getVersion(state.headVersion()).getInfo();
         boolean isRepublished = head.getAuthor().equals(Lineages.RECOVERY_AUTHOR)
                 && CatalogCodec.getPreviousVersion(head) == backupVersion;
-        if (state.restoring()) {
-            throw new ShuntException(
-                    ErrorCode.VERSION_CONFLICT, "the restore of a later backup is incomplete; run it again");
-        }
+
         if (head.getVersion() != backupVersion && !isRepublished) {
             throw new ShuntException(
                     ErrorCode.VERSION_CONFLICT,

@@ -53,7 +53,7 @@ final class CatalogRecovery {
     }
 
     static String describeConflict(Collection<String> nodeIds) {
-        return "the catalog was recovered without %s, which recorded a later or unrelated history; repeat the steps for the loss of every catalog disk, with all nodes running"
+        return "the catalog was recovered without %s, which recorded a later or unrelated history; repeat the recovery with all nodes running"
                 .formatted(nodeIds);
     }
 
@@ -140,7 +140,8 @@ final class CatalogRecovery {
 
     private static boolean hasLostState(CatalogState state, WitnessRecord summary) {
         long unprovenVersion = findFirstUnprovenVersion(state, summary);
-        return hasLostTopology(state.topology(), summary.getTopology())
+        return hasLostTopology(state.topology(), summary)
+                || lacksMajority(state.topology(), summary)
                 || (unprovenVersion > 0 && unprovenVersion <= summary.getHighestVersion())
                 || summary.getHighestVersion()
                         > Math.max(
@@ -148,9 +149,22 @@ final class CatalogRecovery {
                                 state.topology().getLineage().getHighestVersion());
     }
 
+    /** A minority cannot prove that nothing was lost, so a recovery must skip numbers and name the silent nodes, once. */
+    private static boolean lacksMajority(ClusterState topology, WitnessRecord summary) {
+        long witnessCount = topology.getMembersList().stream()
+                .filter(member -> member.getRole() != NodeRole.CATALOG)
+                .count();
+        return 2L * summary.getUnsurveyedNodeIdsCount() >= witnessCount
+                && !topology.getLineage().getUnsurveyedNodeIdsList().containsAll(summary.getUnsurveyedNodeIdsList());
+    }
+
     /** Nodes record only committed topologies, whereas the last one on a trusted disk may never have been committed. */
-    private static boolean hasLostTopology(ClusterState topology, ClusterState recorded) {
-        return recorded.getEpoch() >= topology.getEpoch() && !recorded.equals(topology);
+    private static boolean hasLostTopology(ClusterState topology, WitnessRecord summary) {
+        ClusterState recorded = summary.getTopology();
+        boolean hasOmittedRecord = summary.getHasConflict()
+                && !summary.getUnsurveyedNodeIdsList()
+                        .containsAll(topology.getLineage().getUnsurveyedNodeIdsList());
+        return hasOmittedRecord || (recorded.getEpoch() >= topology.getEpoch() && !recorded.equals(topology));
     }
 
     /**
@@ -174,12 +188,19 @@ final class CatalogRecovery {
                 state.topology().getEpoch(),
                 summary.getHighestVersion(),
                 summary.getTopology().getEpoch());
-        ClusterState newest =
-                hasLostTopology(state.topology(), summary.getTopology()) ? summary.getTopology() : state.topology();
+        ClusterState newest = hasLostTopology(state.topology(), summary) ? summary.getTopology() : state.topology();
         long discardedVersion = findFirstUnprovenVersion(state, summary);
         CatalogState remaining = discardedVersion == 0 ? state : state.discardVersions(discardedVersion);
-        ClusterState.Builder topology = newest.toBuilder();
-        Lineages.continueLineage(topology, newest, Math.max(summary.getHighestVersion(), state.getPublishedVersion()));
+        ClusterState.Builder topology = newest.toBuilder()
+                .setEpoch(Math.max(newest.getEpoch(), state.topology().getEpoch()));
+        if (summary.getHasConflict()) {
+            RevokedTokens.mergeRevocations(
+                    topology,
+                    Set.copyOf(state.topology().getRevokedTokenIdsList()),
+                    state.topology().getTokensList());
+        }
+        Lineages.continueLineage(
+                topology, topology.build(), Math.max(summary.getHighestVersion(), state.getPublishedVersion()));
         topology.getLineageBuilder()
                 .addAllUnsurveyedNodeIds(summary.getUnsurveyedNodeIdsList())
                 .setAwaitsRestore(newest.getLineage().getAwaitsRestore());

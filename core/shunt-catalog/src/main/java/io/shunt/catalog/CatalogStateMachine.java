@@ -44,7 +44,7 @@ final class CatalogStateMachine implements ReplicatedLog.StateMachine {
 
     @Override
     public long getHeadVersion() {
-        return state.headVersion();
+        return state.getPublishedVersion();
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.protocol.wire.WitnessRecord;
+import java.util.List;
 
 /** Numbers the versions and epochs of a catalog that has lost state, so that no number is used twice. */
 final class Lineages {
@@ -34,6 +35,9 @@ final class Lineages {
                         .setOriginalCatalogId(getOriginalCatalogId(lostTopology))
                         .setHighestVersion(version)
                         .setHighestEpoch(lostTopology.getEpoch())
+                        .addAllEarlierHighestEpochs(lost.getEarlierHighestEpochsList())
+                        .addAllEarlierHighestEpochs(
+                                lost.getHighestEpoch() == 0 ? List.of() : List.of(lost.getHighestEpoch()))
                         .setVersionFloor(version == 0 ? 0 : version + SAFETY_MARGIN));
         // A group may have started in a lost epoch.
         topology.clearEmptyGroupIds();
@@ -46,7 +50,9 @@ final class Lineages {
         if (!record.hasTopology() || !lineage.getUnsurveyedNodeIdsList().contains(nodeId)) {
             return false;
         }
-        boolean hasLaterEpoch = recorded.getEpoch() > lineage.getHighestEpoch();
+        boolean hasLaterEpoch = recorded.getEpoch() > lineage.getHighestEpoch()
+                || lineage.getEarlierHighestEpochsList().stream()
+                        .anyMatch(epoch -> recorded.getEpoch() > epoch && recorded.getEpoch() < epoch + SAFETY_MARGIN);
         if (recorded.getCatalogId() == topology.getCatalogId()) {
             return hasLaterEpoch
                     && recorded.getEpoch() < topology.getEpoch()

@@ -66,6 +66,15 @@ final class RuleChanges {
         if (state.restoring()) {
             throw new ShuntException(ErrorCode.CATALOG_UNAVAILABLE, "a restore is incomplete; run it again first");
         }
+        // An import names base_version=0. Any other sender expects the lost rules to stay.
+        if (state.headVersion() == 0
+                && state.topology().getLineage().getHighestVersion() > 0
+                && !options.getReplaceAll()
+                && !options.hasBaseVersion()) {
+            throw new ShuntException(
+                    ErrorCode.NO_RULE_VERSION,
+                    "the catalog has lost its rules, so this change would become the whole catalog; restore a backup or import the rules first, or pass base_version=0");
+        }
         if (state.history().size() >= MAX_VERSION_COUNT) {
             throw new ShuntException(
                     ErrorCode.LIMIT_EXCEEDED,

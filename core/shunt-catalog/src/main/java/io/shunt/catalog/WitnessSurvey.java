@@ -26,9 +26,12 @@ final class WitnessSurvey {
     /** Once the answers suffice, the survey ends after this long without a further answer. */
     private static final long STRAGGLER_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
+    /** Replaces that timeout under the override while only a minority has answered. It exceeds a node's warm-up. */
+    private static final long MINORITY_TIMEOUT_NANOS = SECONDS.toNanos(30);
+
     private final NodeContext context;
     private final long catalogId;
-    private final boolean countsEmptyRecords;
+    private final boolean isOverridden;
     private final Runnable onFinished;
     private final Set<String> nodeIds = new HashSet<>();
     private final Set<String> unansweredIds = new TreeSet<>();
@@ -47,10 +50,10 @@ final class WitnessSurvey {
     /**
      * Starts the survey. Unless {@code topology} is a cluster file's, the topologies of other catalogs are ignored.
      *
-     * @param countsEmptyRecords the operator's override, with which any majority of answers suffices
+     * @param isOverridden the operator's override, with which any answer suffices
      */
-    WitnessSurvey(NodeContext context, ClusterState topology, boolean countsEmptyRecords, Runnable onFinished) {
-        this.countsEmptyRecords = countsEmptyRecords;
+    WitnessSurvey(NodeContext context, ClusterState topology, boolean isOverridden, Runnable onFinished) {
+        this.isOverridden = isOverridden;
         this.context = context;
         this.onFinished = onFinished;
         catalogId = topology.getCatalogId();
@@ -105,7 +108,7 @@ final class WitnessSurvey {
         }
     }
 
-    /** For an empty catalog, the history of a node that has refused a recovery precedes that recovery's, whose epochs are higher. */
+    /** The history of a node that has refused a recovery precedes that recovery's, whose epochs are higher. */
     private void addRecord(WitnessRecord record) {
         ClusterState topology = record.getTopology();
         activeVersions.addAll(record.getActiveVersionsList());
@@ -113,7 +116,7 @@ final class WitnessSurvey {
         if (!record.getHasConflict() && topology.getEpoch() > newestTopology.getEpoch()) {
             newestTopology = topology;
         }
-        boolean hasConflict = catalogId == 0 && record.getHasConflict();
+        boolean hasConflict = record.getHasConflict();
         if (hasConflict == summary.getHasConflict()
                 ? topology.getEpoch() > summary.getTopology().getEpoch()
                 : hasConflict) {
@@ -128,8 +131,8 @@ final class WitnessSurvey {
 
     /** An empty record proves nothing about the nodes that are silent. */
     private boolean hasEnoughAnswers() {
-        return countsEmptyRecords
-                ? hasMajority()
+        return isOverridden
+                ? unansweredIds.size() < nodeIds.size()
                 : !summary.getHasConflict() && 2 * (unansweredIds.size() + emptyIds.size()) < nodeIds.size();
     }
 
@@ -151,7 +154,9 @@ final class WitnessSurvey {
         }
 
         if (unansweredIds.isEmpty()
-                || (hasEnoughAnswers() && context.loop().nanoTime() - lastAnswerNanos >= STRAGGLER_TIMEOUT_NANOS)) {
+                || (hasEnoughAnswers()
+                        && context.loop().nanoTime() - lastAnswerNanos
+                                >= (hasMajority() ? STRAGGLER_TIMEOUT_NANOS : MINORITY_TIMEOUT_NANOS))) {
             finish();
             return;
         }

@@ -14,6 +14,7 @@ import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetBackupPage;
+import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.RestoreOptions;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
@@ -22,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
     private static final RestoreOptions WITHOUT_SURVIVORS = RestoreOptions.newBuilder()
@@ -83,6 +86,26 @@ class BackupTest {
         PAGES.forEach(page -> cluster.callSuccessfully(createRestore(page)));
 
         assertThat(cluster.pin("coordinator-1").ruleVersion()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void olderBackupReplacesAnIncompleteRestore(int versionCount) {
+        cluster.callSuccessfully(createRestore(PAGES.getFirst()));
+        assertThat(cluster.getLog(0).getStateMachine().getHeadVersion())
+                .as("the version that witnesses record")
+                .isZero();
+        BackupPage page = CatalogCodec.parse(BackupPage.parser(), PAGES.getFirst());
+
+        cluster.callSuccessfully(createRestore(page.toBuilder()
+                .clearVersions()
+                .addAllVersions(page.getVersionsList().subList(0, versionCount))
+                .setIsLast(true)
+                .build()
+                .toByteString()));
+
+        assertThat(cluster.pin("coordinator-1").ruleVersion()).isEqualTo(1_004);
+        assertThat(cluster.getRules(GetRules.newBuilder()).rules()).hasSize(versionCount == 1 ? 1 : 3_001);
     }
 
     @Test

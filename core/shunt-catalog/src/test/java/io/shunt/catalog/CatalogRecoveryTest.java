@@ -122,8 +122,18 @@ class CatalogRecoveryTest {
     void importInsteadOfRestoreStartsAboveLostVersions() {
         loseCatalog(List.of());
 
-        assertThat(cluster.upsert("imported")).isEqualTo(RECOVERED_VERSION);
+        assertThat(importRule()).isEqualTo(RECOVERED_VERSION);
         assertThat(cluster.workerById.get("rule-0").getNewestVersion()).isEqualTo(RECOVERED_VERSION);
+    }
+
+    @Test
+    void changeBeforeTheRestoreDoesNotBecomeTheWholeCatalog() {
+        loseCatalog(List.of());
+
+        cluster.assertRefused(TestCluster.createUpsert("early"), ErrorCode.NO_RULE_VERSION, "restore a backup");
+
+        call(createRestore(RestoreOptions.newBuilder()));
+        assertRecovered();
     }
 
     @Test
@@ -264,7 +274,7 @@ class CatalogRecoveryTest {
         cluster.start("intake-0");
 
         assertHasLostTopology();
-        assertThat(cluster.upsert("imported")).isEqualTo(RECOVERED_VERSION);
+        assertThat(importRule()).isEqualTo(RECOVERED_VERSION);
     }
 
     @Test
@@ -300,13 +310,13 @@ class CatalogRecoveryTest {
         cluster.witnessStoreById.remove("intake-0");
         cluster.restart("intake-0");
 
-        assertThat(cluster.upsert("imported")).isEqualTo(1);
+        assertThat(importRule()).isEqualTo(1);
     }
 
     @Test
     void lateSurvivorThatKnowsNoMoreJoins() throws IOException {
         loseCatalog(List.of("intake-0"));
-        cluster.upsert("imported");
+        importRule();
 
         cluster.start("intake-0");
         cluster.scheduler.runFor(Duration.ofSeconds(3));
@@ -345,7 +355,7 @@ class CatalogRecoveryTest {
         cluster.log.trustedIds = REPLICA_IDS;
         loseCatalog(List.of());
 
-        assertThat(cluster.upsert("imported")).isEqualTo(1);
+        assertThat(importRule()).isEqualTo(1);
         assertThat(pinTopology().getRetentionMillis()).isEqualTo(5_000);
     }
 
@@ -397,6 +407,12 @@ class CatalogRecoveryTest {
                 .addAllMembers(lostTopology.getMembersList())
                 .setRetentionMillis(5_000);
         loseCatalog(List.of());
+    }
+
+    private long importRule() {
+        return cluster.callSuccessfully(TestCluster.editOptions(
+                        TestCluster.createUpsert("imported"), options -> options.setBaseVersion(0)))
+                .getVersion();
     }
 
     private void assertRecovered() {

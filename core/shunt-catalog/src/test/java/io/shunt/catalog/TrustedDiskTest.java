@@ -13,6 +13,7 @@ import io.shunt.protocol.wire.GetBackupPage;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.RestoreOptions;
 import io.shunt.protocol.wire.TokenRole;
+import io.shunt.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +72,48 @@ class TrustedDiskTest {
     }
 
     @Test
+    void servesAboveSkippedNumbersWhileMostOtherNodesAreDead() {
+        cluster.upsert("ivory");
+        List.of("intake-0", "intake-1", "intake-2", "intake-3")
+                .forEach(id -> cluster.nodeById.get(id).crash());
+
+        restartReplicas(List.copyOf(cluster.log.commands), REPLICA_IDS);
+        cluster.scheduler.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.upsert("jade")).isEqualTo(1_002);
+        assertThat(cluster.getRules(GetRules.newBuilder()).rules())
+                .map(Rule::id)
+                .containsExactly("ivory", "jade");
+    }
+
+    @Test
+    void lateNodeThatAloneRecordedARevocationStopsTheCatalogUntilTheNextRecovery() {
+        cluster.callSuccessfully(createTokenRequest("jade"));
+        List<ByteString> disk = List.copyOf(cluster.log.commands);
+        cluster.callSuccessfully(
+                CatalogRequest.newBuilder().setRevokeToken("jade").build());
+        cluster.nodeById.values().forEach(SimulatedNode::crash);
+        cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
+        cluster.start("coordinator-1");
+        restartReplicas(disk, REPLICA_IDS);
+        cluster.runUntil(() -> cluster.replicaById.get("catalog-1").getUnreadyReason() == null);
+        // A second recovery that misses the node too must not hide its record.
+        cluster.start("coordinator-0");
+        cluster.nodeById.get("coordinator-1").crash();
+        restartReplicas(List.copyOf(cluster.log.commands), REPLICA_IDS);
+        cluster.runUntil(() -> cluster.replicaById.get("catalog-1").getUnreadyReason() == null);
+
+        cluster.start("intake-0");
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        assertThat(cluster.replicaById.get("catalog-1").getUnreadyReason()).contains("recovered without [intake-0]");
+        cluster.start("coordinator-1");
+        restartReplicas(List.copyOf(cluster.log.commands), REPLICA_IDS);
+
+        assertThat(cluster.pin("coordinator-1").topology().getState().getTokensList())
+                .containsExactly(TestCluster.ADMIN);
+    }
+
+    @Test
     void currentDisksSkipNoNumber() {
         cluster.upsert("ivory");
 
@@ -116,7 +159,7 @@ class TrustedDiskTest {
                                 .setRestoreBackupPage(RestoreOptions.getDefaultInstance())
                                 .setPayload(backup)
                                 .build()
-                        : createUpsert("ivory"));
+                        : TestCluster.editOptions(createUpsert("ivory"), options -> options.setBaseVersion(0)));
 
         RuleSet rules = cluster.getRules(GetRules.newBuilder());
         assertThat(rules.version()).isEqualTo(1_003);

@@ -2,6 +2,7 @@ package io.shunt.cli.cluster;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.shunt.api.ShuntException;
+import io.shunt.catalog.Backups;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ShuntClient;
 import io.shunt.launcher.LocalCluster;
@@ -13,6 +14,8 @@ import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetBackupPage;
 import io.shunt.protocol.wire.RestoreOptions;
+import io.shunt.protocol.wire.StoredVersion;
+import io.shunt.protocol.wire.VersionInfo;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -95,7 +98,7 @@ public final class CatalogCommand {
                     @Nullable
                     Path newTokenFile)
             throws IOException {
-        // The first pass refuses a truncated file before anything changes.
+        // The first pass refuses a truncated or corrupt file before anything changes.
         long backupVersion = readPages(file, _ -> {});
         Path directory = connection.getDirectory();
         if (versionFloor == null) {
@@ -174,17 +177,21 @@ public final class CatalogCommand {
     /** Returns the backup's newest version. */
     private static long readPages(Path file, Consumer<BackupPage> onPage) throws IOException {
         try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
-
+            VersionInfo previous = VersionInfo.getDefaultInstance();
             BackupPage page;
             do {
                 page = BackupPage.parseDelimitedFrom(input);
                 if (page == null || page.getVersionsCount() == 0) {
                     throw new IOException(file + " ends before the last page of a backup");
                 }
+                for (StoredVersion stored : page.getVersionsList()) {
+                    Backups.checkFollows(stored, previous);
+                    previous = stored.getInfo();
+                }
                 onPage.accept(page);
 
             } while (!page.getIsLast());
-            return page.getVersionsList().getLast().getInfo().getVersion();
+            return previous.getVersion();
         } catch (InvalidProtocolBufferException e) {
             throw new IOException(file + " is truncated or is not a catalog backup", e);
         }
