@@ -60,6 +60,11 @@ final class Exchange {
         abandonment.complete(null);
     }
 
+    /** Any thread may call it. */
+    boolean isAbandoned() {
+        return abandonment.isDone();
+    }
+
     /** Starts a call on the client of the request's token, and cancels it if the caller disconnects. */
     <T> CompletableFuture<T> call(Function<ShuntClient, CompletableFuture<T>> starter) {
         CompletableFuture<T> call = starter.apply(requireNonNull(client, "the route takes no token"));

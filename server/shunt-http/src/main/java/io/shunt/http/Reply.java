@@ -1,5 +1,7 @@
 package io.shunt.http;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.json.JsonOutput;
@@ -53,7 +55,7 @@ record Reply(
     }
 
     static Reply ofBytes(String contentType, byte[] content) {
-        return new Reply(contentType, 0, null, target -> () -> {
+        return new Reply(contentType, content.length, null, target -> () -> {
             try {
                 target.write(content);
             } catch (IOException e) {
@@ -78,25 +80,36 @@ record Reply(
     /** Returns a JSON object with the fields that {@code fieldWriter} writes, and then an array of any length. */
     static <T> Reply ofList(
             Consumer<JsonGenerator> fieldWriter, String field, List<T> items, BiConsumer<JsonGenerator, T> itemWriter) {
-        return new Reply(JSON_TYPE, (long) items.size() * ESTIMATED_ITEM_BYTES, null, target -> {
-            JsonGenerator json = JsonOutput.createGenerator(target);
-            json.writeStartObject();
-            fieldWriter.accept(json);
-            json.writeArrayPropertyStart(field);
-            Iterator<T> remainingItems = items.iterator();
-            return () -> {
-                for (int count = 0; count < ITEMS_PER_PART && remainingItems.hasNext(); count++) {
-                    itemWriter.accept(json, remainingItems.next());
-                }
-                if (remainingItems.hasNext()) {
-                    return true;
-                }
-                json.writeEndArray();
-                json.writeEndObject();
-                json.close();
-                return false;
-            };
-        });
+        return new Reply(
+                JSON_TYPE, items.stream().mapToLong(Reply::estimateItemBytes).sum(), null, target -> {
+                    JsonGenerator json = JsonOutput.createGenerator(target);
+                    json.writeStartObject();
+                    fieldWriter.accept(json);
+                    json.writeArrayPropertyStart(field);
+                    Iterator<T> remainingItems = items.iterator();
+                    return () -> {
+                        // An item can have megabytes, so each is a part of its own.
+                        if (remainingItems.hasNext()) {
+                            itemWriter.accept(json, remainingItems.next());
+                        }
+                        if (remainingItems.hasNext()) {
+                            return true;
+                        }
+                        json.writeEndArray();
+                        json.writeEndObject();
+                        json.close();
+                        return false;
+                    };
+                });
+    }
+
+    private static long estimateItemBytes(Object item) {
+        return ESTIMATED_ITEM_BYTES
+                + switch (item) {
+                    case ByteString encoded -> encoded.size();
+                    case MessageLite message -> message.getSerializedSize();
+                    default -> 0L;
+                };
     }
 
     static Reply ofError(int status, String code, String message) {
@@ -139,6 +152,11 @@ record Reply(
 
     Reply withHeaders(Map<String, String> newHeaders) {
         return new Reply(status, contentType, newHeaders, heldBytes, deadlineNanos, failure, body);
+    }
+
+    /** Returns this reply for a body that all its readers share. */
+    Reply withoutHeldBytes() {
+        return new Reply(status, contentType, headers, 0, deadlineNanos, failure, body);
     }
 
     /** Adds {@code queryId} to an error. A result has it already. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.ShuntException;
@@ -19,6 +20,7 @@ import io.shunt.rules.RuleDiff;
 import io.shunt.rules.RuleSearch;
 import io.shunt.rules.format.RuleJson;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -85,7 +87,7 @@ final class RuleRoutes {
                     json -> json.writeNumberProperty("version", rules.version()),
                     "rules",
                     rules.records(),
-                    (json, record) -> RuleJson.writeRule(json, CatalogCodec.decodeRule(record)));
+                    RuleRoutes::writeRecord);
         });
     }
 
@@ -96,9 +98,7 @@ final class RuleRoutes {
         int limit = getLimit(exchange);
         return runRead(1, () -> {
             EncodedRules rules = fetchRules(exchange, requestedVersion);
-            List<ByteString> matches = rules.records().stream()
-                    .filter(record -> search.test(CatalogCodec.decodeRule(record)))
-                    .toList();
+            List<ByteString> matches = findMatches(exchange, search, rules.records());
             long version = rules.version();
             int matchCount = matches.size();
             return Reply.ofList(
@@ -110,10 +110,32 @@ final class RuleRoutes {
                     matches.stream()
                             .skip(offset)
                             .limit(limit)
-                            .map(CatalogCodec::decodeRule)
+                            // A record shares the memory of its whole version.
+                            .map(record -> ByteString.copyFrom(record.asReadOnlyByteBuffer()))
                             .toList(),
-                    RuleJson::writeRule);
+                    RuleRoutes::writeRecord);
         });
+    }
+
+    private static List<ByteString> findMatches(Exchange exchange, RuleSearch search, List<ByteString> records) {
+        long deadlineNanos = exchange.getArrivalNanos() + Limits.MAX_DEADLINE.toNanos();
+        List<ByteString> matches = new ArrayList<>();
+        for (ByteString record : records) {
+            if (exchange.isAbandoned() || System.nanoTime() - deadlineNanos > 0) {
+                throw new ShuntException(
+                        ErrorCode.DEADLINE_EXCEEDED,
+                        "the search did not finish within %d s; use a shorter text"
+                                .formatted(Limits.MAX_DEADLINE.toSeconds()));
+            }
+            if (search.test(CatalogCodec.decodeRule(record))) {
+                matches.add(record);
+            }
+        }
+        return matches;
+    }
+
+    private static void writeRecord(JsonGenerator json, ByteString record) {
+        RuleJson.writeRule(json, CatalogCodec.decodeRule(record));
     }
 
     private static CompletableFuture<Reply> getHistory(Exchange exchange) {
@@ -178,7 +200,11 @@ final class RuleRoutes {
                     throw new ShuntException(ErrorCode.OVERLOADED, "other reads of the rules are in progress");
                 }
                 try {
-                    reply.complete(read.get());
+                    // A search or a diff never yields, so on a virtual thread it would block every other one, and their
+                    // timeouts.
+                    reply.complete(CompletableFuture.supplyAsync(
+                                    read, Thread.ofPlatform().daemon().name("rule-read")::start)
+                            .join());
                 } finally {
                     versionPermits.release(versionCount);
                 }

@@ -49,7 +49,9 @@ final class StaticRoutes {
         try (InputStream content = requireNonNull(StaticRoutes.class.getResourceAsStream(file), file)) {
             String contentType =
                     requireNonNull(CONTENT_TYPE_BY_EXTENSION.get(file.substring(file.lastIndexOf('.') + 1)));
-            Reply reply = Reply.ofBytes(contentType, content.readAllBytes()).withHeaders(SECURITY_HEADERS);
+            Reply reply = Reply.ofBytes(contentType, content.readAllBytes())
+                    .withHeaders(SECURITY_HEADERS)
+                    .withoutHeldBytes();
             return Route.createPublicGet(path, _ -> CompletableFuture.completedFuture(reply));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -6,22 +6,30 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.shunt.api.Action;
+import io.shunt.api.Conditions;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ResultRow;
+import io.shunt.api.Rule;
 import io.shunt.http.RawConnection.RawResponse;
 import io.shunt.http.TestServer.Received;
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ResultJson;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.RowVerdictCodec;
+import io.shunt.protocol.RuleCodec;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.RowVerdict;
+import io.shunt.protocol.wire.RuleDelta;
+import io.shunt.protocol.wire.RuleRecord;
 import io.shunt.protocol.wire.TokenRole;
+import io.shunt.rules.RuleSearch;
 import io.shunt.transport.CertificateAuthority;
 import io.shunt.transport.TlsFiles;
 import java.io.IOException;
@@ -31,12 +39,14 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -191,6 +201,71 @@ class HttpServerTest {
         for (RawConnection reader : readers) {
             assertThat(reader.readResponse().body()).isEqualTo("{\"version\":3,\"rules\":[]}");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/rules", "/v1/rules/search?limit=1000", "/v1/rules/diff?from=0&limit=1000"})
+    void chargesASlowReaderForTheBytesOfItsRules(String path) throws Exception {
+        RawConnection slowReader = start(new HttpLimits(100_000, 30_000_000, 100, 10, LONG_TIMEOUT, LONG_TIMEOUT));
+        // The 20 MB exceed the buffers of both sockets.
+        Response.Builder rules = createRulesResponse(
+                500,
+                Conditions.builder()
+                        .party(IntStream.range(0, 80)
+                                .mapToObj(index -> "x".repeat(500) + index)
+                                .toArray(String[]::new))
+                        .build());
+        slowReader.send(formatGet(path));
+        server.respond(rules);
+        assertThat(slowReader.readHead().status()).isEqualTo(200);
+
+        RawConnection other = connect().send(formatGet(path));
+        server.respond(rules);
+
+        assertThat(other.readHead().status()).isEqualTo(429);
+    }
+
+    @Test
+    @Timeout(120)
+    void stopsASearchWhoseCallerHasDisconnected() throws Exception {
+        RawConnection searcher =
+                start(TestServer.LIMITS).send(formatGet("/v1/rules/search?text=" + "carved+bead+".repeat(160)));
+        server.respond(createRulesResponse(
+                500_000,
+                Conditions.builder().party("Vorrin Castings").keyword("ivory").build()));
+        // The search must have its rules before the disconnect, which would otherwise cancel their read.
+        while (Thread.getAllStackTraces().values().stream()
+                .flatMap(Arrays::stream)
+                .noneMatch(frame -> frame.getClassName().equals(RuleSearch.class.getName()))) {
+            Thread.sleep(10);
+        }
+
+        searcher.close();
+
+        // A diff needs both permits, and is refused if the search keeps its own.
+        RawConnection reader = connect().send(formatGet("/v1/rules/diff?from=0"));
+        server.respond(
+                createRulesResponse(1, Conditions.builder().keyword("ivory").build()));
+        assertThat(reader.readResponse().status()).isEqualTo(200);
+    }
+
+    private static String formatGet(String path) {
+        return "GET " + path + " HTTP/1.1\r\nAuthorization: Bearer test-token\r\n\r\n";
+    }
+
+    private static Response.Builder createRulesResponse(int ruleCount, Conditions conditions) {
+        ByteString rule =
+                RuleCodec.encode(new Rule("rule", Action.BLOCK, "", conditions)).toByteString();
+        RuleDelta.Builder rules = RuleDelta.newBuilder();
+        for (int index = 0; index < ruleCount; index++) {
+            // The last occurrence of a field counts.
+            rules.addUpserts(rule.concat(
+                    RuleRecord.newBuilder().setId("rule-" + index).build().toByteString()));
+        }
+        return Response.newBuilder()
+                .setCatalog(CatalogResponse.newBuilder()
+                        .setVersion(1)
+                        .setPayload(rules.build().toByteString()));
     }
 
     @Test
