@@ -49,7 +49,7 @@ public final class Backups {
 
     /** Skips the versions that the catalog already has, so an interrupted restore can start again at its first page. */
     static CatalogCommand.Builder createRestoreCommand(
-            CatalogState state, RestoreOptions options, BackupPage page, long wallTimeMillis) {
+            CatalogState state, HistoryLimits limits, RestoreOptions options, BackupPage page, long wallTimeMillis) {
         CatalogState.checkFormatVersion(page.getFormatVersion());
         List<String> scorerNames = page.getTopology().getScorerNamesList();
         if (!state.topology().getScorerNamesList().containsAll(scorerNames)) {
@@ -60,7 +60,7 @@ public final class Backups {
         }
         long abandonedVersion = findFirstAbandonedVersion(state, page);
         if (abandonedVersion > 0) {
-            return createRestoreCommand(state.discardVersions(abandonedVersion), options, page, wallTimeMillis)
+            return createRestoreCommand(state.discardVersions(abandonedVersion), limits, options, page, wallTimeMillis)
                     .setFirstDiscardedVersion(abandonedVersion);
         }
         CatalogCommand.Builder command = CatalogState.createCommand().setRestoring(!page.getIsLast());
@@ -82,6 +82,9 @@ public final class Backups {
             checkFollows(stored, head);
             head = info;
             command.addVersions(stored);
+        }
+        if (command.getVersionsCount() > 0) {
+            limits.checkRestore(state.history(), command.getVersionsList());
         }
         VersionInfo backupHead = page.getVersionsList().getLast().getInfo();
         if (page.getIsLast() && command.getVersionsCount() == 0) {

@@ -11,11 +11,14 @@ import io.shunt.protocol.wire.Blob;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.Chunk;
 import io.shunt.protocol.wire.ChunkRequest;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -45,6 +48,7 @@ public final class BlobTransfers {
     private final EventLoop loop;
     private final int chunkBytes;
     private final int attemptCount;
+    private final long maxOfferedBytes;
     private final Map<Long, Offer> offerById = new LinkedHashMap<>();
     private final Map<Long, Download> downloadById = new HashMap<>();
 
@@ -58,10 +62,17 @@ public final class BlobTransfers {
     private record Upload(Peer receiver, long blobId) {}
 
     public BlobTransfers(EventLoop loop) {
-        this(loop, CHUNK_BYTES, MAX_CHUNK_ATTEMPTS);
+        this(loop, Long.MAX_VALUE);
     }
 
-    private BlobTransfers(EventLoop loop, int chunkBytes, int attemptCount) {
+    /** Past {@code maxOfferedBytes}, a new offer withdraws those that have been idle longest. */
+    BlobTransfers(EventLoop loop, long maxOfferedBytes) {
+
+        this(loop, CHUNK_BYTES, MAX_CHUNK_ATTEMPTS, maxOfferedBytes);
+    }
+
+    private BlobTransfers(EventLoop loop, int chunkBytes, int attemptCount, long maxOfferedBytes) {
+        this.maxOfferedBytes = maxOfferedBytes;
         this.loop = loop;
         this.chunkBytes = chunkBytes;
         this.attemptCount = attemptCount;
@@ -72,7 +83,7 @@ public final class BlobTransfers {
      * on a slow link the copies of one chunk make the next one time out.
      */
     public static BlobTransfers createWithoutRetries(EventLoop loop) {
-        return new BlobTransfers(loop, CHUNK_BYTES / 4, 1);
+        return new BlobTransfers(loop, CHUNK_BYTES / 4, 1, Long.MAX_VALUE);
     }
 
     /** Serves {@code content} until it has been idle for a few seconds. Equal ids must have equal content. */
@@ -80,6 +91,9 @@ public final class BlobTransfers {
         Blob.Builder blob = Blob.newBuilder().setId(id).setSize(content.size());
         if (content.size() > MAX_INLINE_BYTES) {
             renewOffer(id, content);
+            while (offerById.size() > 1 && countOfferedBytes() > maxOfferedBytes) {
+                withdraw(offerById.keySet().iterator().next());
+            }
         } else {
             blob.setInlineContent(content);
         }
@@ -117,6 +131,13 @@ public final class BlobTransfers {
                 download.onChunk(message.getChunk().getData());
             }
         }
+    }
+
+    /** Offers of the same object share its memory. */
+    private long countOfferedBytes() {
+        Set<ByteString> contents = Collections.newSetFromMap(new IdentityHashMap<>());
+        offerById.values().forEach(offer -> contents.add(offer.content()));
+        return contents.stream().mapToLong(ByteString::size).sum();
     }
 
     private void renewOffer(long id, ByteString content) {

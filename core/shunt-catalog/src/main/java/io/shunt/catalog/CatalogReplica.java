@@ -56,6 +56,15 @@ public final class CatalogReplica implements Component {
 
     public CatalogReplica(
             NodeContext context, ReplicatedLog log, BackgroundExecutor background, Consumer<Topology> onNewTopology) {
+        this(context, log, background, onNewTopology, Runtime.getRuntime().maxMemory());
+    }
+
+    CatalogReplica(
+            NodeContext context,
+            ReplicatedLog log,
+            BackgroundExecutor background,
+            Consumer<Topology> onNewTopology,
+            long maxHeapBytes) {
         this.log = log;
         this.onNewTopology = onNewTopology;
         CatalogStateMachine stateMachine =
@@ -69,7 +78,7 @@ public final class CatalogReplica implements Component {
                 new BlobTransfers(context.loop()),
                 new CatalogRecovery(context, log, stateMachine, this::update),
                 new DivergenceDetector(context, log, stateMachine, this::update));
-        requestServer = new RequestServer(replica);
+        requestServer = new RequestServer(replica, maxHeapBytes);
         versionServer = new VersionServer(replica);
         activator = new Activator(replica);
         slowLeaderDetector = new SlowLeaderDetector(replica, requestServer::hasLargeRequest);
@@ -150,6 +159,7 @@ public final class CatalogReplica implements Component {
                             .onSurveyReply(sender, envelope.getWitness().getSurveyReply());
                 }
                 replica.blobs().onMessage(sender, message);
+                requestServer.getResponseBlobs().onMessage(sender, message);
                 log.onMessage(sender, envelope, delayNanos);
             }
         }

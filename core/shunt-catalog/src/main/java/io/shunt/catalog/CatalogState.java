@@ -51,9 +51,16 @@ record CatalogState(
         private final NavigableMap<Long, StoredVersion> versionByNumber = new TreeMap<>();
         private final Map<String, StoredVersion> versionByRequestKey = new HashMap<>();
 
+        private long byteCount;
+
         synchronized void append(StoredVersion version) {
+            byteCount += HistoryLimits.estimateBytes(version);
             versionByNumber.put(version.getInfo().getVersion(), version);
             versionByRequestKey.put(version.getRequestKey(), version);
+        }
+
+        synchronized long getByteCount() {
+            return byteCount;
         }
 
         synchronized int size() {

@@ -34,9 +34,18 @@ final class CatalogStateMachine implements ReplicatedLog.StateMachine {
         if (!command.isEmpty()) {
             CatalogCommand parsed = CatalogCodec.parse(CatalogCommand.parser(), command);
             if (parsed.hasCompiledDelta()) {
-                // The parsed fields share the memory of the whole command, which this copy does not retain.
+                // The parsed fields share the memory of the whole command, which these copies do not retain.
                 compiledDelta = CatalogCodec.parse(
                         CompiledDelta.parser(), parsed.getCompiledDelta().toByteString());
+            }
+            if (parsed.getVersionsCount() > 0) {
+                List<StoredVersion> versions = parsed.getVersionsList().stream()
+                        .map(version -> CatalogCodec.parse(StoredVersion.parser(), version.toByteString()))
+                        .toList();
+                parsed = parsed.toBuilder()
+                        .clearVersions()
+                        .addAllVersions(versions)
+                        .build();
             }
             publish(state.apply(parsed));
         }
@@ -86,7 +95,14 @@ final class CatalogStateMachine implements ReplicatedLog.StateMachine {
         long headVersion = 0;
         for (int index = 1; index < records.size(); index += 2) {
             StoredVersion version = CatalogCodec.parse(StoredVersion.parser(), records.get(index));
-            history.append(version.toBuilder().setDelta(records.get(index + 1)).build());
+            StoredVersion held = state.history().get(version.getInfo().getVersion());
+            // Reading a record copies it, and the heap cannot hold the history twice.
+            history.append(
+                    held != null && held.getInfo().equals(version.getInfo())
+                            ? held
+                            : version.toBuilder()
+                                    .setDelta(records.get(index + 1))
+                                    .build());
             headVersion = version.getInfo().getVersion();
         }
         publish(new CatalogState(

@@ -28,6 +28,7 @@ final class RequestEvaluator {
 
     private final RuleTable table;
     private final EventLoop clock;
+    private final HistoryLimits limits;
 
     sealed interface Decision {
         /** The request is a read, or a write that the state already has. */
@@ -37,7 +38,8 @@ final class RequestEvaluator {
         record Append(ByteString command) implements Decision {}
     }
 
-    RequestEvaluator(RuleTable table, EventLoop clock) {
+    RequestEvaluator(RuleTable table, EventLoop clock, HistoryLimits limits) {
+        this.limits = limits;
         this.table = table;
         this.clock = clock;
     }
@@ -80,7 +82,9 @@ final class RequestEvaluator {
     private Decision changeRules(CatalogState state, Request request) {
         StoredVersion original = state.findVersion(request.getKey());
         if (original == null || state.restoring()) {
-            return append(state, request, RuleChanges.createCommand(state, table, request, clock.wallTimeMillis()));
+            CatalogCommand.Builder command = RuleChanges.createCommand(state, table, request, clock.wallTimeMillis());
+            limits.checkChange(state.history(), command.getVersions(0));
+            return append(state, request, command);
         }
         long version = original.getInfo().getVersion();
         if (!original.getRequestHash().equals(request.getContentHash())) {
@@ -121,8 +125,9 @@ final class RequestEvaluator {
     private Decision restoreBackupPage(CatalogState state, Request request) {
         CatalogCommand.Builder command = Backups.createRestoreCommand(
                 state,
+                limits,
                 request.getHeader().getRestoreBackupPage(),
-                CatalogCodec.parse(BackupPage.parser(), request.getPayload()),
+                DeletionMasks.expandPage(CatalogCodec.parse(BackupPage.parser(), request.getPayload()), state, table),
                 clock.wallTimeMillis());
         return command.getVersionsCount() > 0
                 ? append(state, request, command)
@@ -162,10 +167,11 @@ final class RequestEvaluator {
         return CatalogResponse.newBuilder().setTopology(topology);
     }
 
-    private static CatalogResponse.Builder getBackupPage(CatalogState state, Request request) {
+    private CatalogResponse.Builder getBackupPage(CatalogState state, Request request) {
         checkHasVersion(state, request.getPinnedVersion());
         long afterVersion = request.getHeader().getGetBackupPage().getAfterVersion();
-        BackupPage page = Backups.createPage(state, afterVersion, request.getPinnedVersion());
+        BackupPage page = DeletionMasks.shrinkPage(
+                Backups.createPage(state, afterVersion, request.getPinnedVersion()), state, table);
         return CatalogResponse.newBuilder()
                 .setVersion(page.getVersionsList().getLast().getInfo().getVersion())
                 .setPayload(page.toByteString());

@@ -51,7 +51,6 @@ final class RequestForwarder {
     private final BlobTransfers blobs;
     private final List<String> replicaIds;
     private final Map<Long, Call> callById = new HashMap<>();
-    private long payloadBytes;
 
     /** The replica that last answered a write, which is probably the leader, or the next one if that was silent since. */
     private String preferredReplicaId;
@@ -71,18 +70,25 @@ final class RequestForwarder {
             @Nullable TokenGrant grant,
             long timeoutNanos,
             Consumer<CatalogResponse> onResponse) {
-        if (callById.size() >= MAX_CALL_COUNT
+        // Reads and writes are counted separately, so that no burst of reads can refuse a change.
+        List<Call> calls = callById.values().stream()
+                .filter(call -> CatalogCodec.isWrite(call.request) == CatalogCodec.isWrite(request))
+                .toList();
+        long payloadBytes = calls.stream()
+                .mapToLong(call -> call.request.getPayload().size())
+                .sum();
+        if (calls.size() >= MAX_CALL_COUNT
                 || (payloadBytes > 0 && payloadBytes + request.getPayload().size() > Limits.MAX_REQUEST_BYTES)) {
             String message =
                     ("the request was not sent: the coordinator has %d catalog requests with %d bytes of rules in"
                                     + " progress, and allows %d requests and %d bytes")
-                            .formatted(callById.size(), payloadBytes, MAX_CALL_COUNT, Limits.MAX_REQUEST_BYTES);
+                            .formatted(calls.size(), payloadBytes, MAX_CALL_COUNT, Limits.MAX_REQUEST_BYTES);
             loop.execute(() -> onResponse.accept(createFailure(ErrorCode.OVERLOADED, message)));
             return;
         }
         Call call = new Call(request, onResponse, timeoutNanos);
         callById.put(call.id, call);
-        payloadBytes += request.getPayload().size();
+
         call.recordProgress();
         call.step = pinner.startRound(pin -> call.start(grant, pin));
     }
@@ -111,6 +117,7 @@ final class RequestForwarder {
         private boolean isAccepted;
         private boolean isSent;
         private boolean isRedirected;
+        private boolean isOverloaded;
         private boolean hasResponse;
         private String silentLeaderId = "";
         private long leaderSilentSinceNanos;
@@ -183,11 +190,13 @@ final class RequestForwarder {
                     // Only repeated redirects suggest an election.
                     schedulePoll(isRedirected ? RETRY_DELAY_NANOS : 0);
                     isRedirected = true;
+                    isOverloaded |= reply.getIsOverloaded();
                 }
             } else {
                 replicaId = sender.getId();
                 remainingPollCount = MAX_SILENT_POLL_COUNT;
                 isAccepted = true;
+                isOverloaded = false;
                 recordProgress();
                 schedulePoll(POLL_INTERVAL_NANOS);
             }
@@ -270,18 +279,25 @@ final class RequestForwarder {
         }
 
         private void fail() {
-            finish(
-                    isSent && CatalogCodec.isWrite(request)
-                            ? createFailure(
-                                    ErrorCode.OUTCOME_UNKNOWN,
-                                    "the catalog did not confirm the change in time, and it may still take effect")
-                            : createFailure(
-                                    ErrorCode.CATALOG_UNAVAILABLE, "no majority of catalog replicas answered in time"));
+            if (isSent && CatalogCodec.isWrite(request)) {
+                finish(createFailure(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "the catalog did not confirm the change in time, and it may still take effect"));
+            } else if (isAccepted) {
+                finish(createFailure(
+                        ErrorCode.DEADLINE_EXCEEDED, "cause=pin: " + replicaId + " was still reading the rules"));
+            } else if (isOverloaded) {
+                finish(createFailure(
+                        ErrorCode.OVERLOADED, "the catalog replicas are busy with other reads of the rules"));
+            } else {
+                finish(createFailure(
+                        ErrorCode.CATALOG_UNAVAILABLE, "no majority of catalog replicas answered in time"));
+            }
         }
 
         private void finish(CatalogResponse response) {
             if (callById.remove(id) != null) {
-                payloadBytes -= request.getPayload().size();
+
                 timeout.cancel();
                 step.cancel();
                 blobs.withdraw(id);

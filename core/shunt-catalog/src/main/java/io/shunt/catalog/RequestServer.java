@@ -1,5 +1,6 @@
 package io.shunt.catalog;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -10,17 +11,21 @@ import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.ForwardedReply;
 import io.shunt.protocol.wire.ForwardedRequest;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,17 +43,32 @@ final class RequestServer {
     /** Workers hold every version that is not active yet, so later writes wait when there are this many. */
     private static final int MAX_PENDING_VERSION_COUNT = 16;
 
+    /** A read that its coordinator has not polled for this long has ended. */
+    private static final long POLL_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
     private final ReplicaContext replica;
 
     private final RequestEvaluator evaluator;
+
+    /** Unlike the versions that workers fetch, responses take memory in addition to the history. */
+    private final BlobTransfers responseBlobs;
+
     private final Map<Long, Call> unfinishedCallById = new LinkedHashMap<>();
     private final Map<Long, ForwardedReply> replyById = new HashMap<>();
     private final Deque<Write> writeQueue = new ArrayDeque<>();
+
+    /** Reads share the executor with writes, and go to it one at a time, so that a write waits for at most one. */
+    private final Queue<Read> readQueue =
+            new PriorityQueue<>(Comparator.comparing(Read::isBulk).thenComparingLong(Read::sequence));
+
+    private long readCount;
+    private boolean isReading;
     private boolean isWriting;
 
     private static final class Call {
         final ForwardedRequest forwarded;
         Peer coordinator;
+        long polledNanos;
 
         /** Held until {@link #awaitedVersion} is active. */
         @Nullable
@@ -64,9 +84,24 @@ final class RequestServer {
 
     private record Write(Call call, Request request) {}
 
-    RequestServer(ReplicaContext replica) {
+    private record Read(Call call, Request request, long sequence) {
+        /** The deltas for which screens and sweeps wait are far smaller than a recall's may be. */
+        boolean isBulk() {
+            CatalogRequest header = request.getHeader();
+            return header.hasGetRules()
+                    || header.hasGetBackupPage()
+                    || header.getGetDelta().getMaxBytes() >= Limits.MAX_REQUEST_BYTES;
+        }
+    }
+
+    RequestServer(ReplicaContext replica, long maxHeapBytes) {
         this.replica = replica;
-        evaluator = new RequestEvaluator(replica.table(), replica.getLoop());
+        evaluator = new RequestEvaluator(replica.table(), replica.getLoop(), HistoryLimits.createForHeap(maxHeapBytes));
+        responseBlobs = new BlobTransfers(replica.getLoop(), maxHeapBytes / 8);
+    }
+
+    BlobTransfers getResponseBlobs() {
+        return responseBlobs;
     }
 
     void onRequest(Peer coordinator, ForwardedRequest forwarded) {
@@ -84,8 +119,10 @@ final class RequestServer {
         ForwardedReply.Builder reply = ForwardedReply.newBuilder().setId(forwarded.getId());
         if (call != null) {
             call.coordinator = coordinator;
+            call.polledNanos = replica.getLoop().nanoTime();
         } else if (!isAccepted && !isDeferred) {
-            reply.setRedirect(Objects.requireNonNullElse(replica.log().getLeaderId(), ""));
+            reply.setRedirect(Objects.requireNonNullElse(replica.log().getLeaderId(), ""))
+                    .setIsOverloaded(isServable);
             if (forwarded.getUnreachableLeaderId().equals(replica.log().getLeaderId()) && replica.isCurrent()) {
                 replica.log().requestLeadership();
             }
@@ -140,11 +177,16 @@ final class RequestServer {
                 && state.topology().getEpoch() >= forwarded.getPinnedEpoch();
     }
 
+    /** Reads and writes have the same limits, but separately. */
     private boolean hasCapacity(ForwardedRequest forwarded) {
-        long payloadBytes = unfinishedCallById.values().stream()
+        List<Call> calls = unfinishedCallById.values().stream()
+                .filter(call -> CatalogCodec.isWrite(call.forwarded.getRequest())
+                        == CatalogCodec.isWrite(forwarded.getRequest()))
+                .toList();
+        long payloadBytes = calls.stream()
                 .mapToLong(call -> call.forwarded.getPayload().getSize())
                 .sum();
-        return unfinishedCallById.size() < MAX_UNFINISHED_CALL_COUNT
+        return calls.size() < MAX_UNFINISHED_CALL_COUNT
                 && payloadBytes + forwarded.getPayload().getSize() <= Limits.MAX_REQUEST_BYTES;
     }
 
@@ -156,10 +198,28 @@ final class RequestServer {
                 writeQueue.add(new Write(call, request));
                 update();
             } else {
-                evaluate(request, decision -> finish(call, ((Decision.Respond) decision).response()));
+                call.polledNanos = replica.getLoop().nanoTime();
+                readQueue.add(new Read(call, request, readCount++));
+                startRead();
             }
         };
         replica.blobs().download(call.coordinator, call.forwarded.getPayload(), onPayload, () -> forget(call));
+    }
+
+    private void startRead() {
+        while (!isReading && !readQueue.isEmpty()) {
+            Read read = readQueue.remove();
+            if (replica.getLoop().nanoTime() - read.call().polledNanos > POLL_TIMEOUT_NANOS) {
+                forget(read.call());
+                continue;
+            }
+            isReading = true;
+            evaluate(read.request(), decision -> {
+                isReading = false;
+                finish(read.call(), ((Decision.Respond) decision).response());
+                startRead();
+            });
+        }
     }
 
     /**
@@ -219,7 +279,7 @@ final class RequestServer {
         ForwardedReply.Builder builder = ForwardedReply.newBuilder()
                 .setId(id)
                 .setResponse(response.toBuilder().clearPayload())
-                .setPayload(replica.blobs().offer(replica.getLoop().random().nextLong(), response.getPayload()));
+                .setPayload(responseBlobs.offer(replica.getLoop().random().nextLong(), response.getPayload()));
         if (CatalogCodec.isWrite(call.forwarded.getRequest())) {
             builder.setPosition(replica.getState().getPosition(call.forwarded.getPinnedEpoch()));
 

@@ -4,6 +4,7 @@ import static io.shunt.catalog.TestCluster.createRules;
 import static io.shunt.catalog.TestCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.ErrorCode;
@@ -12,10 +13,14 @@ import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
+import io.shunt.protocol.wire.ChunkRequest;
+import io.shunt.protocol.wire.GetDelta;
 import io.shunt.protocol.wire.GetRules;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -109,6 +114,85 @@ class RequestForwardingTest {
                         .distinct())
                 .containsExactlyInAnyOrder("", "OVERLOADED");
         assertThat(cluster.getRules(GetRules.newBuilder()).rules()).hasSize(1_000);
+    }
+
+    @Test
+    void burstOfReadsDelaysNoChangeAndEndsWithItsCallers() {
+        cluster.upsert("first");
+        cluster.evaluationNanos = Duration.ofMillis(200).toNanos();
+        List<CatalogResponse> responses = startDeltaReads("coordinator-0", 256, Duration.ofSeconds(2));
+        cluster.scheduler.runFor(Duration.ofMillis(100));
+
+        assertThat(cluster.measure(() -> cluster.upsert("urgent"))).isLessThan(Duration.ofMillis(1_500));
+
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        assertThat(responses)
+                .hasSize(256)
+                .map(response -> response.getFailure().getCode())
+                .containsOnly("", "DEADLINE_EXCEEDED");
+        AtomicInteger replyCount = new AtomicInteger();
+        cluster.network.observe(
+                (_, _, envelope) -> replyCount.addAndGet(envelope.getCatalog().hasForwardedReply() ? 1 : 0));
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        assertThat(replyCount).hasValue(0);
+    }
+
+    @Test
+    void reportsOverloadWhenTheRunningReplicasHaveNoCapacityForARead() {
+        TestCluster single = new TestCluster(1, 0);
+        single.upsert("first");
+        single.evaluationNanos = Duration.ofSeconds(10).toNanos();
+        CatalogRequest read = CatalogRequest.newBuilder()
+                .setGetRules(GetRules.getDefaultInstance())
+                .build();
+        var _ = Stream.generate(() -> single.startCall("coordinator-1", read, TestCluster.ADMIN))
+                .limit(256)
+                .toList();
+        single.scheduler.runFor(Duration.ofMillis(100));
+
+        single.assertRefused(read, ErrorCode.OVERLOADED, "other reads");
+    }
+
+    @Test
+    void withdrawsIdleOffersPastTheLimitOfBytes() {
+        BlobTransfers blobs = new BlobTransfers(cluster.getLoop("catalog-0"), 25_000);
+        ByteString shared = ByteString.copyFrom(new byte[10_000]);
+        List<ByteString> contents =
+                List.of(ByteString.copyFrom(new byte[10_000]), shared, shared, ByteString.copyFrom(new byte[10_000]));
+        IntStream.range(0, 4).forEach(id -> blobs.offer(id, contents.get(id)));
+        List<Long> servedIds = new ArrayList<>();
+        cluster.network.observe((_, _, envelope) -> {
+            if (envelope.getCatalog().hasChunk()) {
+                servedIds.add(envelope.getCatalog().getChunk().getBlobId());
+            }
+        });
+
+        cluster.getLoop("catalog-0")
+                .execute(() -> IntStream.range(0, 4)
+                        .forEach(id -> blobs.onMessage(
+                                cluster.nodeById.get("catalog-0").getPeer("rule-0"),
+                                CatalogMessage.newBuilder()
+                                        .setChunkRequest(
+                                                ChunkRequest.newBuilder().setBlobId(id))
+                                        .build())));
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(servedIds).containsExactly(1L, 2L, 3L);
+    }
+
+    /** Returns a live list of the responses. */
+    private List<CatalogResponse> startDeltaReads(String coordinatorId, int readCount, Duration timeout) {
+        CatalogRequest read = CatalogRequest.newBuilder()
+                .setGetDelta(
+                        GetDelta.newBuilder().setFromVersion(1).setToVersion(1).setMaxBytes(Limits.MAX_REQUEST_BYTES))
+                .build();
+        List<CatalogResponse> responses = new ArrayList<>();
+        for (int index = 0; index < readCount; index++) {
+            cluster.getLoop(coordinatorId)
+                    .execute(() ->
+                            cluster.clientById.get(coordinatorId).readDelta(read, timeout.toNanos(), responses::add));
+        }
+        return responses;
     }
 
     @Test

@@ -65,6 +65,12 @@ final class TestCluster {
     final ClusterState.Builder clusterFile =
             ClusterState.newBuilder().addScorerNames("risk").addTokens(ADMIN);
 
+    /** The duration of each step on a replica's executor. */
+    long evaluationNanos = 100_000;
+
+    /** Applies from a replica's next start. */
+    long replicaHeapBytes = 4L << 30;
+
     /** What the pins of this class request. */
     private final Set<TokenGrant> usedGrants = new HashSet<>(Set.of(ADMIN));
 
@@ -152,7 +158,14 @@ final class TestCluster {
         switch (role) {
             case CATALOG -> {
                 var replicaLog = new ScriptedLog(log, context);
-                replicaById.put(nodeId, new CatalogReplica(context, replicaLog, background, onTopology));
+                replicaById.put(
+                        nodeId,
+                        new CatalogReplica(
+                                context,
+                                replicaLog,
+                                new SimulatedBackgroundExecutor(node.getLoop(), () -> evaluationNanos),
+                                onTopology,
+                                replicaHeapBytes));
                 components.add(replicaById.get(nodeId));
                 components.add(new GroupAdoption(context, replicaLog));
                 components.add(new ScorerAdoption(context, replicaLog));

@@ -185,7 +185,10 @@ public final class CatalogCommand {
                     throw new IOException(file + " ends before the last page of a backup");
                 }
                 for (StoredVersion stored : page.getVersionsList()) {
-                    Backups.checkFollows(stored, previous);
+                    // Only the catalog can expand a mask.
+                    if (page.getDeletionMask().isEmpty()) {
+                        Backups.checkFollows(stored, previous);
+                    }
                     previous = stored.getInfo();
                 }
                 onPage.accept(page);

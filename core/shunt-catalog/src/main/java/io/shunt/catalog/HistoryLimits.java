@@ -1,0 +1,59 @@
+package io.shunt.catalog;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.wire.StoredVersion;
+import java.util.List;
+
+/** Bounds the history, which every replica holds on its heap and writes into each snapshot. See journal/catalog-history-size.md. */
+record HistoryLimits(long maxBytes) {
+    /** A change of at most this many encoded bytes may use the reserve. */
+    private static final int MAX_SMALL_DELTA_BYTES = 4 << 10;
+
+    private static final int LIMIT_TO_RESERVE_RATIO = 16;
+
+    /** The objects and map entries of a version. */
+    private static final int VERSION_OVERHEAD_BYTES = 700;
+
+    /** Ratis cannot checksum a file of 2 GiB. */
+    private static final long MAX_SNAPSHOT_BYTES = (2L << 30) - (16 << 20);
+
+    static HistoryLimits createForHeap(long maxHeapBytes) {
+        return new HistoryLimits(Math.min(maxHeapBytes / 2, MAX_SNAPSHOT_BYTES));
+    }
+
+    static long estimateBytes(StoredVersion version) {
+        return (long) VERSION_OVERHEAD_BYTES + version.getSerializedSize();
+    }
+
+    /** Throws {@code LIMIT_EXCEEDED} unless the version fits. */
+    void checkChange(CatalogState.History history, StoredVersion version) {
+        boolean isSmall = version.getDelta().size() <= MAX_SMALL_DELTA_BYTES;
+        long allowedBytes = isSmall ? maxBytes : maxBytes - maxBytes / LIMIT_TO_RESERVE_RATIO;
+        long byteCount = history.getByteCount() + estimateBytes(version);
+        if (byteCount > allowedBytes) {
+            throw new ShuntException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the history would take %d bytes, expected at most %d; export the rules and start a new history%s"
+                            .formatted(
+                                    byteCount,
+                                    allowedBytes,
+                                    isSmall
+                                            ? ""
+                                            : ". Until then, a reserve holds changes of up to %d bytes"
+                                                    .formatted(MAX_SMALL_DELTA_BYTES)));
+        }
+    }
+
+    /** Throws {@code LIMIT_EXCEEDED} unless the versions of a backup fit. */
+    void checkRestore(CatalogState.History history, List<StoredVersion> versions) {
+        long byteCount = history.getByteCount()
+                + versions.stream().mapToLong(HistoryLimits::estimateBytes).sum();
+        if (byteCount > maxBytes) {
+            throw new ShuntException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the backup's history takes at least %d bytes, expected at most %d; give the catalog replicas the heap that they had"
+                            .formatted(byteCount, maxBytes));
+        }
+    }
+}
