@@ -57,6 +57,11 @@ final class CatalogStateMachine implements ReplicatedLog.StateMachine {
     }
 
     @Override
+    public long getCatalogId() {
+        return state.topology().getCatalogId();
+    }
+
+    @Override
     public List<ByteString> createSnapshot() {
         CatalogState snapshot = state;
         ByteString header = SnapshotHeader.newBuilder()

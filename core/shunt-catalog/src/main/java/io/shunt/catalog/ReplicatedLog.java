@@ -52,6 +52,11 @@ public interface ReplicatedLog extends Component {
         /** Returns the newest rule version. Any thread may call it at any time. */
         long getHeadVersion();
 
+        /** Returns 0 until the first topology is applied. Any thread may call it at any time. */
+        default long getCatalogId() {
+            return 0;
+        }
+
         /** Returns records from which {@link #restoreSnapshot} rebuilds the current state. */
         List<ByteString> createSnapshot();
 

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.TokenLease;
 import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.BackupPage;
+import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ClusterState;
@@ -124,6 +126,32 @@ class CatalogRecoveryTest {
 
         assertThat(importRule()).isEqualTo(RECOVERED_VERSION);
         assertThat(cluster.workerById.get("rule-0").getNewestVersion()).isEqualTo(RECOVERED_VERSION);
+    }
+
+    @Test
+    void startingReplicaForgetsTheTopologyOfAPeerOnAnEarlierCatalogsDisk() {
+        loseCatalog(List.of());
+        ClusterState recovered = pinTopology();
+
+        Cancellable delay = cluster.network.hold((sender, _, _) -> sender.equals("catalog-1"));
+        cluster.restart("catalog-1");
+        cluster.getLog(1).holdApply();
+        cluster.scheduler.runFor(Duration.ofMillis(10));
+        CatalogMessage.Builder message = CatalogMessage.newBuilder();
+        message.getAnnouncementBuilder()
+                .getPositionBuilder()
+                .setCatalogId(lostTopology.getCatalogId())
+                .setTopology(lostTopology);
+        cluster.getLoop("catalog-2")
+                .execute(() ->
+                        CatalogMessages.send(cluster.nodeById.get("catalog-2").getPeer("catalog-1"), message));
+        cluster.runUntil(() -> cluster.topologyById.get("catalog-1").getState().equals(lostTopology));
+
+        delay.cancel();
+        cluster.getLog(1).releaseApply();
+        cluster.runUntil(() -> cluster.replicaById.get("catalog-1").getUnreadyReason() == null);
+
+        assertThat(cluster.topologyById.get("catalog-1").getState()).isEqualTo(recovered);
     }
 
     @Test

@@ -21,6 +21,8 @@ import java.io.InterruptedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -33,6 +35,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +55,8 @@ final class RaftChannel implements AutoCloseable {
     private final EventLoop loop;
     private final BlobTransfers blobs;
     private final String ownAddress;
+    private final LongSupplier catalogId;
+    private final Set<String> foreignPeerIds = new TreeSet<>();
     private final List<String> peerIds;
     private final Map<Long, Call> callById = new HashMap<>();
 
@@ -69,7 +74,8 @@ final class RaftChannel implements AutoCloseable {
         ByteString handle(ByteString request) throws IOException;
     }
 
-    RaftChannel(NodeContext context, Topology topology) {
+    RaftChannel(NodeContext context, Topology topology, LongSupplier catalogId) {
+        this.catalogId = catalogId;
         this.context = context;
         this.topology = topology;
         loop = context.loop();
@@ -96,6 +102,11 @@ final class RaftChannel implements AutoCloseable {
 
     List<String> getPeerIds() {
         return peerIds;
+    }
+
+    /** Returns the peers whose last message was from the log of another catalog. */
+    Set<String> getForeignPeerIds() {
+        return foreignPeerIds;
     }
 
     void setTopology(Topology newTopology) {
@@ -165,6 +176,15 @@ final class RaftChannel implements AutoCloseable {
                 || !raft.getSenderAddress().equals(CatalogMessages.getAddress(topology, sender.getId()))) {
             return null;
         }
+        long ownCatalogId = catalogId.getAsLong();
+        if (ownCatalogId != 0 && raft.getCatalogId() != 0 && raft.getCatalogId() != ownCatalogId) {
+            foreignPeerIds.add(sender.getId());
+            if (raft.hasRejoin()) {
+                send(sender, RaftMessage.newBuilder());
+            }
+            return null;
+        }
+        foreignPeerIds.remove(sender.getId());
         if (raft.hasProgress()) {
             Call call = callById.get(raft.getCallId());
             if (call != null) {
@@ -233,7 +253,10 @@ final class RaftChannel implements AutoCloseable {
 
     void send(Peer peer, RaftMessage.Builder message) {
         if (peer.isWritable()) {
-            CatalogMessages.send(peer, CatalogMessage.newBuilder().setRaft(message.setSenderAddress(ownAddress)));
+            CatalogMessages.send(
+                    peer,
+                    CatalogMessage.newBuilder()
+                            .setRaft(message.setSenderAddress(ownAddress).setCatalogId(catalogId.getAsLong())));
         }
     }
 

@@ -80,7 +80,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                     CatalogMessages.getReplicaIds(topology),
                     new RatisDirectory(directory),
                     snapshotIntervalBytes,
-                    new RaftChannel(context, topology),
+                    new RaftChannel(context, topology, requireNonNull(catalog)::getCatalogId),
                     witnesses,
                     requireNonNull(catalog),
                     this::onSessionStatusChanged,
@@ -159,6 +159,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             return haltReason;
         }
         String reason = session == null ? "starting" : session.getUnreadyReason();
+        if (reason != null
+                && environment != null
+                && !environment.channel().getForeignPeerIds().isEmpty()) {
+            return "%s have the log of another catalog; empty the disks from before the last recovery"
+                    .formatted(environment.channel().getForeignPeerIds());
+        }
         return reason == null || failure == null
                 ? reason
                 : "%s, after a failure: %s; if it persists and the other replicas are intact, empty %s and restart"

@@ -21,8 +21,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -219,8 +221,9 @@ final class RatisSession {
                     environment.snapshotIntervalBytes(),
                     stateMachine,
                     rpc);
-            server.complete(opened);
             elections.attach(stateMachine.getDivision());
+            awaitCatalogId(opened);
+            server.complete(opened);
             LogPosition logEnd = sequencer.readLogEnd();
             loop.execute(() -> startRejoin(logEnd));
         } catch (IOException | RuntimeException e) {
@@ -228,6 +231,17 @@ final class RatisSession {
                     "cannot open the catalog log in {}", environment.directory().getRoot(), e);
             server.completeExceptionally(e);
             fail(e.toString());
+        }
+    }
+
+    /** Blocks until the entries that this disk knows to be committed have identified its catalog, if they can. */
+    private void awaitCatalogId(RatisServer opened) throws IOException {
+        RaftServer.Division division = stateMachine.getDivision();
+        while (environment.catalog().getCatalogId() == 0
+                && opened.isAlive()
+                && division.getInfo().getLastAppliedIndex()
+                        < division.getRaftLog().getLastCommittedIndex()) {
+            LockSupport.parkNanos(MILLISECONDS.toNanos(1));
         }
     }
 

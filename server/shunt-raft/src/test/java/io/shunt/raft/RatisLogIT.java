@@ -198,6 +198,36 @@ class RatisLogIT {
     }
 
     @Test
+    void diskOfAnEarlierCatalogTakesNoPart() throws IOException {
+        startCatalog(3);
+        // The earlier catalog gets the higher term.
+        for (int count = 0; count < 3; count++) {
+            catalog.transferLeadership(catalog.findLeader());
+        }
+        catalog.waitUntilWitnessed(catalog.addRules("second", 1));
+        catalog.stop(0, 1, 2);
+        catalog.stopWitnesses();
+        catalog.saveDisk(2);
+        for (int index = 0; index < 3; index++) {
+            catalog.eraseDisk(index);
+        }
+        catalog.startWitnesses();
+        catalog.start(0, 1, 2);
+        catalog.restartCoordinator();
+        long version = catalog.importRule("imported");
+        catalog.waitUntilWitnessed(version);
+        catalog.stop(0, 1, 2);
+        catalog.restoreSavedDisk(2);
+
+        catalog.start(2, 0, 1);
+        catalog.restartCoordinator();
+
+        assertRules(version, 1);
+        assertThat(catalog.addRules("third", 1)).isEqualTo(version + 1);
+        catalog.waitUntil(() -> catalog.getNode(2).getUnreadyReason().contains("log of another catalog"));
+    }
+
+    @Test
     void restartsAfterEveryReplicaWasReplaced() throws IOException {
         startCatalog(3);
         for (int index = 0; index < 3; index++) {

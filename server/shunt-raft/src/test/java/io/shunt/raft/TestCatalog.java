@@ -250,6 +250,12 @@ final class TestCatalog implements AutoCloseable {
         return callUntilAnswered(CatalogCodec.encodeChange(change)).getVersion();
     }
 
+    /** Replaces all rules by one. */
+    long importRule(String name) {
+        RuleChange change = new RuleChange(createRules(name, 1), List.of(), true, "", null, name, false);
+        return callUntilAnswered(CatalogCodec.encodeChange(change)).getVersion();
+    }
+
     static List<Rule> createRules(String name, int ruleCount) {
         return IntStream.range(0, ruleCount)
                 .mapToObj(index -> new Rule(
