@@ -8,7 +8,7 @@ the witnesses. With two or more lost versions it noticed the loss, but still kep
 
 **Fix.** Witnesses record the hash of the newest active version. A leader extends and activates only committed versions, so only an inactive head is in doubt.
 The recovery discards it unless a witness saw it active with that hash, and discards any version that a witness contradicts. A recorded topology replaces a
-different one of the same epoch. Workers get no version from a trusted replica until its recovery has ended.
+different one of the same epoch. Until its recovery has ended, a trusted replica gives workers no version and creates no epoch.
 
 | Option | Outcome |
 | --- | --- |

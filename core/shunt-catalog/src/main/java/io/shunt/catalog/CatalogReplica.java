@@ -188,6 +188,11 @@ public final class CatalogReplica implements Component {
                         : replica.recovery().describeProgress());
     }
 
+    /** Returns whether this replica leads, with a state that neither a recovery nor its peers put in doubt. */
+    public boolean canPropose() {
+        return replica.canPropose();
+    }
+
     /** Runs {@code onIdle} when the node can stop without an election. */
     public void drain(Runnable onIdle) {
         if (replica.isLeader()) {

@@ -13,6 +13,7 @@ import io.shunt.protocol.wire.ReplicaGroup;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * On the leader, records that a replica group has started once a read quorum of it is ready. An empty disk cannot tell a
@@ -24,11 +25,13 @@ public final class GroupAdoption implements Component {
 
     private final NodeContext context;
     private final ReplicatedLog log;
+    private final BooleanSupplier canPropose;
     private final Map<String, List<Integer>> readyGroupIdsByNodeId = new HashMap<>();
     private Topology topology = Positions.EMPTY.topology();
     private boolean isAppending;
 
-    public GroupAdoption(NodeContext context, ReplicatedLog log) {
+    public GroupAdoption(NodeContext context, ReplicatedLog log, BooleanSupplier canPropose) {
+        this.canPropose = canPropose;
         this.context = context;
         this.log = log;
     }
@@ -45,10 +48,7 @@ public final class GroupAdoption implements Component {
             return;
         }
         readyGroupIdsByNodeId.put(sender.getId(), message.getGroupReport().getReadyGroupIdsList());
-        if (context.nodeId().equals(log.getLeaderId())
-                && log.getUnreadyReason() == null
-                && topology.getEpoch() > 0
-                && !isAppending) {
+        if (canPropose.getAsBoolean() && topology.getEpoch() > 0 && !isAppending) {
             startReadyGroups();
         }
     }

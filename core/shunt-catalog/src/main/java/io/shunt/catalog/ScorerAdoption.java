@@ -1,7 +1,6 @@
 package io.shunt.catalog;
 
 import io.shunt.protocol.Component;
-import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogMessage;
@@ -13,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,15 +22,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScorerAdoption implements Component {
 
-    private final NodeContext context;
     private final ReplicatedLog log;
+    private final BooleanSupplier canPropose;
     private final Map<String, Long> digestByWorkerId = new TreeMap<>();
     private ClusterState topology = ClusterState.getDefaultInstance();
 
     private boolean isAppending;
 
-    public ScorerAdoption(NodeContext context, ReplicatedLog log) {
-        this.context = context;
+    public ScorerAdoption(ReplicatedLog log, BooleanSupplier canPropose) {
+        this.canPropose = canPropose;
+
         this.log = log;
     }
 
@@ -48,8 +49,7 @@ public final class ScorerAdoption implements Component {
     }
 
     private void onReport(String workerId, ScorerReport report) {
-        if (!context.nodeId().equals(log.getLeaderId())
-                || log.getUnreadyReason() != null
+        if (!canPropose.getAsBoolean()
                 || topology.getEpoch() == 0
                 || isAppending
                 || !ScorerRegistration.isPending(report, topology)) {

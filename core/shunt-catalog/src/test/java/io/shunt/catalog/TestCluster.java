@@ -167,8 +167,8 @@ final class TestCluster {
                                 onTopology,
                                 replicaHeapBytes));
                 components.add(replicaById.get(nodeId));
-                components.add(new GroupAdoption(context, replicaLog));
-                components.add(new ScorerAdoption(context, replicaLog));
+                components.add(new GroupAdoption(context, replicaLog, replicaById.get(nodeId)::canPropose));
+                components.add(new ScorerAdoption(replicaLog, replicaById.get(nodeId)::canPropose));
             }
             case COORDINATOR -> {
                 clientById.put(nodeId, new CatalogClient(context, onTopology));

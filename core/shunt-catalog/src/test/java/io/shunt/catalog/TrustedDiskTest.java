@@ -8,9 +8,11 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleSet;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.GetBackupPage;
 import io.shunt.protocol.wire.GetRules;
+import io.shunt.protocol.wire.GroupReport;
 import io.shunt.protocol.wire.RestoreOptions;
 import io.shunt.protocol.wire.TokenRole;
 import io.shunt.testkit.SimulatedNode;
@@ -111,6 +113,25 @@ class TrustedDiskTest {
 
         assertThat(cluster.pin("coordinator-1").topology().getState().getTokensList())
                 .containsExactly(TestCluster.ADMIN);
+    }
+
+    /** A new epoch would hide that the other nodes have recorded a later one than the disk. */
+    @Test
+    void leaderCreatesNoEpochDuringItsSurvey() {
+        List<ByteString> disk = List.copyOf(cluster.log.commands);
+        cluster.network.drop((_, _, envelope) -> envelope.getWitness().hasSurveyReply());
+        restartReplicas(disk, REPLICA_IDS);
+
+        for (String id : List.of("intake-0", "intake-1")) {
+            cluster.getLoop(id)
+                    .execute(() -> CatalogMessages.send(
+                            cluster.nodeById.get(id).getPeer("catalog-0"),
+                            CatalogMessage.newBuilder()
+                                    .setGroupReport(GroupReport.newBuilder().addReadyGroupIds(0))));
+        }
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.log.commands).isEqualTo(disk);
     }
 
     @Test

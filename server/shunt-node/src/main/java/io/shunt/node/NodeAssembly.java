@@ -115,11 +115,11 @@ public final class NodeAssembly implements Component {
 
     private void assembleCatalog() throws IOException {
         ReplicatedLog log = resources.openLog(context);
-        add(new GroupAdoption(context, log));
+        var replica = new CatalogReplica(context, log, resources.createExecutor("catalog"), this::onTopology);
+        add(new GroupAdoption(context, log, replica::canPropose));
         add(new ProgressWitness());
-        add(new ScorerAdoption(context, log));
-        drainAction =
-                add(new CatalogReplica(context, log, resources.createExecutor("catalog"), this::onTopology))::drain;
+        add(new ScorerAdoption(log, replica::canPropose));
+        drainAction = add(replica)::drain;
         add(new StatusReporter(context, this::getUnreadyReason));
     }
 
