@@ -98,8 +98,9 @@ final class Requests {
     /** Returns a request that stores the scans of {@code screen}. */
     static Request encodeStoreOf(Request screen) {
         return screen.toBuilder()
-                .setStore(
-                        StoreRequest.newBuilder().addAllScans(screen.getScreen().getScansList()))
+                .setStore(StoreRequest.newBuilder()
+                        .addAllScans(screen.getScreen().getScansList())
+                        .setSkipsScansOutsideRetention(true))
                 .build();
     }
 

@@ -28,6 +28,18 @@ class ResendRefusalTest {
     }
 
     @Test
+    void resendsTheValidScansOfAScreenWhateverTheOthersTimes() {
+        cluster.get(0).handler = Exchange::answerUnstored;
+
+        var future = cluster.screen(0);
+        cluster.runFor(1_000);
+
+        assertThat(future.resultNow().storeOutcome()).isCompleted();
+        assertThat(cluster.exchanges.getLast().request.getStore().getSkipsScansOutsideRetention())
+                .isTrue();
+    }
+
+    @Test
     void endsOnceEveryCoordinatorHasRefused() {
         cluster.setHandler(ResendRefusalTest::refuseWrite);
 
