@@ -8,6 +8,7 @@
 | `--log` reported no gap after a crash | Only the next run wrote that gap | An offline search adds one unless the log ends with `stop` |
 | A run that could create no file left no gap | The previous `stop` stayed the last line | A marker beside the directory, from each start until the log records it. It also covers `decision_log_mib: 0` |
 | After a start with a slow clock, `from` skipped a file with later records | Files were skipped by the next header alone | The file's own last times must agree. A backward step starts a new file |
+| After the first fixes, a crash could still hide verdicts that a slow disk had dropped | Their gap record followed the whole batch | It precedes the next record |
 | Power loss dropped a synced file | Its directory was never synced | It is, with the file's first sync |
 | A continued search returned the same page forever (K43) | All records of a query have one time, and a search continues by time | A search keeps its earliest findings, and reports each further hundred with one time a nanosecond later |
 

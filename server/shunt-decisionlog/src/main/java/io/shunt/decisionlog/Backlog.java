@@ -40,14 +40,16 @@ final class Backlog {
 
     synchronized void addDecisions(Decisions decisions) {
         long nowMillis = readClock();
-        if (decisions.isSweep() || decisions.heapBytes() > MemoryBudget.MAX_SMALL_SCREEN_BYTES) {
-            queueDecisions(nowMillis, decisions, largeQueryBytes);
-        } else if (screenBytes.get() >= maxScreenBytes) {
+        boolean isLarge = decisions.isSweep() || decisions.heapBytes() > MemoryBudget.MAX_SMALL_SCREEN_BYTES;
+        if (!isLarge && screenBytes.get() >= maxScreenBytes) {
             firstDropMillis = droppedRecordCount == 0 ? nowMillis : firstDropMillis;
             droppedRecordCount += decisions.count();
             droppedCount.add(decisions.count());
-        } else if (decisions.count() > MAX_INLINE_ROW_COUNT) {
-            queueDecisions(nowMillis, decisions, screenBytes);
+            return;
+        }
+        queueLoss(nowMillis);
+        if (isLarge || decisions.count() > MAX_INLINE_ROW_COUNT) {
+            queueDecisions(nowMillis, decisions, isLarge ? largeQueryBytes : screenBytes);
         } else {
             for (Decisions.Decision decision : decisions.items()) {
                 inlineEncoder.addDecision(nowMillis, decisions, decision);
@@ -61,10 +63,7 @@ final class Backlog {
     synchronized Batch takeBatch() {
         long nowMillis = readClock();
         queueInlineRecords();
-        long lossMillis = firstDropMillis;
-        long lostRecordCount = droppedRecordCount;
-        droppedRecordCount = 0;
-        actions.add(writer -> writer.addLoss(lossMillis, lostRecordCount));
+        queueLoss(nowMillis);
         var batch = new Batch(actions, nowMillis);
         actions = new ArrayList<>();
         return batch;
@@ -91,6 +90,16 @@ final class Backlog {
         }
         lastMillis = nowMillis;
         return nowMillis;
+    }
+
+    /** The gap precedes every later record, because a crash's own gap starts at the last line. */
+    private void queueLoss(long nowMillis) {
+        if (droppedRecordCount > 0) {
+            queueInlineRecords();
+            var gap = new LogWriter.Lines(0, LogWriter.encodeLoss(firstDropMillis, nowMillis, droppedRecordCount));
+            actions.add(writer -> writer.addLines(gap, () -> {}));
+            droppedRecordCount = 0;
+        }
     }
 
     private void queueDecisions(long atMillis, Decisions decisions, AtomicLong backlogBytes) {

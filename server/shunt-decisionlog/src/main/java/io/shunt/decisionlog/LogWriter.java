@@ -97,7 +97,7 @@ final class LogWriter {
     }
 
     /** Makes the next write report that up to {@code recordCount} records since {@code fromMillis} are missing. */
-    void addLoss(long fromMillis, long recordCount) {
+    private void addLoss(long fromMillis, long recordCount) {
         if (recordCount > 0) {
             firstLossMillis = Math.min(firstLossMillis, fromMillis);
             unreportedLossCount += recordCount;
@@ -187,15 +187,17 @@ final class LogWriter {
 
     private void writeLoss(long nowMillis) throws IOException {
         if (unreportedLossCount > 0) {
-            String reason = "a failed or stalled disk lost up to " + unreportedLossCount + " records";
-            files.append(ByteBuffer.wrap(RecordEncoder.encodeEvent("gap", nowMillis, json -> {
-                json.writeStringProperty(
-                        "from", Instant.ofEpochMilli(firstLossMillis).toString());
-                json.writeStringProperty("reason", reason);
-            })));
-            LOG.warn("decision log: {}", reason);
+            files.append(encodeLoss(firstLossMillis, nowMillis, unreportedLossCount));
+            LOG.warn("decision log: a failed sync lost up to {} records", unreportedLossCount);
             unreportedLossCount = 0;
             firstLossMillis = Long.MAX_VALUE;
         }
+    }
+
+    static ByteBuffer encodeLoss(long fromMillis, long toMillis, long recordCount) {
+        return ByteBuffer.wrap(RecordEncoder.encodeEvent("gap", toMillis, json -> {
+            json.writeStringProperty("from", Instant.ofEpochMilli(fromMillis).toString());
+            json.writeStringProperty("reason", "a failed or stalled disk lost up to " + recordCount + " records");
+        }));
     }
 }

@@ -72,6 +72,26 @@ class DecisionGapTest {
     }
 
     @Test
+    void reportsDroppedVerdictsBeforeAnyLaterRecord() throws IOException {
+        startRun(1 << 30);
+        for (int count = 0; count < 2; count++) {
+            log.onQueryEnded(new DecisionLogTest.Query(false, createScan("backlog"), Match.CLEAR, 2_000));
+        }
+        Instant time = logScreen(log, "P");
+        runFor(10);
+        log.onQueryEnded(new DecisionLogTest.Query(true, createScan("later"), Match.CLEAR, 1));
+        runFor(200);
+        // A crash directly after the sweep's line.
+        Path file = LogFiles.list(directory).getLast();
+        String content = Files.readString(file);
+        Files.writeString(file, content.substring(0, content.indexOf('\n', content.indexOf("later")) + 1));
+
+        startRun(1 << 30);
+
+        assertCovered("P", time);
+    }
+
+    @Test
     void offlineSearchReportsAGapUnlessTheLogWasClosed() throws IOException {
         startRun(1 << 30);
         logScreen(log, "P");
