@@ -18,6 +18,9 @@ and times, except integers of up to 11 digits, and also booleans and error value
 **Check.** 12,003 generated number-like and date-like texts were exported, and converted to CSV and xlsx by LibreOffice with "detect special numbers" in English, German, French and Japanese.
 None came back changed. Two dates with a weekday were converted, and the import refused their cells. A file of the OFAC names parses.
 
+A second tester (a model) then found Turkish and Hungarian booleans, `5 Ft`, `Fehler:502` and an error value inside a list. They were added, with the weekdays. The words
+cover about twenty languages; another language's are not escaped.
+
 **Cost.** A keyword cell with a slash between words, or a text that looks like a date, now needs its escape, also in an export of 0.2.0.
 
 **Tests.** `RuleFileTest`: 43 new cases failed before the fix.

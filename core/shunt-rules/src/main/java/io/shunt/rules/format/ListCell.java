@@ -121,7 +121,7 @@ final class ListCell {
 
     private static boolean isConvertedValue(String item) {
         return CONVERSION_MARK.matcher(item).find()
-                && CONVERTED_VALUE.matcher(item).matches();
+                && (CONVERTED_VALUE.matcher(item).matches() || SpreadsheetValues.isError(item));
     }
 
     private static Syntax getSyntax(RuleField field) {

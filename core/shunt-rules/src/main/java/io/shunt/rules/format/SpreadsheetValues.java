@@ -3,7 +3,6 @@ package io.shunt.rules.format;
 import io.shunt.rules.RuleField;
 import java.text.DateFormatSymbols;
 import java.text.Normalizer;
-import java.util.Currency;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
@@ -20,15 +19,21 @@ final class SpreadsheetValues {
     private static final Pattern DIGIT = Pattern.compile("\\p{Nd}");
     private static final Pattern WORD = Pattern.compile("\\p{L}+");
 
-    /** The letters in exponents, times, amounts of money and East Asian dates. */
-    private static final Pattern NUMERIC_WORD =
-            Pattern.compile("[etzr]|[ap]m?|de|kr|fr|zł|kč|руб|г|[年月日時时分秒円元令和平成昭午前後년월일]+");
+    /** A single letter that belongs to the number before it, as in {@code 1e5}, {@code 5 p} and RFC 3339 times. */
+    private static final Pattern NUMERIC_LETTER = Pattern.compile("(?<=\\d[.,]? ?)[etzap](?!\\p{L})|r\\$");
+
+    /** The words in times, amounts of money and East Asian dates. */
+    private static final Pattern NUMERIC_WORD = Pattern.compile(
+            "[ap]m|de|kr|fr|ft|lei|rp|tl|zł|kč|руб|грн|г|usd|eur|gbp|chf|jpy|cny|sek|nok|dkk|pln|czk|huf|ron|rub|uah|try|brl|idr|inr|mxn|cad|aud|"
+                    + "[年月日時时分秒円元令和平成昭午前後년월일]+");
 
     private static final Pattern BOOLEAN = Pattern.compile(
-            "(?iu)true|false|wahr|falsch|vrai|faux|verdadei?ro|vero|falso|(on)?waar|sant|falskt|prawda|fałsz|истина|ложь");
+            "(?iu)true|false|wahr|falsch|vrai|faux|verdadei?ro|vero|falso|(on)?waar|sant|falskt|prawda|fałsz|истина|ложь"
+                    + "|doğru|yanlış|igaz|hamis|(ne)?pravda|(epä)?tosi|sand|falsk|u?sann|adevărat|fals|benar|salah");
 
     /** Every language has its own error names, such as {@code #NV} and {@code #¡REF!}. */
-    private static final Pattern ERROR = Pattern.compile("#[¡¿]?\\p{Lu}[\\p{Lu}/0_.]+[!?]?|#{3,}|Err:\\d{3}");
+    private static final Pattern ERROR = Pattern.compile(
+            "#[¡¿]?\\p{Lu}[\\p{Lu}/0_.]+[!?]?|#{3,}|(Err(or|ore|o|eur)?|Fehler|Fout|Błąd|Chyba|Hiba|Hata|Ошибка):5\\d\\d");
 
     private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E[+-]\\d{2,3}");
     private static final Pattern DOTTED_DATE = compileDate("DAY\\. ?MONTH\\. ?(19|20)\\d\\d");
@@ -45,13 +50,11 @@ final class SpreadsheetValues {
 
     /** Loads on first use. */
     private static final class Names {
-        static final Set<String> SHORT_MONTHS = listMonths(DateFormatSymbols::getShortMonths);
-        static final Set<String> MONTHS = listMonths(DateFormatSymbols::getMonths);
-        static final Set<String> CURRENCIES = Currency.availableCurrencies()
-                .map(currency -> currency.getCurrencyCode().toLowerCase(Locale.ROOT))
-                .collect(Collectors.toUnmodifiableSet());
+        static final Set<String> SHORT_MONTHS = listNames(DateFormatSymbols::getShortMonths);
+        static final Set<String> MONTHS = listNames(DateFormatSymbols::getMonths);
+        static final Set<String> WEEKDAYS = listNames(DateFormatSymbols::getWeekdays);
 
-        private static Set<String> listMonths(Function<DateFormatSymbols, String[]> getNames) {
+        private static Set<String> listNames(Function<DateFormatSymbols, String[]> getNames) {
             return Stream.of("cs da de en en-GB es fi fr hu id it nb nl pl pt ro ru sv tr uk".split(" "))
                     .flatMap(
                             tag -> Stream.of(getNames.apply(DateFormatSymbols.getInstance(Locale.forLanguageTag(tag)))))
@@ -66,7 +69,7 @@ final class SpreadsheetValues {
 
     /** Returns whether a spreadsheet in some language may read {@code cell} as a value, and save another text for it. */
     static boolean mayConvert(String cell) {
-        if (BOOLEAN.matcher(cell).matches() || ERROR.matcher(cell).matches()) {
+        if (BOOLEAN.matcher(cell).matches() || isError(cell)) {
             return true;
         }
         if (cell.contains("|")
@@ -74,12 +77,15 @@ final class SpreadsheetValues {
                 || STABLE_INTEGER.matcher(cell).matches()) {
             return false;
         }
-        return WORD.matcher(Normalizer.normalize(cell, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT))
+        return WORD.matcher(NUMERIC_LETTER
+                        .matcher(
+                                Normalizer.normalize(cell, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT))
+                        .replaceAll(""))
                 .results()
                 .allMatch(word -> NUMERIC_WORD.matcher(word.group()).matches()
                         || Names.SHORT_MONTHS.contains(word.group())
                         || Names.MONTHS.contains(word.group())
-                        || Names.CURRENCIES.contains(word.group()));
+                        || Names.WEEKDAYS.contains(word.group()));
     }
 
     /** Returns whether {@code cell} looks like a converted value. {@link #mayConvert} holds for every such cell. */
@@ -92,13 +98,17 @@ final class SpreadsheetValues {
         };
     }
 
+    static boolean isError(String text) {
+        return ERROR.matcher(text).matches();
+    }
+
     /** Returns whether {@code cell} has the length to which Excel or LibreOffice cuts a longer one. */
     static boolean hasTruncatedLength(String cell) {
         return cell.length() == 32_767 || cell.length() == 65_535;
     }
 
     private static boolean isErrorOrNumeric(String cell) {
-        return ERROR.matcher(cell).matches()
+        return isError(cell)
                 || ROUNDED_NUMBER.matcher(cell).matches()
                 || NUMERIC_DATE.matcher(cell).matches()
                 || EAST_ASIAN_DATE.matcher(cell).matches();

@@ -117,6 +117,8 @@ class RuleFileTest {
             keyword = 11-juil
             keyword = 7月11日
             party = #NV
+            party = Fehler:502
+            party = Acme|#NV
             party = #Н/Д
             party = #¡REF!
             party = Acme Ltd│Norte SA
@@ -145,9 +147,33 @@ class RuleFileTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                ".223", "007", "012345678905", "123456789012", "7.60", "1,000", "50%", "$100", "100 €", "(123)", "1e5",
-                        "75-09-2",
-                "10/22", "1 1/2", "1:30", "5 pm", "March 5", "5. März", "SEPT2", "２２３", "true", "#N/A", "'.223", "EUR 5"
+                ".223",
+                "007",
+                "012345678905",
+                "123456789012",
+                "7.60",
+                "1,000",
+                "50%",
+                "$100",
+                "100 €",
+                "(123)",
+                "1e5",
+                "75-09-2",
+                "10/22",
+                "1 1/2",
+                "1:30",
+                "5 pm",
+                "March 5",
+                "5. März",
+                "SEPT2",
+                "２２３",
+                "true",
+                "#N/A",
+                "'.223",
+                "EUR 5",
+                "Doğru",
+                "5 Ft",
+                "Sat May 5"
             })
     void exportsTextThatASpreadsheetWouldConvertWithAnEscape(String text) throws IOException {
         List<Rule> rules = List.of(new Rule(
@@ -162,7 +188,7 @@ class RuleFileTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"rule-17", "930630", "H2O2", "A/C unit", "'t Hooft", "Acme 2000"})
+    @ValueSource(strings = {"rule-17", "r100", "t1", "top-10", "930630", "H2O2", "A/C unit", "'t Hooft", "Acme 2000"})
     void leavesOrdinaryTextAsItIs(String text) {
         assertThat(CellText.format(RuleField.KEYWORD, List.of(text))).isEqualTo(text);
         assertThat(parse(createCsv("keyword", text)).getFirst().conditions().keyword())
