@@ -33,7 +33,11 @@ record ImportConflict(List<String> ruleIds, String source, boolean isOwn) {
     private static final int MAX_LISTED_ID_COUNT = 3;
 
     /** One list item or other value of a rule. */
-    private record Value(String ruleId, RuleField field, String text) {}
+    private record Value(String ruleId, RuleField field, String text) {
+        Value clearText() {
+            return new Value(ruleId, field, "");
+        }
+    }
 
     /**
      * Returns the conflicts, newest first: the last change of each rule that the import changes, and of each value that it adds or
@@ -75,15 +79,19 @@ record ImportConflict(List<String> ruleIds, String source, boolean isOwn) {
             RuleDiff change = RuleDiff.compute(before, after);
             Set<String> ruleIds = new TreeSet<>();
             listChangedIds(change).stream().filter(unattributedIds::remove).forEach(ruleIds::add);
-            findChangedValues(change, importedIds).stream()
-                    .filter(unattributedValues::remove)
-                    .forEach(value -> ruleIds.add(value.ruleId()));
+            Set<Value> undoneValues = findChangedValues(change, importedIds);
+            undoneValues.removeIf(value -> !unattributedValues.remove(value));
             boolean isSameToken = range.stream().allMatch(isByCaller);
-            if (isSameToken && isUnattended && !ruleIds.isEmpty()) {
-                // A further edit of the caller's own file is routine; only a return to the earlier content is a
-                // conflict.
-                ruleIds.removeAll(Set.copyOf(listChangedIds(RuleDiff.compute(before, file.rules()))));
+            if (isSameToken && isUnattended) {
+                // A further edit of the caller's own file is routine, unlike a field's return to its earlier content.
+                Set<Value> editedFields =
+                        findChangedValues(RuleDiff.compute(before, file.rules()), importedIds).stream()
+                                .map(Value::clearText)
+                                .collect(Collectors.toSet());
+                undoneValues.removeIf(value -> editedFields.contains(value.clearText()));
+                ruleIds.clear();
             }
+            undoneValues.forEach(value -> ruleIds.add(value.ruleId()));
             // No export precedes the first version, so its author edits a file without a version.
             boolean isOriginOfFile = isSameToken && end == versions.size() && range.size() == 1;
             if (!ruleIds.isEmpty() && !isOriginOfFile) {

@@ -9,6 +9,7 @@ import io.shunt.api.RuleSet;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.protocol.wire.VersionList;
 import io.shunt.rules.format.RuleFile;
+import io.shunt.testkit.KnownIssue;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -72,6 +73,27 @@ class ImportConflictTest {
         assertThat(findConflicts(null, true, "A")).singleElement().matches(ImportConflict::isOwn);
     }
 
+    @Test
+    void warnsOfUndoingAnOwnItemWhileAnotherFieldChanges() {
+        publishVersion(1, "script", "A");
+        publishVersion(2, "script", "A", "B");
+        var edited = new Rule(
+                "ban", Action.BLOCK, "reviewed", Conditions.builder().party("A").build());
+
+        assertThat(findConflicts(new RuleFile(List.of(edited), null, false), true))
+                .hasSize(1);
+    }
+
+    @Test
+    void knownIssueTakesAnotherClustersExportForItsOwn() {
+        publishVersion(1, "alice", "A", "B");
+
+        // The export is of another cluster's version 1, which lacked B.
+        KnownIssue.expectFailure(
+                "refusals",
+                () -> assertThat(listRefusals(1L, "A")).as("refusals").isNotEmpty());
+    }
+
     private void publishVersion(long version, String author, String... parties) {
         history.addVersions(0, VersionInfo.newBuilder().setVersion(version).setAuthor(author));
         rulesByVersion.put(version, createRules(parties));
@@ -85,9 +107,12 @@ class ImportConflictTest {
     }
 
     private List<ImportConflict> findConflicts(Long fileVersion, boolean isUnattended, String... parties) {
+        return findConflicts(new RuleFile(createRules(parties), fileVersion, false), isUnattended);
+    }
+
+    private List<ImportConflict> findConflicts(RuleFile file, boolean isUnattended) {
         var active =
                 new RuleSet(rulesByVersion.lastKey(), rulesByVersion.lastEntry().getValue());
-        var file = new RuleFile(createRules(parties), fileVersion, false);
         return ImportConflict.findAll(history.build(), rulesByVersion::get, active, file, isUnattended);
     }
 
