@@ -41,7 +41,7 @@ final class ItemSpellings {
         return spellings
                 .distinct()
                 .flatMap(ItemSpellings::expandHanVariants)
-                .flatMap(spelling -> Text.parseField(spelling).stream())
+                .flatMap(spelling -> Text.parseReadings(spelling).stream())
                 .distinct();
     }
 

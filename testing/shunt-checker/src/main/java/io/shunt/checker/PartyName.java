@@ -157,7 +157,7 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
     private static Set<String> foldWords(List<List<String>> lists) {
         return lists.stream()
                 .flatMap(List::stream)
-                .flatMap(word -> Text.parseField(word).stream())
+                .flatMap(word -> Text.parseReadings(word).stream())
                 .map(Text::characters)
                 .collect(Collectors.toUnmodifiableSet());
     }

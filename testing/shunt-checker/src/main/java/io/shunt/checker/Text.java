@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One reading of a text, as docs/matching.md defines it. Each set holds offsets in {@code characters}.
@@ -15,8 +17,18 @@ import java.util.stream.IntStream;
  */
 record Text(
         String characters, BitSet boundaries, BitSet hardGaps, BitSet separators, BitSet commas, BitSet ampersands) {
-    /** Returns the distinct readings of a scan's field. */
+    private static final Pattern SUPERSCRIPT_DIGIT = Pattern.compile("[⁰¹²³⁴⁵⁶⁷⁸⁹]");
+
+    /** Returns the readings of a scan's field, also with a period instead of each superscript digit. */
     static List<Text> parseField(String source) {
+        return Stream.of(source, SUPERSCRIPT_DIGIT.matcher(source).replaceAll("."))
+                .distinct()
+                .flatMap(text -> parseReadings(text).stream())
+                .toList();
+    }
+
+    /** Returns the plain reading, and the visual one if it differs. */
+    static List<Text> parseReadings(String source) {
         String plain = Reading.PLAIN.foldText(source);
         String visual = Reading.VISUAL.foldText(source);
         return plain.equals(visual) ? List.of(splitTokens(plain)) : List.of(splitTokens(plain), splitTokens(visual));

@@ -66,6 +66,8 @@ class NaiveMatcherTest {
             Velmatek/Quorvane Metals | Quorvane Metals  | true
             Dov Machinery Import/Export NV/SA | Norte Export SA | false
             \u0640                 | Acme               | false
+            Quorvane Metals        | Quorvane¹ Metals   | true
+            Quorvane²              | Quorvane           | false
             ລາວ                    | ເບຍລາວ             | true
             """)
     void matchesPartyInShipperOrConsignee(String party, String name, boolean expected) {
