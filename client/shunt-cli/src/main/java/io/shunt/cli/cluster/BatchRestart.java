@@ -3,6 +3,7 @@ package io.shunt.cli.cluster;
 import io.shunt.cli.query.StatusCommand;
 import io.shunt.client.ShuntClient;
 import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.NodeStatus;
 import io.shunt.protocol.wire.SetDraining;
@@ -27,10 +28,22 @@ final class BatchRestart {
     private final List<NodeStatus> nodes;
     private final Duration timeout;
 
+    /** From the catalog, because the status of an unreachable node does not show a drain. */
+    private final Set<String> alreadyDrainedIds;
+
     BatchRestart(ShuntClient client, List<NodeStatus> nodes, Duration timeout) {
         this.client = client;
         this.nodes = nodes;
         this.timeout = timeout;
+        alreadyDrainedIds = client
+                .callCatalog(CatalogRequest.newBuilder().setGetTopology(true).build(), REQUEST_TIMEOUT)
+                .join()
+                .getTopology()
+                .getMembersList()
+                .stream()
+                .filter(Member::getDraining)
+                .map(Member::getId)
+                .collect(Collectors.toSet());
     }
 
     /** A failure or a signal also undoes the drain. */
@@ -51,7 +64,7 @@ final class BatchRestart {
     /** A node that the operator had drained stays so. A catalog replica hands over its leadership when it stops. */
     private void setDraining(boolean isDraining) {
         List<String> nodeIds = nodes.stream()
-                .filter(node -> node.getRole() != NodeRole.CATALOG && node.getHealth() != NodeStatus.Health.DRAINING)
+                .filter(node -> node.getRole() != NodeRole.CATALOG && !alreadyDrainedIds.contains(node.getId()))
                 .map(NodeStatus::getId)
                 .toList();
         if (!nodeIds.isEmpty()) {

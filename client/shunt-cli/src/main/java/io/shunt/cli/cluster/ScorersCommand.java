@@ -113,7 +113,7 @@ public final class ScorersCommand {
         }
     }
 
-    private static String findNewDigest(String activeDigest, List<NodeStatus> workers) {
+    static String findNewDigest(String activeDigest, List<NodeStatus> workers) {
         List<String> digests = workers.stream()
                 .map(NodeStatus::getScorerDigest)
                 .filter(digest -> !digest.equals(activeDigest))
@@ -125,7 +125,17 @@ public final class ScorersCommand {
                             ? "every running worker is configured with the active scorers; restart the workers with the new ones first"
                             : "the workers are configured with several inactive digests; name one of " + digests);
         }
-        return digests.getFirst();
+        String digest = digests.getFirst();
+        List<NodeStatus> updatedWorkers = workers.stream()
+                .filter(worker -> worker.getScorerDigest().equals(activeDigest))
+                .toList();
+        // A worker holds other scorers than its configured ones only if they have been active.
+        if (listWorkersWithout(digest, updatedWorkers).size() < updatedWorkers.size()) {
+            throw new IllegalArgumentException(
+                    "digest=%s was active earlier; restart the workers that are still configured with it, or name it to go back"
+                            .formatted(digest));
+        }
+        return digest;
     }
 
     private static List<NodeStatus> listRunningWorkers(FleetStatus status) {
