@@ -1,5 +1,7 @@
 # Isolating scorers
 
+Scorer classes have since moved into child processes: see [scorer-processes.md](scorer-processes.md).
+
 **Problem.** Workers of up to one core ran scorers on their event loop. One scan on which a scorer slept or spun for 10 s was
 replanned onto every worker, and 95% of other screens failed. A scorer that threw on one worker of three failed a third of all screens.
 

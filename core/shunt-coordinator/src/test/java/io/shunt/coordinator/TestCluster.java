@@ -68,6 +68,8 @@ import io.shunt.worker.StandInScorer;
 import io.shunt.worker.ThrottledProcessor;
 import io.shunt.worker.Worker;
 import io.shunt.worker.WorkerSettings;
+import io.shunt.worker.scoring.ScorerSandbox;
+import io.shunt.worker.scoring.ScorerSource;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -139,6 +141,7 @@ final class TestCluster {
         SimulatedNode node;
         Worker component;
         TimerProcessor processor;
+        ScorerSandbox sandbox;
         ScanPage.Status refusal;
         double cores = 1;
         Consumer<ScanFields> beforeJoining = _ -> {};
@@ -374,9 +377,20 @@ final class TestCluster {
         };
         worker.scorerByDigest.put(0L, scorer);
         WorkerSettings settings = new WorkerSettings(
-                digest -> worker.scorerByDigest.containsKey(digest)
-                        ? List.of(scan -> worker.scorerByDigest.get(digest).score(scan))
-                        : null,
+                new ScorerSource() {
+                    @Override
+                    public List<Scorer> findScorers(long digest) {
+                        return worker.scorerByDigest.containsKey(digest)
+                                ? List.of(scan ->
+                                        worker.scorerByDigest.get(digest).score(scan))
+                                : null;
+                    }
+
+                    @Override
+                    public ScorerSandbox findSandbox(long digest) {
+                        return worker.sandbox;
+                    }
+                },
                 2 * scoreCostNanos,
                 cores);
         worker.component = new Worker(

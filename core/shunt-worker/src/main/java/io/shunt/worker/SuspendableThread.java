@@ -17,7 +17,7 @@ import java.nio.file.Path;
  * offers that. The indexes and constants are those of its specification and of JNI's.
  */
 @SuppressWarnings("restricted")
-final class SuspendableThread extends Thread {
+public final class SuspendableThread extends Thread {
     private static final int GET_ENV_INDEX = 6;
     private static final int NEW_GLOBAL_REF_INDEX = 21;
     private static final int DELETE_GLOBAL_REF_INDEX = 22;
@@ -46,7 +46,7 @@ final class SuspendableThread extends Thread {
     private MemorySegment jniEnvironment = MemorySegment.NULL;
     private volatile MemorySegment globalReference = MemorySegment.NULL;
 
-    SuspendableThread(Runnable task, String name) {
+    public SuspendableThread(Runnable task, String name) {
         super(task, name);
         setDaemon(true);
     }
@@ -57,16 +57,26 @@ final class SuspendableThread extends Thread {
             super.run();
         } finally {
             try {
-                DELETE_GLOBAL_REF.invokeExact(
-                        findFunction(jniEnvironment, DELETE_GLOBAL_REF_INDEX), jniEnvironment, globalReference);
+                if (isSuspendable()) {
+                    DELETE_GLOBAL_REF.invokeExact(
+                            findFunction(jniEnvironment, DELETE_GLOBAL_REF_INDEX), jniEnvironment, globalReference);
+                }
             } catch (Throwable e) {
                 getUncaughtExceptionHandler().uncaughtException(this, e);
             }
         }
     }
 
+    /** Returns false if the JVM did not deliver this thread's start event, which sets both native references. */
+    private boolean isSuspendable() {
+        return globalReference.address() != 0;
+    }
+
     /** The thread must be running its task. Native code continues until it returns to Java. */
     void setSuspended(boolean suspended) {
+        if (!isSuspendable()) {
+            return;
+        }
         try {
             checkResult((int) CALL_WITH_POINTER.invokeExact(
                     findFunction(JVMTI, suspended ? SUSPEND_THREAD_INDEX : RESUME_THREAD_INDEX),

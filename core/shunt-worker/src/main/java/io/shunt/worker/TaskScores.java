@@ -32,6 +32,7 @@ final class TaskScores implements ScoreListener {
     private int settledCount;
 
     private long spentCpuNanos;
+    private int overdueRowCount;
     private boolean isPastTimeLimit;
     private boolean ended;
 
@@ -70,7 +71,9 @@ final class TaskScores implements ScoreListener {
         }
         double rowWorkNanos = Math.max(
                 (double) task.request.getRowScoreWorkNanos(), (double) spentCpuNanos / Math.max(1, settledCount));
+        // Calls that hang use no CPU time, but a task with many keeps other queries from this worker.
         isPastTimeLimit = task.request.hasRange()
+                || overdueRowCount > 1
                 || rowWorkNanos * (rowCount - settledCount) / estimator.getScoreSpeed(loop.nanoTime())
                         > task.request.getTimeLimitNanos();
         scheduleCheck();
@@ -86,6 +89,7 @@ final class TaskScores implements ScoreListener {
 
     @Override
     public void onFailure(int rowIndex, ScoreFailure failure) {
+        overdueRowCount += failure.getCause() == ScoreFailure.Cause.OVERDUE ? 1 : 0;
         setOutcome(rowIndex, new int[scorerCount], 0, failure);
     }
 

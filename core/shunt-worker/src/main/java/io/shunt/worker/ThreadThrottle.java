@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * do: under a CPU quota, a thread on an otherwise idle core still uses up the time of the whole process. The threads keep
  * running a little, so that they release their locks and end.
  */
-final class ThreadThrottle {
+public final class ThreadThrottle {
     private static final long RUNNING_MILLIS = 1;
     private static final long SUSPENDED_MILLIS_PER_THREAD = 49;
 
@@ -22,16 +22,16 @@ final class ThreadThrottle {
     private boolean cycling;
 
     /** One use of a pooled thread. It can be throttled only between {@link #open} and {@link #close}. */
-    final class Lease implements Processor.IsolatedThread {
+    public final class Lease implements Processor.IsolatedThread {
         private @Nullable SuspendableThread thread;
 
-        void open(SuspendableThread currentThread) {
+        public void open(SuspendableThread currentThread) {
             synchronized (ThreadThrottle.this) {
                 thread = currentThread;
             }
         }
 
-        void close() {
+        public void close() {
             synchronized (ThreadThrottle.this) {
                 setThrottled(false);
                 thread = null;

@@ -10,6 +10,7 @@ import io.shunt.protocol.Peer;
 import io.shunt.protocol.Processor;
 import io.shunt.protocol.RuleVersions;
 import io.shunt.protocol.ScanSource;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.ProbeReply;
@@ -133,11 +134,19 @@ public final class Worker implements Component {
         switch (message.getKindCase()) {
             case TASK ->
                 receiveTask(new ActiveTask(sender, message.getTask(), loop.nanoTime(), delayNanos, nextSequence++));
-            case CANCEL_TASK_ID -> removeTask(new ActiveTask.Key(sender, message.getCancelTaskId()));
+            case CANCEL_TASK_ID -> {
+                removeTask(new ActiveTask.Key(sender, message.getCancelTaskId()));
+                scoreRequestServer.cancelRequest(sender, message.getCancelTaskId());
+            }
             case PROBE -> answerProbe(sender, message.getProbe());
             case SCORE_REQUEST -> scoreRequestServer.onMessage(sender, envelope, delayNanos);
             case OUTPUT, PROBE_REPLY, SCORE_REPLY, KIND_NOT_SET -> {}
         }
+    }
+
+    @Override
+    public void onTopology(Topology topology) {
+        scorerExecutor.setActiveDigest(topology.getState().getScorerDigest());
     }
 
     @Override

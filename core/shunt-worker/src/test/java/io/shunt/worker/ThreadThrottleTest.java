@@ -52,6 +52,18 @@ class ThreadThrottleTest {
         awaitProgress();
     }
 
+    @Test
+    @SuppressWarnings("DoNotCall") // A thread that is never started gets no start event.
+    void threadWithoutAStartEventRunsItsTaskUnsuspended() {
+        var hasRun = new AtomicBoolean();
+        var unstarted = new SuspendableThread(() -> hasRun.set(true), "unstarted");
+
+        unstarted.setSuspended(true);
+        unstarted.run();
+
+        assertThat(hasRun).isTrue();
+    }
+
     private long getCpuNanos() {
         return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
     }

@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +48,7 @@ public final class FileScorerArchive implements ScorerArchive {
             LOG.warn("Replacing the unreadable copy of the scorers in {}: {}", getDirectory(digest), e.toString());
         }
         // An intact copy needs no write, so a worker starts on a full disk. The digest omits the costs of stand-ins.
-        List<ScorerConfig> copies = renameClassPaths(scorers);
+        List<ScorerConfig> copies = renameClassPaths(scorers, baseDirectory);
         return archived.isPresent() && archived.get().scorers().equals(copies)
                 ? archived.get()
                 : copyVersion(scorers, baseDirectory, Version::digest);
@@ -61,13 +60,16 @@ public final class FileScorerArchive implements ScorerArchive {
     }
 
     /** Returns the scorers with the class paths of their copies. */
-    private static List<ScorerConfig> renameClassPaths(List<ScorerConfig> scorers) {
+    private static List<ScorerConfig> renameClassPaths(List<ScorerConfig> scorers, Path baseDirectory) {
         List<ScorerConfig> copies = new ArrayList<>();
         for (ScorerConfig scorer : scorers) {
-            copies.add(
-                    scorer.withClassPath(IntStream.range(0, scorer.classPath().size())
-                            .mapToObj(entryIndex -> copies.size() + "-" + entryIndex)
-                            .toList()));
+            List<String> classPath = new ArrayList<>();
+            for (String entry : scorer.classPath()) {
+                String resourceName = ScorerDigests.findResourceName(baseDirectory.resolve(entry));
+                classPath.add(
+                        copies.size() + "-" + classPath.size() + (resourceName == null ? "" : "/" + resourceName));
+            }
+            copies.add(scorer.withClassPath(classPath));
         }
         return copies;
     }
@@ -77,7 +79,7 @@ public final class FileScorerArchive implements ScorerArchive {
         Path stagingDirectory = directory.resolve("staging");
         DirectoryTrees.delete(stagingDirectory);
         DurableFiles.createDirectories(stagingDirectory);
-        List<ScorerConfig> copies = renameClassPaths(scorers);
+        List<ScorerConfig> copies = renameClassPaths(scorers, baseDirectory);
         for (int scorerIndex = 0; scorerIndex < scorers.size(); scorerIndex++) {
             List<String> classPath = scorers.get(scorerIndex).classPath();
             for (int entryIndex = 0; entryIndex < classPath.size(); entryIndex++) {

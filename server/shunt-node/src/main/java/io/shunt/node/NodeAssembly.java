@@ -1,5 +1,6 @@
 package io.shunt.node;
 
+import io.shunt.api.Scorer;
 import io.shunt.catalog.CatalogClient;
 import io.shunt.catalog.CatalogReplica;
 import io.shunt.catalog.CatalogWitness;
@@ -39,12 +40,14 @@ import io.shunt.worker.FilteredScanSource;
 import io.shunt.worker.SliceReader;
 import io.shunt.worker.Worker;
 import io.shunt.worker.WorkerSettings;
+import io.shunt.worker.scoring.ScorerSandbox;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -197,12 +200,24 @@ public final class NodeAssembly implements Component {
                 archive,
                 archive.addVersion(
                         clusterFile.config().scorers(), clusterFile.path().resolveSibling("")),
-                version -> Scorers.createAll(version.scorers(), version.baseDirectory(), processor).stream()
-                        .map(scorer -> faults.decorateScorer(scorer, processor))
-                        .toList(),
+                version -> loadScorers(version, processor),
                 resources.createExecutor("scorer-load")));
         add(new ScorerRegistration(context, versions.describeScorers()));
         return versions;
+    }
+
+    private ScorerVersions.LoadedScorers loadScorers(ScorerArchive.Version version, Processor processor)
+            throws IOException {
+        UnaryOperator<Scorer> decorator = scorer -> faults.decorateScorer(scorer, processor);
+        ScorerSandbox sandbox = resources.openSandbox(version, processor, decorator);
+        return new ScorerVersions.LoadedScorers(
+                version,
+                sandbox != null
+                        ? sandbox.getSharedScorers()
+                        : Scorers.createAll(version.scorers(), version.baseDirectory(), processor).stream()
+                                .map(decorator)
+                                .toList(),
+                sandbox);
     }
 
     /** Adds a component, before {@link #start}. */

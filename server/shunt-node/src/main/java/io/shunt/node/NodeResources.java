@@ -1,5 +1,6 @@
 package io.shunt.node;
 
+import io.shunt.api.Scorer;
 import io.shunt.catalog.IndexCache;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.WitnessStore;
@@ -8,8 +9,11 @@ import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Processor;
 import io.shunt.query.execution.QueryObserver;
 import io.shunt.storage.Disk;
+import io.shunt.worker.scoring.ScorerSandbox;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** What a server or the simulator supplies to a {@link NodeAssembly}, which asks only for what its role needs. */
 public interface NodeResources {
@@ -42,6 +46,12 @@ public interface NodeResources {
 
     default ScorerArchive getScorerArchive() {
         return ScorerArchive.NONE;
+    }
+
+    /** Starts the processes for the scorer classes of {@code version}, or returns null if they run in this one. It blocks. */
+    default @Nullable ScorerSandbox openSandbox(
+            ScorerArchive.Version version, Processor processor, UnaryOperator<Scorer> decorator) throws IOException {
+        return null;
     }
 
     default IndexCache getIndexCache() {

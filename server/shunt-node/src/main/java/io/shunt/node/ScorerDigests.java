@@ -15,11 +15,17 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Identifies scorers by everything that determines their scores. The catalog stores the results, so they never change. */
 public final class ScorerDigests {
+    /** {@link FileScorerArchive} names the copy of a jar by two indexes. */
+    private static final Pattern JAR_NAME = Pattern.compile(".*\\.jar|[0-9]+-[0-9]+");
+
     private ScorerDigests() {}
 
     /**
@@ -35,17 +41,27 @@ public final class ScorerDigests {
     public static ScorerArchive.Version describeVersion(List<ScorerConfig> scorers, Path baseDirectory)
             throws IOException {
         long legacyDigest = computeLegacyDigest(scorers, baseDirectory);
-        return new ScorerArchive.Version(appendSettings(legacyDigest, scorers), legacyDigest, scorers, baseDirectory);
+        return new ScorerArchive.Version(
+                extendDigest(legacyDigest, scorers, baseDirectory), legacyDigest, scorers, baseDirectory);
     }
 
-    /** Hashes the settings again, with lengths. In {@code legacyDigest}, a value can imitate further settings. */
-    private static long appendSettings(long legacyDigest, List<ScorerConfig> scorers) throws IOException {
-        if (scorers.stream().allMatch(scorer -> scorer.settings().isEmpty())) {
+    /** Adds the names of data files, and the settings with their lengths: in {@code legacyDigest}, a value can imitate further settings. */
+    private static long extendDigest(long legacyDigest, List<ScorerConfig> scorers, Path baseDirectory)
+            throws IOException {
+        List<String> resourceNames = scorers.stream()
+                .flatMap(scorer -> scorer.classPath().stream())
+                .map(entry -> Objects.toString(findResourceName(baseDirectory.resolve(entry)), ""))
+                .toList();
+        if (resourceNames.stream().allMatch(String::isEmpty)
+                && scorers.stream().allMatch(scorer -> scorer.settings().isEmpty())) {
             return legacyDigest;
         }
         MessageDigest digest = Sha256.createDigest();
         var output = new DataOutputStream(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
         output.writeLong(legacyDigest);
+        for (String name : resourceNames) {
+            output.writeUTF(name);
+        }
         for (ScorerConfig scorer : scorers) {
             output.writeInt(scorer.settings().size());
             for (Map.Entry<String, String> setting : new TreeMap<>(scorer.settings()).entrySet()) {
@@ -96,5 +112,11 @@ public final class ScorerDigests {
             output.writeLong(Files.size(file));
             Files.copy(file, output);
         }
+    }
+
+    /** Returns the resource name of a class path entry that is a data file, or null for a jar or a directory. */
+    static @Nullable String findResourceName(Path entry) {
+        String name = String.valueOf(entry.getFileName());
+        return Files.isRegularFile(entry) && !JAR_NAME.matcher(name).matches() ? name : null;
     }
 }

@@ -1,15 +1,20 @@
 package io.shunt.node;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import io.shunt.api.Scorer;
 import io.shunt.catalog.ScorerRegistration;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.protocol.BackgroundExecutor;
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Component;
+import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.HeldScorers;
 import io.shunt.protocol.wire.NodeReport;
 import io.shunt.protocol.wire.ScorerReport;
+import io.shunt.worker.scoring.ScorerSandbox;
 import io.shunt.worker.scoring.ScorerSource;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -30,14 +35,25 @@ import org.slf4j.LoggerFactory;
 final class ScorerVersions implements Component, ScorerSource {
     private static final Logger LOG = LoggerFactory.getLogger(ScorerVersions.class);
 
+    /** The first topology can come from a replica that lags behind an activation. */
+    private static final long DELETION_DELAY_NANOS = MINUTES.toNanos(10);
+
     /** Instantiates scorers. Their constructors may block. */
     @FunctionalInterface
     interface Loader {
-        List<Scorer> loadScorers(ScorerArchive.Version version) throws IOException;
+        LoadedScorers loadScorers(ScorerArchive.Version version) throws IOException;
     }
 
-    private record LoadedScorers(List<String> names, List<Scorer> scorers) {}
+    record LoadedScorers(
+            ScorerArchive.Version version,
+            List<Scorer> scorers,
+            @Nullable ScorerSandbox sandbox) {
+        List<String> listNames() {
+            return version.scorers().stream().map(ScorerConfig::name).toList();
+        }
+    }
 
+    private final EventLoop loop;
     private final ScorerArchive archive;
     private final ScorerArchive.Version configuredVersion;
     private final LoadedScorers configuredScorers;
@@ -46,6 +62,7 @@ final class ScorerVersions implements Component, ScorerSource {
     private final Map<Long, LoadedScorers> scorersByDigest = new LinkedHashMap<>();
     private @Nullable Long activeDigest;
     private int loadingCount;
+    private Cancellable deletionTimer = () -> {};
 
     ScorerVersions(
             NodeContext context,
@@ -54,11 +71,12 @@ final class ScorerVersions implements Component, ScorerSource {
             Loader loader,
             BackgroundExecutor background)
             throws IOException {
+        this.loop = context.loop();
         this.archive = archive;
         this.configuredVersion = configuredVersion;
         this.loader = loader;
         this.background = background;
-        configuredScorers = loadVersion(configuredVersion);
+        configuredScorers = loader.loadScorers(configuredVersion);
         scorersByDigest.put(configuredVersion.digest(), configuredScorers);
         context.metrics()
                 .registerGauge(
@@ -75,6 +93,12 @@ final class ScorerVersions implements Component, ScorerSource {
         return loaded == null ? null : loaded.scorers();
     }
 
+    @Override
+    public @Nullable ScorerSandbox findSandbox(long scorerDigest) {
+        LoadedScorers loaded = scorersByDigest.get(scorerDigest);
+        return loaded == null ? null : loaded.sandbox();
+    }
+
     ScorerReport describeScorers() {
         return ScorerReport.newBuilder()
                 .setConfiguredDigest(configuredVersion.digest())
@@ -88,7 +112,7 @@ final class ScorerVersions implements Component, ScorerSource {
         scorersByDigest.forEach((digest, loaded) -> {
             if (digest == configuredDigest || digest != configuredVersion.digest()) {
                 report.addHeldScorers(
-                        HeldScorers.newBuilder().setDigest(formatDigest(digest)).addAllNames(loaded.names()));
+                        HeldScorers.newBuilder().setDigest(formatDigest(digest)).addAllNames(loaded.listNames()));
             }
         });
     }
@@ -100,11 +124,6 @@ final class ScorerVersions implements Component, ScorerSource {
                 : configuredVersion.digest();
     }
 
-    private LoadedScorers loadVersion(ScorerArchive.Version version) throws IOException {
-        return new LoadedScorers(
-                version.scorers().stream().map(ScorerConfig::name).toList(), loader.loadScorers(version));
-    }
-
     @Override
     public void onTopology(Topology topology) {
         long digest = topology.getState().getScorerDigest();
@@ -114,6 +133,7 @@ final class ScorerVersions implements Component, ScorerSource {
             return;
         }
         activeDigest = digest;
+        deletionTimer.cancel();
         if (scorersByDigest.containsKey(digest)) {
             finishActivation(digest);
             return;
@@ -139,7 +159,7 @@ final class ScorerVersions implements Component, ScorerSource {
             return Optional.of(
                     version.get().digest() == configuredVersion.digest()
                             ? configuredScorers
-                            : loadVersion(version.get()));
+                            : loader.loadScorers(version.get()));
         }
         if (digest == configuredVersion.legacyDigest()) {
             archive.addLegacyVersion(configuredVersion);
@@ -158,15 +178,20 @@ final class ScorerVersions implements Component, ScorerSource {
                     isHeld ? "It scores with its copy of those." : "It scores no rows.");
         }
         if (isHeld && loadingCount == 0) {
-            Set<Long> heldDigests = Set.copyOf(scorersByDigest.keySet());
-            background.submit(
-                    () -> {
-                        archive.retainVersions(heldDigests);
-                        return heldDigests;
-                    },
-                    _ -> {},
-                    exception -> LOG.warn("Cannot delete earlier scorers", exception));
+            deletionTimer.cancel();
+            deletionTimer = loop.schedule(DELETION_DELAY_NANOS, this::deleteUnheldVersions);
         }
+    }
+
+    private void deleteUnheldVersions() {
+        Set<Long> heldDigests = Set.copyOf(scorersByDigest.keySet());
+        background.submit(
+                () -> {
+                    archive.retainVersions(heldDigests);
+                    return heldDigests;
+                },
+                _ -> {},
+                exception -> LOG.warn("Cannot delete earlier scorers", exception));
     }
 
     @Override

@@ -7,8 +7,6 @@ import io.shunt.protocol.Processor;
 import io.shunt.worker.StandInScorer;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
-import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,13 +26,17 @@ public final class Scorers {
             scorers.add(
                     config.standInCostUs() == null
                             ? loadScorer(config, baseDirectory)
-                            : new StandInScorer(
-                                    config.name(),
-                                    Math.round(config.standInCostUs() * 1_000),
-                                    Math.round(Objects.requireNonNullElse(config.standInWaitUs(), 0.0) * 1_000),
-                                    processor));
+                            : createStandIn(config, processor));
         }
         return scorers;
+    }
+
+    public static Scorer createStandIn(ScorerConfig config, Processor processor) {
+        return new StandInScorer(
+                config.name(),
+                Math.round(Objects.requireNonNull(config.standInCostUs()) * 1_000),
+                Math.round(Objects.requireNonNullElse(config.standInWaitUs(), 0.0) * 1_000),
+                processor);
     }
 
     /** Returns the scorers by name, in order, for use outside a worker. Stand-ins burn no CPU. */
@@ -50,12 +52,9 @@ public final class Scorers {
         return scorers;
     }
 
-    private static Scorer loadScorer(ScorerConfig config, Path baseDirectory) throws IOException {
-        List<URL> classPath = new ArrayList<>();
-        for (String entry : config.classPath()) {
-            classPath.add(baseDirectory.resolve(entry).toRealPath().toUri().toURL());
-        }
-        var loader = new URLClassLoader(classPath.toArray(URL[]::new), Scorer.class.getClassLoader());
+    /** Creates a scorer class in this process. */
+    public static Scorer loadScorer(ScorerConfig config, Path baseDirectory) throws IOException {
+        var loader = new ScorerClassLoader(config.classPath(), baseDirectory);
         try {
             Class<? extends Scorer> type = loader.loadClass(config.className()).asSubclass(Scorer.class);
             boolean takesSettings = Arrays.stream(type.getConstructors())

@@ -64,6 +64,20 @@ class FileScorerArchiveTest {
     }
 
     @Test
+    void listedDataFileIsAResourceOfItsCopyAndItsNameIsInTheDigest() throws IOException {
+        ScorerArchive.Version version =
+                archive.addVersion(List.of(SCORERS.getFirst().withClassPath(List.of("weights"))), directory);
+        Files.move(directory.resolve("weights"), directory.resolve("renamed"));
+
+        try (var loader = new ScorerClassLoader(version.scorers().getFirst().classPath(), version.baseDirectory())) {
+            assertThat(loader.getResourceAsStream("weights")).hasContent("1");
+        }
+        assertThat(ScorerDigests.computeDigest(
+                        List.of(SCORERS.getFirst().withClassPath(List.of("renamed"))), directory))
+                .isNotEqualTo(version.digest());
+    }
+
+    @Test
     void refusesADamagedCopy() throws IOException {
         ScorerArchive.Version version = archive.findVersion(digest).orElseThrow();
         Files.writeString(

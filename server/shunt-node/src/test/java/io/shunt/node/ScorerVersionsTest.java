@@ -2,7 +2,6 @@ package io.shunt.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.api.Scorer;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
@@ -35,6 +34,7 @@ class ScorerVersionsTest {
     private Path directory;
 
     private int loadCount;
+    private VirtualScheduler scheduler;
 
     @Test
     void settingsThatPrintAlikeHaveDifferentDigests() throws IOException {
@@ -72,8 +72,21 @@ class ScorerVersionsTest {
                 .isEqualTo(900);
     }
 
+    @Test
+    void keepsOtherCopiesWhileTheFirstTopologyMayBeStale() throws IOException {
+        var archive = new FileScorerArchive(directory.resolve("scorers"));
+        long otherDigest =
+                archive.addVersion(createScorers(Map.of()), directory).digest();
+
+        startWorker(JOINED_SETTINGS);
+        assertThat(archive.findVersion(otherDigest)).isPresent();
+
+        scheduler.runFor(Duration.ofMinutes(10));
+        assertThat(archive.findVersion(otherDigest)).isEmpty();
+    }
+
     private ScorerVersions startWorker(Map<String, String> settings) throws IOException {
-        var scheduler = new VirtualScheduler(1);
+        scheduler = new VirtualScheduler(1);
         SimulatedNode node = new SimulatedNetwork(scheduler).addNode("rule-0");
         var archive = new FileScorerArchive(directory.resolve("scorers"));
         var versions = new ScorerVersions(
@@ -90,10 +103,13 @@ class ScorerVersionsTest {
         return versions;
     }
 
-    private List<Scorer> loadScorers(ScorerArchive.Version version) {
+    private ScorerVersions.LoadedScorers loadScorers(ScorerArchive.Version version) {
         loadCount++;
-        return List.of(
-                _ -> Integer.parseInt(version.scorers().getFirst().settings().getOrDefault("weight", "100")));
+        return new ScorerVersions.LoadedScorers(
+                version,
+                List.of(_ ->
+                        Integer.parseInt(version.scorers().getFirst().settings().getOrDefault("weight", "100"))),
+                null);
     }
 
     private static int computeActiveScore(ScorerVersions versions) {

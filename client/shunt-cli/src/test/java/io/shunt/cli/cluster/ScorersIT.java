@@ -1,6 +1,7 @@
 package io.shunt.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
@@ -20,6 +21,9 @@ import io.shunt.node.config.ClusterSpec;
 import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.protocol.FailedRows;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.ClusterState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -43,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A scorer that is compiled here and loaded by real workers, which have no fault injection. */
@@ -57,6 +62,24 @@ class ScorersIT {
                     if (scan.parcel().startsWith("oversized")) {
                         throw new IllegalArgumentException(scan.parcel());
                     }
+                    synchronized (this) {
+                        switch (scan.parcel()) {
+                            case "exits" -> System.exit(1);
+                            case "halts" -> Runtime.getRuntime().halt(1);
+                            case "exhausts" -> System.out.println(new long[2_000_000_000]);
+                            case "locks" -> new java.util.concurrent.Semaphore(0).acquireUninterruptibly();
+                            case "misdescribes" -> throw new IllegalStateException() {
+                                @Override
+                                public String getMessage() {
+                                    return scan.shipper().strip();
+                                }
+                            };
+                            default -> {}
+                        }
+                    }
+                    if (new java.io.File(System.getProperty("shunt.data"), "broken").exists()) {
+                        throw new IllegalStateException("confidential " + scan.parcel());
+                    }
                     long endNanos = System.nanoTime() + 60_000_000_000L;
                     while (scan.parcel().matches("sleeps|spins") && System.nanoTime() - endNanos < 0) {
                         if (scan.parcel().equals("sleeps")) {
@@ -68,6 +91,7 @@ class ScorersIT {
             }
             """;
 
+    private static final List<String> WORKER_IDS = List.of("intake-0", "rule-0", "rule-1");
     private static final Path CLASS_DIRECTORY = Path.of("target", "test-scorer").toAbsolutePath();
 
     @RegisterExtension
@@ -127,6 +151,52 @@ class ScorersIT {
         assertThat(swept.failedRows()).extracting(FailedRow::parcel).containsExactly(parcel);
         assertThat(swept.verdictCounts().values()).containsOnly(0L);
         assertThat(screenScan().rows()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "exits, System.exit, 60",
+        "halts, ended its process, 60",
+        "exhausts, OutOfMemoryError, 60",
+        "misdescribes, NullPointerException, 60",
+        "locks, did not return, 12"
+    })
+    void fatalRowIsNamedAndEndsNoWorker(String parcel, String expectedCause, int timeoutSeconds) {
+        assertThatThrownBy(() -> CLUSTER.getClient()
+                        .screen(new ScreenRequest(
+                                List.of(createScan("healthy"), createScan(parcel)), Duration.ofSeconds(timeoutSeconds)))
+                        .join())
+                .hasMessageContainingAll("scorer=risk", "parcel=" + parcel, expectedCause);
+
+        assertThat(screenScan().rows()).hasSize(1);
+        waitUntilEveryWorkerScores();
+    }
+
+    @Test
+    void brokenWorkersLogNoScanFieldAndRecoverWhileIdle() throws IOException {
+        for (String workerId : WORKER_IDS) {
+            Files.createFile(CLUSTER.getDirectory().getDataDirectory(workerId).resolve("broken"));
+        }
+        try {
+            assertThatThrownBy(ScorersIT::screenScan).hasMessageContaining("confidential");
+        } finally {
+            for (String workerId : WORKER_IDS) {
+                Files.delete(CLUSTER.getDirectory().getDataDirectory(workerId).resolve("broken"));
+            }
+        }
+
+        waitUntilEveryWorkerScores();
+        assertThat(CLUSTER.getDirectory().getLogFile("rule-0"))
+                .content()
+                .contains("IllegalStateException at Model.score")
+                .doesNotContain("confidential");
+    }
+
+    private static void waitUntilEveryWorkerScores() {
+        TestCluster.waitUntilAsserted(() -> {
+            String status = CLUSTER.run("status").output();
+            assertThat(status).containsPattern("Nodes: +5 ready");
+        });
     }
 
     @Test
@@ -223,7 +293,7 @@ class ScorersIT {
                         .isEmpty());
         TestCluster.publishRules(CLUSTER.getClient(), List.of(createRule("second")));
         assertScreens(extendedDigest, Map.of("risk", 900, "second", 900), List.of("risk", "second"));
-        restartWorker("rule-1");
+        restartDrainedWorker("rule-1");
         restartWorker("intake-0");
     }
 
@@ -240,6 +310,22 @@ class ScorersIT {
     private static void restartWorker(String nodeId) throws IOException, InterruptedException {
         CLUSTER.getProcesses().stop(List.of(nodeId));
         CLUSTER.start(nodeId);
+    }
+
+    private static void restartDrainedWorker(String nodeId) throws IOException, InterruptedException {
+        assertThat(CLUSTER.run("node", "drain", nodeId).errors()).isEmpty();
+        CLUSTER.getProcesses().stop(List.of(nodeId));
+        TestCluster.waitUntilAsserted(
+                () -> assertThat(CLUSTER.run("status").output()).containsPattern(nodeId + ".*unreachable"));
+
+        assertThat(CLUSTER.run("cluster", "restart", nodeId).errors()).isEmpty();
+
+        ClusterState topology = CLUSTER.getClient()
+                .callCatalog(CatalogRequest.newBuilder().setGetTopology(true).build(), TestCluster.TIMEOUT)
+                .join()
+                .getTopology();
+        assertThat(new Topology(topology).findMember(nodeId).getDraining()).isTrue();
+        assertThat(CLUSTER.run("node", "drain", nodeId, "--undo").errors()).isEmpty();
     }
 
     private static QueryResult screenScan() {

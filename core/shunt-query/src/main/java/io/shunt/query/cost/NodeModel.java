@@ -20,6 +20,8 @@ public final class NodeModel {
     /** After this time, one exchange shows whether a node, its scorers or its replicas have recovered. */
     public static final long FAULT_MEMORY_NANOS = SECONDS.toNanos(1);
 
+    private static final long SCORER_PAUSE_NANOS = MILLISECONDS.toNanos(100);
+
     private final String id;
     private final List<RunningTask> tasks = new ArrayList<>(2);
     private Member member;
@@ -30,6 +32,7 @@ public final class NodeModel {
     private double roundTripNanos = MILLISECONDS.toNanos(1);
     private long faultyScorerDigest;
     private long scorerFaultEndNanos;
+    private long scorerPauseEndNanos;
     private long readRefusalEndNanos;
     private boolean suspect;
     private boolean late;
@@ -124,7 +127,17 @@ public final class NodeModel {
         scorerFaultEndNanos = nowNanos + FAULT_MEMORY_NANOS;
     }
 
+    /** Records that the node's scorers are restarting or stalled. */
+    public void recordScorerPause(long nowNanos) {
+        scorerPauseEndNanos = nowNanos + SCORER_PAUSE_NANOS;
+    }
+
     public boolean canScore(long scorerDigest, long nowNanos) {
+        return nowNanos >= scorerPauseEndNanos && hasWorkingScorer(scorerDigest, nowNanos);
+    }
+
+    /** Unlike {@link #canScore}, it holds during a pause, for whose end rows can wait. */
+    public boolean hasWorkingScorer(long scorerDigest, long nowNanos) {
         return nowNanos >= scorerFaultEndNanos || scorerDigest != faultyScorerDigest;
     }
 

@@ -90,7 +90,7 @@ public final class NodePool {
 
     boolean hasWorkingScorer(long scorerDigest, long nowNanos) {
         for (NodeModel node : nodes) {
-            if (node.isUsable() && node.canScore(scorerDigest, nowNanos)) {
+            if (node.isUsable() && node.hasWorkingScorer(scorerDigest, nowNanos)) {
                 return true;
             }
         }

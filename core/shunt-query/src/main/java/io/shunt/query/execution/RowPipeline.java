@@ -144,11 +144,12 @@ final class RowPipeline implements AdmissionController.Candidate {
         return row;
     }
 
-    /** Queues a new row for its first stage, unless it is quarantined. */
+    /** Queues a new row for its first stage, unless it is quarantined or must run in isolation. */
     void startRow(Row row, long nowNanos) {
-        if (!scoreFailures.failIfQuarantined(row, nowNanos)) {
+        if (!scoreFailures.interceptRow(row, nowNanos)) {
             ledger.queueRow(row, null, nowNanos);
         }
+        scoreFailures.dispatchIsolatedRows(stages, nowNanos);
     }
 
     /** Notes that every row has been added. */
@@ -170,6 +171,9 @@ final class RowPipeline implements AdmissionController.Candidate {
         boolean wasFinished = isFinished();
         try {
             step.run();
+            if (!closed) {
+                scoreFailures.dispatchIsolatedRows(stages, nowNanos);
+            }
         } catch (RuntimeException e) {
             fail(QueryExecution.toFailure(e));
         }

@@ -40,7 +40,8 @@ final class RowResults {
     /** Returns whether a failure is the worker's, and says nothing about the row. */
     static boolean isScorerFault(ScoreFailure failure) {
         return failure.getCause() == ScoreFailure.Cause.BROKEN
-                || failure.getCause() == ScoreFailure.Cause.OTHER_SCORERS;
+                || failure.getCause() == ScoreFailure.Cause.OTHER_SCORERS
+                || failure.getCause() == ScoreFailure.Cause.UNAVAILABLE;
     }
 
     boolean hasScorerFault() {

@@ -50,7 +50,8 @@ final class ScanExecution implements PartInput {
 
     @Override
     public void start(long nowNanos) {
-        boolean prefersReplica = model.prefersScoringAtReplica(pipeline.getDeadlineNanos() - nowNanos);
+        boolean prefersReplica = model.prefersScoringAtReplica(pipeline.getDeadlineNanos() - nowNanos)
+                && pipeline.getScoreFailures().allowsScoringAtReplica();
         for (ScanRange range : ((PlanNode.QuorumScan) pipeline.getPlan().getLeaf()).ranges()) {
             ReplicaGroup group = topology.requireGroup(range.getStations(0));
             List<NodeModel> nodes = rankReplicas(group, nowNanos);

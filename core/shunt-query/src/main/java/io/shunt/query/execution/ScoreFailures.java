@@ -10,13 +10,19 @@ import io.shunt.protocol.wire.FailedRowRecord;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.scoring.ScoreRecovery;
+import io.shunt.query.scoring.SuspectedRows;
 import io.shunt.query.scoring.UnscoredRow;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 
-/** The rows of one query that a worker could not score. Each returns to the pipeline with scores, or fails. */
+/**
+ * The rows of one query that a worker could not score. Each returns to the pipeline with scores, or fails. A query with
+ * several {@linkplain SuspectedRows suspected rows} probably has more, so all of its unscored rows then run in isolation.
+ */
 final class ScoreFailures {
 
     /** Rows leave a worker with a broken scorer in batches this often, and after that one by one. */
@@ -25,11 +31,26 @@ final class ScoreFailures {
     /** A record, its five strings and its map entry. */
     private static final int FAILED_ROW_OVERHEAD_BYTES = 320;
 
+    /** The suspected rows from which a query is isolated, if they failed in a shared process during this query. */
+    private static final int MAX_NEW_SUSPECT_COUNT = 2;
+
+    /** The same for rows that earlier queries found, which cost no shared process. */
+    private static final int MAX_KNOWN_SUSPECT_COUNT = 16;
+
+    private static final int MAX_ISOLATED_REQUEST_COUNT = 32;
+
     private final ScoreRecovery recovery;
     private final RowPipeline pipeline;
     private final boolean listsFailedRows;
     private final Map<Row, Cancellable> recoveryByRow = new LinkedHashMap<>();
     private final Map<Row, FailedRowRecord> recordByFailedRow = new HashMap<>();
+
+    /** Held rows that wait for one of the isolated requests. */
+    private final SequencedSet<Row> isolationQueue = new LinkedHashSet<>();
+
+    private int isolatedRequestCount;
+    private int newSuspectCount;
+    private int knownSuspectCount;
 
     ScoreFailures(ScoreRecovery recovery, RowPipeline pipeline, boolean listsFailedRows) {
         this.recovery = recovery;
@@ -37,8 +58,51 @@ final class ScoreFailures {
         this.listsFailedRows = listsFailedRows;
     }
 
+    /** Takes a new row if an earlier query's failure keeps it from the shared processes, and returns whether it did. */
+    boolean interceptRow(Row row, long nowNanos) {
+        boolean isSuspected = recovery.getSuspectedRows().containsRow(row.getKey());
+        knownSuspectCount += isSuspected ? 1 : 0;
+        if (failIfQuarantined(row, nowNanos)) {
+            return true;
+        }
+        if (isSuspected) {
+            isolationQueue.add(row);
+        }
+        return isSuspected;
+    }
+
+    /** Returns false if a replica that scores what it reads could meet a suspected row. */
+    boolean allowsScoringAtReplica() {
+        return recovery.getSuspectedRows().isEmpty();
+    }
+
+    /** Takes the rows that must run in isolation from the scoring stages among {@code stages}, and starts the next of them. */
+    void dispatchIsolatedRows(List<StageExecution> stages, long nowNanos) {
+        boolean isolatesAll = newSuspectCount >= MAX_NEW_SUSPECT_COUNT || knownSuspectCount >= MAX_KNOWN_SUSPECT_COUNT;
+        for (int stageIndex = 0; isolatesAll && stageIndex < stages.size() - 1; stageIndex++) {
+            for (Row row : List.copyOf(stages.get(stageIndex).getRows())) {
+                pipeline.getLedger().holdRow(row);
+                isolationQueue.add(row);
+            }
+        }
+        while (!isolationQueue.isEmpty() && isolatedRequestCount < MAX_ISOLATED_REQUEST_COUNT) {
+            Row row = isolationQueue.removeFirst();
+            if (row.state != Row.State.HELD) {
+                continue;
+            }
+            if (isolatesAll || recovery.getSuspectedRows().containsRow(row.getKey())) {
+                var listener = new RowRecovery(row, /* isNewSuspect= */ false);
+                listener.isCounted = true;
+                isolatedRequestCount++;
+                recoveryByRow.put(row, recovery.isolateRow(describeRow(row), pipeline.getDeadlineNanos(row), listener));
+            } else {
+                pipeline.getLedger().queueRow(row, null, nowNanos);
+            }
+        }
+    }
+
     /** Fails a row if it is quarantined, and returns whether it is. */
-    boolean failIfQuarantined(Row row, long nowNanos) {
+    private boolean failIfQuarantined(Row row, long nowNanos) {
         ScoreFailure failure = recovery.findQuarantinedFailure(
                 getScorerDigest(), row.getKey(), pipeline.getDeadlineNanos(row) - nowNanos);
         if (failure != null) {
@@ -50,6 +114,14 @@ final class ScoreFailures {
     /** Takes a row from its owner after {@code attempt} could not score it, unless the row should move with its batch. */
     void onFailure(Row row, Attempt attempt, ScoreFailure failure, long nowNanos) {
         NodeModel node = attempt.task.getNode();
+        if (failure.getCause() == ScoreFailure.Cause.UNAVAILABLE) {
+            node.recordScorerPause(nowNanos);
+            if (attempt.moveCount >= MAX_BATCH_MOVE_COUNT && row.isOwnedBy(attempt)) {
+                // The row waits for a worker until its deadline, so these moves must not reach their limit.
+                pipeline.getLedger().queueRow(row, null, nowNanos);
+            }
+            return;
+        }
         if (RowResults.isScorerFault(failure)) {
             node.recordScorerFault(getScorerDigest(), nowNanos);
             if (attempt.moveCount < MAX_BATCH_MOVE_COUNT) {
@@ -64,6 +136,8 @@ final class ScoreFailures {
             return;
         }
         pipeline.getLedger().holdRow(row);
+        boolean isNewSuspect = failure.getCause() == ScoreFailure.Cause.SUSPECTED;
+        newSuspectCount += isNewSuspect ? 1 : 0;
         recoveryByRow.put(
                 row,
                 recovery.recoverRow(
@@ -71,7 +145,7 @@ final class ScoreFailures {
                         node.getId(),
                         failure,
                         pipeline.getDeadlineNanos(row),
-                        new RowRecovery(row, row.stageIndex)));
+                        new RowRecovery(row, isNewSuspect)));
     }
 
     /** An earlier attempt can still score the row first. */
@@ -79,14 +153,33 @@ final class ScoreFailures {
         private final Row row;
         private final int stageIndex;
 
-        RowRecovery(Row row, int stageIndex) {
+        private final boolean isNewSuspect;
+
+        /** Whether the row counts in {@link #isolatedRequestCount}. */
+        private boolean isCounted;
+
+        RowRecovery(Row row, boolean isNewSuspect) {
             this.row = row;
-            this.stageIndex = stageIndex;
+            this.stageIndex = row.stageIndex;
+            this.isNewSuspect = isNewSuspect;
+        }
+
+        private void releaseRequest() {
+            isolatedRequestCount -= isCounted ? 1 : 0;
+            isCounted = false;
+        }
+
+        @Override
+        public void onOverdue(long nowNanos) {
+            pipeline.runStep(nowNanos, this::releaseRequest);
         }
 
         @Override
         public void onScores(int[] scores, long nowNanos) {
             pipeline.runStep(nowNanos, () -> {
+                releaseRequest();
+                recoveryByRow.remove(row);
+                newSuspectCount -= isNewSuspect ? 1 : 0;
                 if (row.state == Row.State.HELD) {
                     System.arraycopy(scores, 0, row.scores, stageIndex, scores.length);
                     pipeline.getLedger().advanceRow(row, row.scores.length, nowNanos);
@@ -97,6 +190,7 @@ final class ScoreFailures {
         @Override
         public void onFailure(ScoreFailure failure, long nowNanos) {
             pipeline.runStep(nowNanos, () -> {
+                releaseRequest();
                 if (row.state == Row.State.HELD) {
                     failRow(row, failure);
                 }
@@ -129,7 +223,9 @@ final class ScoreFailures {
     }
 
     boolean isRecovering(Row row) {
-        return !recoveryByRow.isEmpty() && row.state == Row.State.HELD && recoveryByRow.containsKey(row);
+        return row.state == Row.State.HELD
+                && ((!recoveryByRow.isEmpty() && recoveryByRow.containsKey(row))
+                        || (!isolationQueue.isEmpty() && isolationQueue.contains(row)));
     }
 
     /** Throws the error of the first of {@code rows} that has failed. A shared pipeline leaves that to each screen. */

@@ -35,7 +35,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A failure counts against the row only if the worker finished a control row afterwards. Otherwise it counts against
  * the worker, and a worker's silence counts against neither. An overdue row keeps running until just before its deadline,
- * so a row that is only slow never fails a query that it could have served. Only the event loop calls it.
+ * so a row that is only slow never fails a query that it could have served.
+ *
+ * <p>A row that may have ended or stalled a scorer process is tried only in isolated processes. Only the event loop calls it.
  */
 public final class ScoreRecovery implements Component {
     /** A row is not tried again after it has failed on this many workers. */
@@ -47,12 +49,18 @@ public final class ScoreRecovery implements Component {
     /** Longer than a worker takes to report an overdue row. It doubles with each silent worker. */
     private static final long INITIAL_REPLY_TIMEOUT_NANOS = MILLISECONDS.toNanos(40);
 
-    /** Receives at most one call, and never within {@link #recoverRow}. Without one, the query runs into its deadline. */
+    /** An isolated process may have to start first. */
+    private static final long ISOLATED_REPLY_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+    /** Receives at most one outcome, and never within {@link #recoverRow}. Without one, the query runs into its deadline. */
     public interface Listener {
         void onScores(int[] scores, long nowNanos);
 
         /** The row has failed on every worker that tried it. */
         void onFailure(ScoreFailure failure, long nowNanos);
+
+        /** The row is overdue in an isolated process, so its outcome may take until the deadline. */
+        void onOverdue(long nowNanos);
     }
 
     private final NodeContext context;
@@ -60,6 +68,7 @@ public final class ScoreRecovery implements Component {
     private final SchedulerConfig config;
     private final CostModel model;
     private final Quarantine quarantine;
+    private final SuspectedRows suspectedRows;
     private final Map<Long, Recovery> recoveryById = new HashMap<>();
     private final LongAdder retryCounter;
     private final LongAdder failedRowCounter;
@@ -70,6 +79,7 @@ public final class ScoreRecovery implements Component {
         this.config = config;
         this.model = model;
         quarantine = new Quarantine(loop);
+        suspectedRows = new SuspectedRows(loop);
         retryCounter = context.metrics().getCounter("score_retries_total");
         failedRowCounter = context.metrics().getCounter("score_failed_rows_total");
         context.metrics().registerGauge("quarantined_rows", quarantine::countRows);
@@ -83,11 +93,27 @@ public final class ScoreRecovery implements Component {
     /** Takes over {@code row} after its {@code failure} on the worker {@code workerId}. */
     public Cancellable recoverRow(
             UnscoredRow row, String workerId, ScoreFailure failure, long deadlineNanos, Listener listener) {
+        Recovery recovery = scheduleRecovery(row, deadlineNanos, listener);
+        recovery.recordFailure(workerId, failure);
+        return recovery;
+    }
+
+    /** Like {@link #recoverRow}, for a row that must not run in a shared process although it has not failed yet. */
+    public Cancellable isolateRow(UnscoredRow row, long deadlineNanos, Listener listener) {
+        Recovery recovery = scheduleRecovery(row, deadlineNanos, listener);
+        recovery.startIsolation();
+        return recovery;
+    }
+
+    private Recovery scheduleRecovery(UnscoredRow row, long deadlineNanos, Listener listener) {
         var recovery = new Recovery(row, deadlineNanos, listener);
         recoveryById.put(recovery.id, recovery);
-        recovery.recordFailure(workerId, failure);
         recovery.replyTimer = loop.schedule(0, recovery::start);
         return recovery;
+    }
+
+    public SuspectedRows getSuspectedRows() {
+        return suspectedRows;
     }
 
     private final class Recovery implements Cancellable {
@@ -103,6 +129,7 @@ public final class ScoreRecovery implements Component {
         private Cancellable replyTimer = () -> {};
         private Cancellable expiryTimer = () -> {};
         private boolean isOutOfTime;
+        private boolean isIsolated;
         private long replyTimeoutNanos = INITIAL_REPLY_TIMEOUT_NANOS;
 
         /** The workers that were asked although they were avoided, since no other was left. */
@@ -133,9 +160,15 @@ public final class ScoreRecovery implements Component {
             }
         }
 
+        void startIsolation() {
+            isIsolated = true;
+            replyTimeoutNanos = Math.max(replyTimeoutNanos, ISOLATED_REPLY_TIMEOUT_NANOS);
+        }
+
         void onReply(String workerId, ScoreReply reply) {
             if (!reply.hasFailure()) {
                 cancel();
+                suspectedRows.removeRow(row.key());
                 listener.onScores(
                         reply.getScoresList().stream()
                                 .mapToInt(Integer::intValue)
@@ -144,20 +177,46 @@ public final class ScoreRecovery implements Component {
             } else if (recordFailure(workerId, reply.getFailure())) {
                 if (isOutOfTime && countRowFailures() >= MIN_FAILURE_COUNT) {
                     failRow();
+                } else if (hasCause(reply.getFailure(), ScoreFailure.Cause.SUSPECTED)) {
+                    sendRequest(workerId);
                 } else if (!hasCause(reply.getFailure(), ScoreFailure.Cause.OVERDUE)) {
                     tryNextWorker();
+                } else if (isIsolated) {
+                    tryNextWorker();
+                    listener.onOverdue(loop.nanoTime());
                 }
             }
         }
 
         /** Returns false if the worker has only repeated itself. */
         boolean recordFailure(String workerId, ScoreFailure failure) {
+            boolean isSuspected = hasCause(failure, ScoreFailure.Cause.SUSPECTED);
+            boolean isPaused = isSuspected || hasCause(failure, ScoreFailure.Cause.UNAVAILABLE);
+            if (isSuspected) {
+                startIsolation();
+            }
+            if (isSuspected
+                    || hasCause(failure, ScoreFailure.Cause.FATAL)
+                    || (isIsolated && hasCause(failure, ScoreFailure.Cause.OVERDUE))) {
+                suspectedRows.addRow(row.key());
+            }
             if (!countsAgainstRow(failure)) {
                 model.listWorkers().stream()
                         .filter(worker -> worker.getId().equals(workerId))
-                        .forEach(worker -> worker.recordScorerFault(row.stage().scorerDigest(), loop.nanoTime()));
+                        .forEach(worker -> {
+                            if (isPaused) {
+                                worker.recordScorerPause(loop.nanoTime());
+                            } else {
+                                worker.recordScorerFault(row.stage().scorerDigest(), loop.nanoTime());
+                            }
+                        });
             }
-            ScoreFailure previous = failureByWorkerId.put(workerId, failure);
+            ScoreFailure previous = failureByWorkerId.get(workerId);
+            if (hasCause(previous, ScoreFailure.Cause.OVERDUE) && hasCause(failure, ScoreFailure.Cause.UNAVAILABLE)) {
+                // The call did not return before its process was replaced.
+                return false;
+            }
+            failureByWorkerId.put(workerId, failure);
             return previous == null || previous.getCause() != failure.getCause();
         }
 
@@ -165,11 +224,13 @@ public final class ScoreRecovery implements Component {
             long lastResortFailureCount = lastResortIds.stream()
                     .filter(workerId -> hasCause(failureByWorkerId.get(workerId), ScoreFailure.Cause.BROKEN))
                     .count();
-            boolean isAtLimit = countRowFailures() + lastResortFailureCount >= MAX_FAILURE_COUNT;
+            // Each attempt in isolation can cost the start of a process.
+            boolean isAtLimit = countRowFailures() + lastResortFailureCount >= MAX_FAILURE_COUNT
+                    || (isIsolated && countRowFailures() >= MIN_FAILURE_COUNT);
             NodeModel worker = isAtLimit ? null : chooseWorker();
             if (worker != null) {
                 String workerId = worker.getId();
-                if (!canScore(worker)) {
+                if (!worker.hasWorkingScorer(row.stage().scorerDigest(), loop.nanoTime())) {
                     lastResortIds.add(workerId);
                 }
                 failureByWorkerId.put(workerId, null);
@@ -209,7 +270,7 @@ public final class ScoreRecovery implements Component {
         /** Asks the workers that may still score the row. The request attaches to an overdue call, and gets its outcome. */
         private void repeatOpenRequests() {
             failureByWorkerId.forEach((workerId, failure) -> {
-                if (!hasCause(failure, ScoreFailure.Cause.THREW) && !hasCause(failure, ScoreFailure.Cause.BROKEN)) {
+                if (!isFinal(failure)) {
                     sendRequest(workerId);
                 }
             });
@@ -222,12 +283,15 @@ public final class ScoreRecovery implements Component {
                     .setScorerDigest(row.stage().scorerDigest())
                     .setFirstScorerIndex(row.stage().firstScorerIndex())
                     .setScorerCount(row.stage().scorerCount())
-                    .setPayload(row.payload());
+                    .setPayload(row.payload())
+                    .setIsIsolated(isIsolated);
+            sendMessage(workerId, ExecutionMessage.newBuilder().setScoreRequest(request));
+        }
+
+        private void sendMessage(String workerId, ExecutionMessage.Builder message) {
             context.network()
                     .getPeer(workerId)
-                    .send(Envelope.newBuilder()
-                            .setExecution(ExecutionMessage.newBuilder().setScoreRequest(request))
-                            .build());
+                    .send(Envelope.newBuilder().setExecution(message).build());
         }
 
         private void failRow() {
@@ -248,7 +312,9 @@ public final class ScoreRecovery implements Component {
 
         private boolean hasFailedOnEveryWorker() {
             return !failureByWorkerId.containsValue(null)
-                    && (hasFailure(ScoreFailure.Cause.THREW) || hasFailure(ScoreFailure.Cause.BROKEN));
+                    && !hasFailure(ScoreFailure.Cause.UNAVAILABLE)
+                    && !hasFailure(ScoreFailure.Cause.SUSPECTED)
+                    && streamFailures().anyMatch(ScoreRecovery::isFinal);
         }
 
         private boolean hasFailure(ScoreFailure.Cause cause) {
@@ -265,14 +331,28 @@ public final class ScoreRecovery implements Component {
 
         @Override
         public void cancel() {
-            recoveryById.remove(id);
+            if (recoveryById.remove(id) != null && isIsolated) {
+                failureByWorkerId
+                        .keySet()
+                        .forEach(workerId -> sendMessage(
+                                workerId, ExecutionMessage.newBuilder().setCancelTaskId(id)));
+            }
             replyTimer.cancel();
             expiryTimer.cancel();
         }
     }
 
     private static boolean countsAgainstRow(ScoreFailure failure) {
-        return hasCause(failure, ScoreFailure.Cause.THREW) || hasCause(failure, ScoreFailure.Cause.OVERDUE);
+        return hasCause(failure, ScoreFailure.Cause.THREW)
+                || hasCause(failure, ScoreFailure.Cause.OVERDUE)
+                || hasCause(failure, ScoreFailure.Cause.FATAL);
+    }
+
+    /** Returns whether a repeated request to the same worker would fail in the same way. */
+    private static boolean isFinal(@Nullable ScoreFailure failure) {
+        return hasCause(failure, ScoreFailure.Cause.THREW)
+                || hasCause(failure, ScoreFailure.Cause.BROKEN)
+                || hasCause(failure, ScoreFailure.Cause.FATAL);
     }
 
     private static boolean hasCause(@Nullable ScoreFailure failure, ScoreFailure.Cause cause) {

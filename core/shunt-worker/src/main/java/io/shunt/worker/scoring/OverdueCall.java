@@ -8,6 +8,7 @@ import io.shunt.protocol.ScoreStage;
 import io.shunt.protocol.wire.ScoreFailure;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A call that has kept its thread after the other rows left it. A repeat of its row waits for it and takes no further
@@ -19,6 +20,12 @@ final class OverdueCall {
 
     final Key key;
     final ScoreFailure failure;
+    final long overdueSinceNanos;
+
+    /** The row's scores from the isolated process, which show that this call only waits for another. */
+    int @Nullable [] isolatedScores;
+
+    Cancellable isolatedJob = () -> {};
 
     private final EventLoop loop;
     private final Processor.IsolatedThread thread;
@@ -31,6 +38,7 @@ final class OverdueCall {
         this.key = key;
         this.failure = failure;
         this.thread = thread;
+        overdueSinceNanos = loop.nanoTime();
     }
 
     void addWaitingRow(ScoreJob.Row row) {
@@ -53,6 +61,7 @@ final class OverdueCall {
     }
 
     void close() {
+        isolatedJob.cancel();
         expiryTimer.cancel();
         waitingRows.clear();
     }

@@ -2,6 +2,7 @@ package io.shunt.worker.scoring;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.ScoreStage;
+import io.shunt.protocol.wire.ScoreFailure;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +27,9 @@ final class ScoreJob {
     boolean cancelled;
     boolean needsFlush;
 
+    /** The coordinator decides whether the other rows of such a job may still run in a shared process. */
+    boolean hasSuspectedRow;
+
     private final long dueNanos;
     private final long sequence;
 
@@ -49,5 +53,11 @@ final class ScoreJob {
         int index = unstartedRows.nextSetBit(0);
         unstartedRows.clear(index);
         return new Row(this, index);
+    }
+
+    ScoreFailure createFailure(ScoreFailure.Cause cause, String message) {
+        return ScoreException.createFailure(cause, message).toBuilder()
+                .setScorerIndex(stage.firstScorerIndex())
+                .build();
     }
 }

@@ -4,7 +4,7 @@ import io.shunt.protocol.wire.ScoreFailure;
 
 /**
  * Receives the outcomes of one job of a {@link ScorerExecutor}, on the event loop and in any order of rows. A row has one
- * outcome, except that another can follow {@link ScoreFailure.Cause#OVERDUE}. A row that has not started by the job's
+ * outcome, except that another can follow the report of a call that is still running. A row that has not started by the job's
  * deadline or cancellation has none.
  */
 public interface ScoreListener {

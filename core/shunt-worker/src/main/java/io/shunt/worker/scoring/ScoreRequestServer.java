@@ -1,5 +1,6 @@
 package io.shunt.worker.scoring;
 
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Component;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
@@ -11,12 +12,21 @@ import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.ScoreReply;
 import io.shunt.protocol.wire.ScoreRequest;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Scores the single rows that coordinators retry after a failure on another worker. */
 public final class ScoreRequestServer implements Component {
+    private static final long MAX_HELD_BYTES = 8 << 20;
+    private static final int REQUEST_OVERHEAD_BYTES = 600;
+
     private final EventLoop loop;
     private final ScorerExecutor executor;
+    private final Map<RequestKey, Cancellable> jobByKey = new HashMap<>();
+    private long heldBytes;
+
+    private record RequestKey(Peer coordinator, long requestId, boolean isIsolated) {}
 
     public ScoreRequestServer(NodeContext context, ScorerExecutor executor) {
         this.loop = context.loop();
@@ -32,15 +42,59 @@ public final class ScoreRequestServer implements Component {
         long sentAtNanos = loop.nanoTime() - delayNanos;
         // The rest of the time is for further attempts and for the join.
         long dueNanos = sentAtNanos + request.getTimeoutNanos() / 4;
-        executor.submit(
-                new ScoreStage(request.getScorerDigest(), request.getFirstScorerIndex(), request.getScorerCount()),
-                List.of(request.getPayload()),
-                dueNanos,
-                sentAtNanos + request.getTimeoutNanos(),
-                new Replier(sender, request.getId()));
+        long deadlineNanos = sentAtNanos + request.getTimeoutNanos();
+        var stage = new ScoreStage(request.getScorerDigest(), request.getFirstScorerIndex(), request.getScorerCount());
+        var key = new RequestKey(sender, request.getId(), request.getIsIsolated());
+        if (key.isIsolated() && jobByKey.containsKey(key)) {
+            return;
+        }
+        // A repeat takes the place of the earlier request, whose reply may have been lost.
+        endRequest(key);
+        var replier = new Replier(key);
+        int byteCount = request.getPayload().size() + REQUEST_OVERHEAD_BYTES;
+        if (heldBytes + byteCount > MAX_HELD_BYTES) {
+            replier.onFailure(
+                    0,
+                    ScoreException.createFailure(ScoreFailure.Cause.UNAVAILABLE, "the worker holds too many retries"));
+            return;
+        }
+        heldBytes += byteCount;
+        // In order of deadline, a row that only ran beside a fatal one overtakes the many rows of a long query.
+        Cancellable job = key.isIsolated()
+                ? executor.submitIsolated(stage, request.getPayload(), deadlineNanos, deadlineNanos, replier)
+                : executor.submit(
+                        stage,
+                        List.of(request.getPayload()),
+                        executor.isCongested() ? deadlineNanos : dueNanos,
+                        deadlineNanos,
+                        replier);
+        Cancellable timer = loop.schedule(deadlineNanos - loop.nanoTime(), () -> endRequest(key));
+        jobByKey.put(key, () -> {
+            heldBytes -= byteCount;
+            job.cancel();
+            timer.cancel();
+        });
     }
 
-    private record Replier(Peer coordinator, long requestId) implements ScoreListener {
+    /** Ends an isolated request, and ignores any other {@code requestId}. */
+    public void cancelRequest(Peer coordinator, long requestId) {
+        endRequest(new RequestKey(coordinator, requestId, /* isIsolated= */ true));
+    }
+
+    private void endRequest(RequestKey key) {
+        Cancellable job = jobByKey.remove(key);
+        if (job != null) {
+            job.cancel();
+        }
+    }
+
+    private final class Replier implements ScoreListener {
+        private final RequestKey key;
+
+        Replier(RequestKey key) {
+            this.key = key;
+        }
+
         @Override
         public void onScores(int rowIndex, int[] scores, long cpuNanos) {
             sendReply(ScoreReply.newBuilder()
@@ -53,9 +107,14 @@ public final class ScoreRequestServer implements Component {
         }
 
         private void sendReply(ScoreReply.Builder reply) {
-            coordinator.send(Envelope.newBuilder()
-                    .setExecution(ExecutionMessage.newBuilder().setScoreReply(reply.setId(requestId)))
-                    .build());
+            if (reply.getFailure().getCause() != ScoreFailure.Cause.OVERDUE
+                    && reply.getFailure().getCause() != ScoreFailure.Cause.SUSPECTED) {
+                endRequest(key);
+            }
+            key.coordinator()
+                    .send(Envelope.newBuilder()
+                            .setExecution(ExecutionMessage.newBuilder().setScoreReply(reply.setId(key.requestId())))
+                            .build());
         }
     }
 }

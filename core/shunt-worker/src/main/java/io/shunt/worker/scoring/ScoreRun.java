@@ -25,8 +25,6 @@ final class ScoreRun implements Processor.Steps {
     /** Cheaper rows are timed together, because reading CPU time is a system call. */
     private static final long MIN_TIMED_NANOS = MICROSECONDS.toNanos(30);
 
-    private static final int MAX_MESSAGE_LENGTH = 200;
-
     private final Processor processor;
     private final StageProfile profile;
     private final List<ByteString> payloads;
@@ -81,7 +79,7 @@ final class ScoreRun implements Processor.Steps {
             scores[rowIndex * profile.scorers.size() + scorerIndex] =
                     profile.scorers.get(scorerIndex).score(requireNonNull(scan));
         } catch (Throwable e) {
-            failures[rowIndex] = describeCall(ScoreFailure.Cause.THREW, formatException(e));
+            failures[rowIndex] = describeCall(ScoreException.describeException(e));
         }
         // An interrupt status that the scorer left would fail the next row.
         var _ = Thread.interrupted();
@@ -95,7 +93,10 @@ final class ScoreRun implements Processor.Steps {
             if (++rowIndex == endRowIndex || nowNanos - timedNanos >= MIN_TIMED_NANOS) {
                 timeFinishedRows(nowNanos);
             }
-            if (getCpuNanos() >= maxCpuNanos || getWallNanos() >= MAX_WALL_NANOS) {
+            ScoreFailure failure = failures[rowIndex - 1];
+            if (getCpuNanos() >= maxCpuNanos
+                    || getWallNanos() >= MAX_WALL_NANOS
+                    || (failure != null && failure.getCause() == ScoreFailure.Cause.FATAL)) {
                 endRowIndex = rowIndex;
             }
         }
@@ -126,7 +127,9 @@ final class ScoreRun implements Processor.Steps {
         }
         endRowIndex = rowIndex + 1;
         return new RunningCall(
-                rowIndex, describeCall(ScoreFailure.Cause.OVERDUE, "the scorer did not return within the deadline"));
+                rowIndex,
+                describeCall(ScoreException.createFailure(
+                        ScoreFailure.Cause.OVERDUE, "the scorer did not return within the deadline")));
     }
 
     synchronized int getFinishedRowCount() {
@@ -154,17 +157,9 @@ final class ScoreRun implements Processor.Steps {
         return timedNanos - startNanos;
     }
 
-    private ScoreFailure describeCall(ScoreFailure.Cause cause, String message) {
-        return ScoreFailure.newBuilder()
-                .setCause(cause)
+    private ScoreFailure describeCall(ScoreFailure failure) {
+        return failure.toBuilder()
                 .setScorerIndex(profile.stage.firstScorerIndex() + scorerIndex)
-                .setMessage(message)
                 .build();
-    }
-
-    /** Returns one short line, because the exception's message can quote the scan. */
-    private static String formatException(Throwable exception) {
-        String text = exception.toString();
-        return text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH)).replaceAll("\\p{C}", " ");
     }
 }

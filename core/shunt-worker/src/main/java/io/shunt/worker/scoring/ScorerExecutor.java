@@ -1,5 +1,7 @@
 package io.shunt.worker.scoring;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +13,7 @@ import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Processor;
 import io.shunt.protocol.ScoreStage;
 import io.shunt.protocol.wire.ScoreFailure;
+import io.shunt.worker.scoring.StageProfile.ControlOutcome;
 import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,22 +28,29 @@ import java.util.Queue;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Scores rows on threads apart from the event loop, the earliest due first. A thread takes a few milliseconds of rows at
  * a time. As many threads run as fill the worker's cores, which is more than one for each core if the scorers block.
  *
  * <p>When a call is overdue, the other rows continue on another thread. When a call throws or is overdue, a control row
- * runs before the failure is reported, and shows whether the row or this worker is at fault. Only the event loop calls
- * it. See journal/scorer-isolation.md.
+ * runs before the failure is reported, and shows whether the row or this worker is at fault. If that is overdue too, rows are
+ * refused until it returns or its process is replaced. Only the event loop calls it. See journal/scorer-processes.md.
  */
 public final class ScorerExecutor {
-    private static final Logger LOG = LoggerFactory.getLogger(ScorerExecutor.class);
+    /** With this many calls that have not returned, their process is replaced. */
+    private static final int REPLACEMENT_OVERDUE_CALL_COUNT = 256;
 
-    /** Bounds the threads that never return. */
-    static final int MAX_OVERDUE_CALL_COUNT = 256;
+    /** Bounds the threads until that replacement has ended them. */
+    private static final int MAX_OVERDUE_CALL_COUNT = 2 * REPLACEMENT_OVERDUE_CALL_COUNT;
+
+    /** With this many overdue calls, a retry is likely to add another, and so yields to other rows. */
+    private static final int CONGESTED_OVERDUE_CALL_COUNT = 8;
+
+    /** A call that has been overdue for this long may hold a lock that later calls need, and the control row does not. */
+    private static final long BLOCKING_CALL_NANOS = MILLISECONDS.toNanos(200);
+
+    private static final int MAX_ISOLATED_DUPLICATE_COUNT = 4;
 
     private static final int MAX_THREADS_PER_CORE = 32;
     private static final int MAX_RUN_ROW_COUNT = 512;
@@ -48,8 +58,13 @@ public final class ScorerExecutor {
     /** No thread is added for the last part of the cores, since no measured share of a core is quite 1. */
     private static final double TARGET_UTILIZATION = 0.9;
 
-    /** A control row that hangs is repeated after this time for each overdue call. */
-    private static final long CONTROL_BACKOFF_NANOS = SECONDS.toNanos(1);
+    /** A control row may take this much longer than other rows. Until then, a row that holds a lock can move on and stall further workers. */
+    private static final long CONTROL_MARGIN_NANOS = MILLISECONDS.toNanos(30);
+
+    private static final long MAX_CONTROL_SAMPLE_NANOS = SECONDS.toNanos(5);
+
+    /** Stand-ins have no locks, so only a slow machine delays their control row. */
+    private static final long STAND_IN_CONTROL_MARGIN_NANOS = SECONDS.toNanos(1);
 
     /** Receives the cost of each run, after the outcomes of its rows and before their flush. */
     @FunctionalInterface
@@ -73,7 +88,9 @@ public final class ScorerExecutor {
     private long nextSequence;
     private int overdueCallCount;
     private boolean dispatchScheduled;
-    private boolean broken;
+    private final ScorerHealth health;
+    private final Map<Long, IsolatedExecutor> isolatedExecutorByDigest = new HashMap<>();
+    private long activeDigest;
 
     public ScorerExecutor(NodeContext context, Processor processor, ScorerSource source, double cpuCores) {
         this.loop = context.loop();
@@ -81,9 +98,11 @@ public final class ScorerExecutor {
         this.processor = processor;
         this.source = source;
         this.cpuCores = cpuCores;
+        health = new ScorerHealth(loop);
         maxRunCpuNanos = (long) (ScoreRun.MAX_WALL_NANOS * Math.min(0.5, cpuCores));
         metrics.registerGauge("scorer_overdue_calls", () -> overdueCallCount);
-        metrics.registerGauge("scorer_broken", () -> broken || overdueCallCount >= MAX_OVERDUE_CALL_COUNT ? 1 : 0);
+        metrics.registerGauge(
+                "scorer_broken", () -> health.isBroken() || overdueCallCount >= MAX_OVERDUE_CALL_COUNT ? 1 : 0);
     }
 
     public void setRunObserver(RunObserver newObserver) {
@@ -114,6 +133,33 @@ public final class ScorerExecutor {
         };
     }
 
+    /** Like {@link #submit}, for one row that must not run beside others. */
+    Cancellable submitIsolated(
+            ScoreStage stage, ByteString payload, long dueNanos, long deadlineNanos, ScoreListener listener) {
+        ScorerSandbox sandbox = source.findSandbox(stage.scorerDigest());
+        if (sandbox == null) {
+            return submit(stage, List.of(payload), dueNanos, deadlineNanos, listener);
+        }
+        return isolatedExecutorByDigest
+                .computeIfAbsent(
+                        stage.scorerDigest(),
+                        _ -> new IsolatedExecutor(
+                                loop, processor, sandbox, other -> requireNonNull(findProfile(other)).controlPayload))
+                .submitJob(new ScoreJob(stage, List.of(payload), dueNanos, deadlineNanos, listener, nextSequence++));
+    }
+
+    boolean isCongested() {
+        return overdueCallCount >= CONGESTED_OVERDUE_CALL_COUNT;
+    }
+
+    /** The failures of other scorers say nothing about the active ones. */
+    public void setActiveDigest(long digest) {
+        if (digest != activeDigest) {
+            activeDigest = digest;
+            health.clearFailure();
+        }
+    }
+
     private void dispatchRuns() {
         // A listener may cancel its job, which then starts no further rows.
         flushListeners();
@@ -126,11 +172,16 @@ public final class ScorerExecutor {
                         queue.removeFirst(),
                         ScoreFailure.Cause.OTHER_SCORERS,
                         "the worker lacks scorer_digest=" + HexFormat.of().toHexDigits(stage.scorerDigest()));
-            } else if (overdueCallCount >= MAX_OVERDUE_CALL_COUNT) {
+            } else if (profile.isStalled || overdueCallCount >= MAX_OVERDUE_CALL_COUNT) {
                 failJob(
                         queue.removeFirst(),
-                        ScoreFailure.Cause.BROKEN,
+                        ScoreFailure.Cause.UNAVAILABLE,
                         overdueCallCount + " earlier calls have not returned");
+            } else if (queue.first().hasSuspectedRow) {
+                failJob(
+                        queue.removeFirst(),
+                        ScoreFailure.Cause.UNAVAILABLE,
+                        "another row of the batch may have ended the scorer process");
             } else {
                 List<ScoreJob.Row> rows = takeRows(profile);
                 if (!rows.isEmpty()) {
@@ -144,7 +195,10 @@ public final class ScorerExecutor {
 
     private void startControlRuns() {
         for (StageProfile profile : profileByStage.values()) {
-            if (!profile.controlListeners.isEmpty() && hasSpareCpu()) {
+            if (profile.isStalled) {
+                profile.controlListeners.forEach(listener -> listener.accept(ControlOutcome.UNAVAILABLE));
+                profile.controlListeners.clear();
+            } else if (!profile.controlListeners.isEmpty() && hasSpareCpu()) {
                 new ControlAssignment(profile).start();
             }
         }
@@ -178,6 +232,7 @@ public final class ScorerExecutor {
         List<ScoreJob.Row> rows = new ArrayList<>();
         while (rows.size() < maxRowCount
                 && !queue.isEmpty()
+                && !queue.first().hasSuspectedRow
                 && queue.first().stage.equals(profile.stage)) {
             ScoreJob job = queue.first();
             if (nowNanos >= job.deadlineNanos) {
@@ -193,7 +248,8 @@ public final class ScorerExecutor {
                 }
             }
             if (job.unstartedRows.isEmpty()) {
-                queue.removeFirst();
+                // Its listener may have cancelled it already.
+                queue.remove(job);
             }
         }
         return rows;
@@ -201,7 +257,9 @@ public final class ScorerExecutor {
 
     private boolean attachToOverdueCall(ScoreJob.Row row, StageProfile profile) {
         OverdueCall call = overdueCallByKey.get(new OverdueCall.Key(row.job().stage, row.getPayload()));
-        if (call != null) {
+        if (call != null && call.isolatedScores != null) {
+            reportScores(row, call.isolatedScores, 0);
+        } else if (call != null) {
             waitForCall(call, row, profile);
         }
         return call != null;
@@ -209,25 +267,73 @@ public final class ScorerExecutor {
 
     private void waitForCall(OverdueCall call, ScoreJob.Row row, StageProfile profile) {
         call.addWaitingRow(row);
+        // Until a control row has finished, the whole worker may be slow or paused.
         if (!row.job().cancelled) {
-            // Until a control row has finished, the whole worker may be slow or paused.
-            profile.controlListeners.add(_ -> {
+            profile.controlListeners.add(outcome -> {
                 if (call.getWaitingRows().contains(row)) {
-                    reportFailure(row, call.failure);
+                    reportFailure(row, outcome == ControlOutcome.UNAVAILABLE ? describeStall(call) : call.failure);
                 }
             });
         }
     }
 
+    private ScoreFailure describeStall(OverdueCall call) {
+        return withCause(
+                call.failure,
+                hasSandbox(call.key.stage()) ? ScoreFailure.Cause.SUSPECTED : ScoreFailure.Cause.UNAVAILABLE);
+    }
+
+    /** Also runs the row of {@code call} alone if an earlier call may be blocking it, so that it is not blamed for that. */
+    private void duplicateIfBlocked(OverdueCall call, long deadlineNanos) {
+        IsolatedExecutor isolated =
+                isolatedExecutorByDigest.get(call.key.stage().scorerDigest());
+        if (!hasSandbox(call.key.stage())
+                || (isolated != null && isolated.getQueuedJobCount() >= MAX_ISOLATED_DUPLICATE_COUNT)
+                || overdueCallByKey.values().stream()
+                        .noneMatch(other -> call.overdueSinceNanos - other.overdueSinceNanos >= BLOCKING_CALL_NANOS)) {
+            return;
+        }
+        call.isolatedJob =
+                submitIsolated(call.key.stage(), call.key.payload(), deadlineNanos, deadlineNanos, new ScoreListener() {
+                    @Override
+                    public void onScores(int rowIndex, int[] scores, long cpuNanos) {
+                        call.isolatedScores = scores;
+                        call.getWaitingRows().forEach(row -> reportScores(row, scores, cpuNanos));
+                        call.getWaitingRows().clear();
+                        replaceProcess(call.key.stage());
+                        dispatchRuns();
+                    }
+
+                    @Override
+                    public void onFailure(int rowIndex, ScoreFailure failure) {}
+                });
+    }
+
+    private boolean hasSandbox(ScoreStage stage) {
+        return source.findSandbox(stage.scorerDigest()) != null;
+    }
+
+    private void replaceProcess(ScoreStage stage) {
+        ScorerSandbox sandbox = source.findSandbox(stage.scorerDigest());
+        if (sandbox != null) {
+            sandbox.replaceSharedProcess();
+        }
+    }
+
+    private static ScoreFailure withCause(ScoreFailure failure, ScoreFailure.Cause cause) {
+        return failure.toBuilder().setCause(cause).build();
+    }
+
     private void failJob(ScoreJob job, ScoreFailure.Cause cause, String message) {
-        ScoreFailure failure = ScoreFailure.newBuilder()
-                .setCause(cause)
-                .setScorerIndex(job.stage.firstScorerIndex())
-                .setMessage(message)
-                .build();
+        ScoreFailure failure = job.createFailure(cause, message);
         while (!job.unstartedRows.isEmpty()) {
             reportFailure(job.takeRow(), failure);
         }
+    }
+
+    private void reportScores(ScoreJob.Row row, int[] scores, long cpuNanos) {
+        row.job().listener.onScores(row.index(), scores, cpuNanos);
+        requestFlush(row.job());
     }
 
     private void reportFailure(ScoreJob.Row row, ScoreFailure failure) {
@@ -245,14 +351,17 @@ public final class ScorerExecutor {
         }
     }
 
-    /** Records the outcome of the latest row that shows this worker's health; {@code fault} is null after a success. */
-    private void recordHealth(@Nullable String fault) {
-        if (fault != null && !broken) {
-            LOG.warn("The scorers fail on a control row, so other workers score this worker's rows: {}", fault);
-        } else if (fault == null && broken) {
-            LOG.info("The scorers work again");
-        }
-        broken = fault != null;
+    private void recordFault(StageProfile profile, ScoreFailure failure) {
+        // The made-up control row may be the only one that ends or stalls the process.
+        profile.isMadeUpRowHarmful |=
+                failure.getCause() == ScoreFailure.Cause.FATAL || failure.getCause() == ScoreFailure.Cause.OVERDUE;
+        boolean isRepeatable = profile.hasScoredRow() || !profile.isMadeUpRowHarmful;
+        health.recordFailure(failure, () -> {
+            if (isRepeatable) {
+                profile.controlListeners.add(_ -> {});
+                dispatchRuns();
+            }
+        });
     }
 
     /** A run on its thread. It counts against the cores until it ends or has an overdue call. */
@@ -347,6 +456,10 @@ public final class ScorerExecutor {
             overdueCall = call;
             overdueCallByKey.put(call.key, call);
             waitForCall(call, row, profile);
+            duplicateIfBlocked(call, row.job().deadlineNanos);
+            if (overdueCallCount >= REPLACEMENT_OVERDUE_CALL_COUNT) {
+                replaceProcess(profile.stage);
+            }
         }
 
         @Override
@@ -377,7 +490,7 @@ public final class ScorerExecutor {
             if (lastScoredIndex >= 0) {
                 // Once for a run, because every scorer thread reads the profile's cache line.
                 profile.controlPayload = rows.get(lastScoredIndex).getPayload();
-                recordHealth(null);
+                health.recordSuccess();
             }
             for (ScoreJob.Row row : rows.subList(firstUnstartedIndex, rows.size())) {
                 if (!row.job().cancelled) {
@@ -391,48 +504,76 @@ public final class ScorerExecutor {
         private void reportOutcome(ScoreJob.Row row, int indexInRun) {
             ScoreFailure failure = run.findFailure(indexInRun);
             if (failure == null) {
-                row.job().listener.onScores(row.index(), run.getScores(indexInRun), run.getRowCpuNanos(indexInRun));
-                requestFlush(row.job());
+                reportScores(row, run.getScores(indexInRun), run.getRowCpuNanos(indexInRun));
+            } else if (failure.getCause() == ScoreFailure.Cause.UNAVAILABLE) {
+                recordFault(profile, failure);
+                reportFailure(row, failure);
+            } else if (failure.getCause() == ScoreFailure.Cause.FATAL) {
+                reportFailure(row, withCause(failure, ScoreFailure.Cause.SUSPECTED));
+                row.job().hasSuspectedRow = true;
+                profile.controlListeners.add(_ -> {});
             } else {
-                profile.controlListeners.add(isControlScored -> reportFailure(
+                profile.controlListeners.add(outcome -> reportFailure(
                         row,
-                        isControlScored
-                                ? failure
-                                : failure.toBuilder()
-                                        .setCause(ScoreFailure.Cause.BROKEN)
-                                        .build()));
+                        switch (outcome) {
+                            case SCORED -> failure;
+                            case THREW -> withCause(failure, ScoreFailure.Cause.BROKEN);
+                            case UNAVAILABLE -> withCause(failure, ScoreFailure.Cause.UNAVAILABLE);
+                        }));
             }
         }
     }
 
     /** Scores the control row, for the failures that preceded its start. */
     private final class ControlAssignment extends Assignment {
-        private final List<Consumer<Boolean>> listeners;
+        private final List<Consumer<ControlOutcome>> listeners;
+        private Cancellable stallTimer = () -> {};
 
         ControlAssignment(StageProfile profile) {
             super(
                     profile,
                     List.of(profile.controlPayload),
-                    profile.getOverdueNanos() + CONTROL_BACKOFF_NANOS * (overdueCallCount + 1));
+                    profile.getOverdueNanos()
+                            + 2 * profile.controlNanos
+                            + (hasSandbox(profile.stage) ? CONTROL_MARGIN_NANOS : STAND_IN_CONTROL_MARGIN_NANOS));
             listeners = List.copyOf(profile.controlListeners);
             profile.controlListeners.clear();
         }
 
         @Override
         void onOverdue(ScoreRun.RunningCall call) {
-            recordHealth("the scorer did not return");
-            thread.setThrottled(true);
-            if (overdueCallCount < MAX_OVERDUE_CALL_COUNT) {
-                profile.controlListeners.addAll(listeners);
-            }
+            profile.isStalled = true;
+            recordFault(profile, call.failure());
+            listeners.forEach(listener -> listener.accept(ControlOutcome.UNAVAILABLE));
+            stallTimer = loop.schedule(health.takeStallTimeoutNanos(), () -> {
+                thread.setThrottled(true);
+                replaceProcess(profile.stage);
+            });
         }
 
         @Override
         void onFinished() {
+            ScoreFailure failure = run.findFailure(0);
+            ControlOutcome outcome = failure == null
+                    ? ControlOutcome.SCORED
+                    : failure.getCause() == ScoreFailure.Cause.THREW
+                            ? ControlOutcome.THREW
+                            : ControlOutcome.UNAVAILABLE;
+            if (failure == null) {
+                profile.controlNanos = Math.min(run.getWallNanos(), MAX_CONTROL_SAMPLE_NANOS);
+                health.recordSuccess();
+            } else {
+                recordFault(profile, failure);
+            }
             if (!detached) {
-                ScoreFailure failure = run.findFailure(0);
-                recordHealth(failure == null ? null : failure.getMessage());
-                listeners.forEach(listener -> listener.accept(failure == null));
+                listeners.forEach(listener -> listener.accept(outcome));
+                return;
+            }
+            profile.isStalled = false;
+            stallTimer.cancel();
+            if (failure == null) {
+                // Another control row shows whether all calls are this slow now.
+                profile.controlListeners.add(_ -> {});
             }
         }
     }

@@ -10,4 +10,9 @@ public interface ScorerSource {
     /** Returns the scorers in the order of the topology's scorer names, or null if the worker lacks this digest. */
     @Nullable
     List<Scorer> findScorers(long scorerDigest);
+
+    /** Returns null if the worker lacks this digest, or if its scorers are stand-ins, which run in the worker's process. */
+    default @Nullable ScorerSandbox findSandbox(long scorerDigest) {
+        return null;
+    }
 }

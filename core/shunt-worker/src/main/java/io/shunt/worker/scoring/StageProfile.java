@@ -39,8 +39,22 @@ final class StageProfile {
     /** The row that was scored last. If the scorers fail on it now, the fault is this worker's. */
     ByteString controlPayload = INITIAL_CONTROL_PAYLOAD;
 
-    /** Each is told whether the next control row was scored. */
-    final List<Consumer<Boolean>> controlListeners = new ArrayList<>();
+    /** Each is told the outcome of the next control row. */
+    final List<Consumer<ControlOutcome>> controlListeners = new ArrayList<>();
+
+    /** Whether a control row is overdue. The stage takes no rows meanwhile. */
+    boolean isStalled;
+
+    boolean isMadeUpRowHarmful;
+
+    /** The wall time of the last control row that was scored. */
+    long controlNanos;
+
+    enum ControlOutcome {
+        SCORED,
+        THREW,
+        UNAVAILABLE
+    }
 
     private final double[] recentCpuShares = new double[WINDOW_RUN_COUNT];
     private long runCount;
@@ -52,6 +66,10 @@ final class StageProfile {
         this.stage = stage;
         scorers = List.copyOf(
                 allScorers.subList(stage.firstScorerIndex(), stage.firstScorerIndex() + stage.scorerCount()));
+    }
+
+    boolean hasScoredRow() {
+        return !controlPayload.equals(INITIAL_CONTROL_PAYLOAD);
     }
 
     void recordRun(int rowCount, long cpuNanos, long wallNanos) {

@@ -2,6 +2,7 @@ package io.shunt.node.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.api.Scorer;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.WitnessFile;
 import io.shunt.catalog.WitnessStore;
@@ -12,6 +13,8 @@ import io.shunt.node.FileScorerArchive;
 import io.shunt.node.ScorerArchive;
 import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.fault.SlowDisk;
+import io.shunt.node.sandbox.ProcessSandbox;
+import io.shunt.node.sandbox.SandboxProcessor;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.EventLoop;
@@ -23,10 +26,12 @@ import io.shunt.storage.Disk;
 import io.shunt.storage.FileDisk;
 import io.shunt.transport.BackgroundThread;
 import io.shunt.worker.ThreadProcessor;
+import io.shunt.worker.scoring.ScorerSandbox;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The threads and files of one event loop of a real node. */
@@ -55,7 +60,16 @@ final class ServerResources extends ThreadResources {
     /** With one core or less, a thread for joins would add hand-offs and no parallelism. */
     @Override
     public Processor createProcessor(double cores) {
-        return new ThreadProcessor(loop, cores <= 1 ? 0 : (int) Math.ceil(cores));
+        return new SandboxProcessor(new ThreadProcessor(loop, cores <= 1 ? 0 : (int) Math.ceil(cores)));
+    }
+
+    @Override
+    public @Nullable ScorerSandbox openSandbox(
+            ScorerArchive.Version version, Processor processor, UnaryOperator<Scorer> decorator) throws IOException {
+        return version.scorers().stream().allMatch(scorer -> scorer.className() == null)
+                ? null
+                : register(new ProcessSandbox(
+                        version, processor, decorator, options.dataDirectory().resolve("scorer-crash.log")));
     }
 
     @Override

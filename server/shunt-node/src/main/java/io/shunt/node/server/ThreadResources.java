@@ -4,8 +4,8 @@ import io.shunt.node.NodeResources;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.EventLoop;
 import io.shunt.transport.BackgroundThread;
-import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,7 +14,7 @@ abstract class ThreadResources implements NodeResources, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadResources.class);
 
     protected final EventLoop loop;
-    private final Deque<AutoCloseable> closeables = new ArrayDeque<>();
+    private final Deque<AutoCloseable> closeables = new ConcurrentLinkedDeque<>();
 
     ThreadResources(EventLoop loop) {
         this.loop = loop;

@@ -1,0 +1,182 @@
+package io.shunt.worker.scoring;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.Processor;
+import io.shunt.protocol.ScoreStage;
+import io.shunt.protocol.wire.ScoreFailure;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scores jobs of one row in the isolated process of a {@link ScorerSandbox}. A row runs alone, directly after another was
+ * scored there, so whatever happens to the process counts against that row. Only the event loop calls it.
+ */
+final class IsolatedExecutor {
+    private static final long POLL_NANOS = MILLISECONDS.toNanos(5);
+    private static final long MIN_OVERDUE_NANOS = MILLISECONDS.toNanos(50);
+    private static final int OVERDUE_MULTIPLE = 4;
+    private static final long CONTROL_OVERDUE_NANOS = MILLISECONDS.toNanos(250);
+
+    /** The first call of a process may load a model. */
+    private static final long FIRST_CONTROL_TIMEOUT_NANOS = SECONDS.toNanos(30);
+
+    private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(60);
+
+    private final EventLoop loop;
+    private final Processor processor;
+    private final ScorerSandbox sandbox;
+    private final Function<ScoreStage, ByteString> controlPayloads;
+    private final NavigableSet<ScoreJob> queue = new TreeSet<>(ScoreJob.EARLIEST_DUE_FIRST);
+    private @Nullable Call call;
+    private Cancellable timer = () -> {};
+    private boolean isProcessNew = true;
+
+    /** The wall time of the last control row that was scored. */
+    private long controlNanos;
+
+    IsolatedExecutor(
+            EventLoop loop,
+            Processor processor,
+            ScorerSandbox sandbox,
+            Function<ScoreStage, ByteString> controlPayloads) {
+        this.loop = loop;
+        this.processor = processor;
+        this.sandbox = sandbox;
+        this.controlPayloads = controlPayloads;
+    }
+
+    /** The job's listener is never called within this call. */
+    Cancellable submitJob(ScoreJob job) {
+        if (queue.isEmpty() && call == null) {
+            schedule(0, () -> dispatchCall(false));
+        }
+        queue.add(job);
+        return () -> {
+            job.cancelled = true;
+            queue.remove(job);
+        };
+    }
+
+    int getQueuedJobCount() {
+        return queue.size();
+    }
+
+    private void dispatchCall(boolean followsSuccess) {
+        while (!queue.isEmpty() && queue.first().deadlineNanos <= loop.nanoTime()) {
+            queue.removeFirst();
+        }
+        if (call != null) {
+            call.checkProgress();
+        } else if (queue.isEmpty()) {
+            schedule(IDLE_TIMEOUT_NANOS, sandbox::killIsolatedProcess);
+            return;
+        } else if (sandbox.prepareIsolatedProcess()) {
+            call = new Call(followsSuccess ? queue.removeFirst() : queue.first(), !followsSuccess);
+            processor.runIsolated(call.run, call::finish);
+        } else {
+            isProcessNew = true;
+        }
+        schedule(POLL_NANOS, () -> dispatchCall(false));
+    }
+
+    private void schedule(long delayNanos, Runnable action) {
+        timer.cancel();
+        timer = loop.schedule(delayNanos, action);
+    }
+
+    /** The row of {@code job}, or the control row that precedes it. */
+    private final class Call {
+        private final ScoreJob job;
+        private final boolean isControl;
+        private final ScoreRun run;
+        private final long startNanos = loop.nanoTime();
+        private final boolean isFirstOfProcess = isProcessNew;
+        private boolean isReported;
+        private boolean isKilled;
+
+        Call(ScoreJob job, boolean isControl) {
+            this.job = job;
+            this.isControl = isControl;
+            run = new ScoreRun(
+                    processor,
+                    new StageProfile(job.stage, sandbox.getIsolatedScorers()),
+                    isControl ? List.of(controlPayloads.apply(job.stage)) : job.payloads,
+                    Long.MAX_VALUE);
+        }
+
+        void checkProgress() {
+            long nowNanos = loop.nanoTime();
+            ScoreRun.RunningCall overdueCall = run.truncateIfStartedBy(nowNanos
+                    - (isControl ? CONTROL_OVERDUE_NANOS : MIN_OVERDUE_NANOS)
+                    - OVERDUE_MULTIPLE * controlNanos);
+            if (overdueCall == null || isKilled) {
+                return;
+            }
+            if (!isControl) {
+                if (!isReported) {
+                    isReported = true;
+                    job.listener.onFailure(0, overdueCall.failure());
+                }
+                isKilled = job.cancelled || nowNanos >= job.deadlineNanos || hasUsedTimeSlice(nowNanos);
+            } else if (isFirstOfProcess && nowNanos - startNanos < FIRST_CONTROL_TIMEOUT_NANOS) {
+                for (ScoreJob queued = queue.pollFirst(); queued != null; queued = queue.pollFirst()) {
+                    queued.listener.onFailure(
+                            0, queued.createFailure(ScoreFailure.Cause.UNAVAILABLE, "the control row is overdue"));
+                }
+            } else {
+                // An earlier row may have left a lock held.
+                isKilled = true;
+            }
+            if (isKilled) {
+                sandbox.killIsolatedProcess();
+            }
+        }
+
+        /** The rows divide the time of the most urgent one equally. */
+        private boolean hasUsedTimeSlice(long nowNanos) {
+            return !queue.isEmpty()
+                    && nowNanos - startNanos >= (queue.first().deadlineNanos - nowNanos) / (queue.size() + 1);
+        }
+
+        void finish() {
+            call = null;
+            isProcessNew = false;
+            ScoreFailure failure = run.findFailure(0);
+            if (failure == null && isControl) {
+                controlNanos = run.getWallNanos();
+            } else if (failure == null) {
+                job.listener.onScores(0, run.getScores(0), run.getRowCpuNanos(0));
+            } else if (!isKilled) {
+                reportFailure(failure);
+            }
+            // The first call of a process says nothing about the usual duration.
+            dispatchCall(failure == null && !isKilled && !isFirstOfProcess);
+        }
+
+        private void reportFailure(ScoreFailure failure) {
+            if (!isControl) {
+                job.listener.onFailure(0, failure);
+                return;
+            }
+            sandbox.killIsolatedProcess();
+            // In a process that has run other rows, the failure may be their effect.
+            if (isFirstOfProcess && queue.remove(job)) {
+                job.listener.onFailure(
+                        0,
+                        failure.getCause() == ScoreFailure.Cause.UNAVAILABLE
+                                ? failure
+                                : failure.toBuilder()
+                                        .setCause(ScoreFailure.Cause.BROKEN)
+                                        .build());
+            }
+        }
+    }
+}

@@ -1,0 +1,308 @@
+package io.shunt.node.sandbox;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.Scan;
+import io.shunt.api.Scorer;
+import io.shunt.node.ScorerArchive;
+import io.shunt.node.Scorers;
+import io.shunt.node.config.ScorerConfig;
+import io.shunt.protocol.Processor;
+import io.shunt.protocol.ScanCodec;
+import io.shunt.worker.scoring.ScoreException;
+import io.shunt.worker.scoring.ScorerSandbox;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts, replaces and kills the scorer processes of one version, on a supervisor thread. Stand-ins stay in the worker. */
+public final class ProcessSandbox implements ScorerSandbox, Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(ProcessSandbox.class);
+    private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
+
+    /** {@link #timeoutNanos} is ten times the duration of the first start, and at least this. */
+    private static final long MIN_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+    private static final long MIN_START_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
+    private static final int MAX_BACKOFF_EXPONENT = 5;
+
+    /** Each call that exits leaves a thread behind. */
+    private static final int MAX_ISOLATED_FATAL_CALL_COUNT = 256;
+
+    private final List<ScorerConfig> classConfigs;
+    private final Path crashReportFile;
+    private final Slot shared = new Slot();
+    private final Slot isolated = new Slot();
+    private final Thread supervisor =
+            Thread.ofPlatform().name("scorer-supervisor").daemon().unstarted(this::superviseProcesses);
+
+    /** Limits a start, and the life of an abandoned call. */
+    private final long timeoutNanos;
+
+    /** The previous shared process, while a query waits for one of its calls. */
+    private @Nullable ScorerProcess draining;
+
+    private volatile @Nullable ScoredRow warmUpRow;
+    private volatile boolean isClosed;
+
+    /** Whether no call has succeeded since {@link #replaceSharedProcess}. */
+    private volatile boolean isStalled;
+
+    private final AtomicBoolean isIsolatedRequested = new AtomicBoolean();
+
+    private record ScoredRow(int scorerIndex, ByteString payload) {}
+
+    /**
+     * Blocks until the shared process has created the scorers.
+     *
+     * @param processor must forward to a {@link SandboxProcessor}
+     */
+    public ProcessSandbox(
+            ScorerArchive.Version version, Processor processor, UnaryOperator<Scorer> decorator, Path crashReportFile)
+            throws IOException {
+        this.crashReportFile = crashReportFile;
+        classConfigs = new ArrayList<>();
+        for (ScorerConfig config : version.scorers()) {
+            int scorerIndex = classConfigs.size();
+            for (Slot slot : List.of(shared, isolated)) {
+                slot.scorers.add(decorator.apply(
+                        config.className() == null
+                                ? Scorers.createStandIn(config, processor)
+                                : scan -> slot.computeScore(scorerIndex, scan)));
+            }
+            if (config.className() != null) {
+                classConfigs.add(config.withClassPath(config.classPath().stream()
+                        .map(entry -> version.baseDirectory()
+                                .resolve(entry)
+                                .toAbsolutePath()
+                                .toString())
+                        .toList()));
+            }
+        }
+        long startNanos = System.nanoTime();
+        var process = new ScorerProcess(crashReportFile);
+        try {
+            process.loadScorers(classConfigs);
+        } catch (IOException e) {
+            process.kill();
+            throw e;
+        }
+        timeoutNanos = Math.max(MIN_TIMEOUT_NANOS, 10 * (System.nanoTime() - startNanos));
+        shared.current = process;
+        supervisor.start();
+    }
+
+    @Override
+    public List<Scorer> getSharedScorers() {
+        return shared.scorers;
+    }
+
+    @Override
+    public List<Scorer> getIsolatedScorers() {
+        return isolated.scorers;
+    }
+
+    @Override
+    public void replaceSharedProcess() {
+        isStalled = true;
+        shared.obsolete = shared.current;
+        LockSupport.unpark(supervisor);
+    }
+
+    @Override
+    public boolean prepareIsolatedProcess() {
+        if (isolated.isCurrent()) {
+            return true;
+        }
+        isIsolatedRequested.set(true);
+        LockSupport.unpark(supervisor);
+        return false;
+    }
+
+    @Override
+    public void killIsolatedProcess() {
+        isolated.obsolete = isolated.current;
+        LockSupport.unpark(supervisor);
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        LockSupport.unpark(supervisor);
+    }
+
+    private void superviseProcesses() {
+        while (!isClosed) {
+            superviseShared();
+            superviseIsolated();
+            LockSupport.parkNanos(POLL_NANOS);
+        }
+        Stream.of(shared.current, shared.starting, isolated.current, isolated.starting, draining)
+                .filter(Objects::nonNull)
+                .forEach(ScorerProcess::kill);
+    }
+
+    private void superviseShared() {
+        ScorerProcess process = Objects.requireNonNull(shared.current);
+        if (process.updateAbandonedCalls() > timeoutNanos || process.getFatalCallCount() > 0) {
+            shared.obsolete = process;
+        }
+        if (shared.finishStart()) {
+            LOG.warn(
+                    "Replaced the scorer process, {}",
+                    process.isUsable() ? "in which a call hung, exited or ran out of memory" : "which had ended");
+            if (draining != null) {
+                draining.kill();
+            }
+            draining = process;
+        } else if (!shared.isCurrent()) {
+            if (shared.backoffExponent > 0 && isStalled) {
+                // A stalled process may hold a port or a file lock without which its successor cannot start.
+                isStalled = false;
+                process.kill();
+            }
+            shared.beginStart();
+        }
+        if (draining != null) {
+            draining.updateAbandonedCalls();
+            draining.releaseAbandonedCalls();
+            if (!draining.hasAwaitedCall()) {
+                draining.kill();
+                draining = null;
+            }
+        }
+    }
+
+    private void superviseIsolated() {
+        isolated.finishStart();
+        ScorerProcess process = isolated.current;
+        if (process != null
+                && (!isolated.isCurrent() || process.getFatalCallCount() >= MAX_ISOLATED_FATAL_CALL_COUNT)) {
+            isolated.current = null;
+            process.kill();
+        }
+        if (isIsolatedRequested.getAndSet(false) && isolated.current == null) {
+            isolated.beginStart();
+        }
+    }
+
+    /** A process and its successor. Only the supervisor starts one. */
+    private final class Slot {
+        final List<Scorer> scorers = new ArrayList<>();
+        volatile @Nullable ScorerProcess current;
+
+        /** Equals {@link #current} once that is to be replaced or killed. */
+        volatile @Nullable ScorerProcess obsolete;
+
+        @Nullable
+        ScorerProcess starting;
+
+        private @Nullable FutureTask<ScorerProcess> loading;
+        private long startNanos;
+        private int backoffExponent;
+        private long retryAtNanos = System.nanoTime();
+
+        boolean isCurrent() {
+            ScorerProcess process = current;
+            return process != null && process.isUsable() && !process.equals(obsolete);
+        }
+
+        int computeScore(int scorerIndex, Scan scan) {
+            SandboxProcessor.Caller caller = SandboxProcessor.getCurrentCaller();
+            caller.usesSandbox = true;
+            ScorerProcess process = current;
+            if (process == null || !process.isUsable()) {
+                LockSupport.unpark(supervisor);
+                throw ScorerProcess.createUnavailableException();
+            }
+            ByteString payload = ScanCodec.encode(scan);
+            boolean isFirstOfRun = caller.cpuNanos == 0;
+            int score = process.computeScore(scorerIndex, payload, caller);
+            if (isFirstOfRun && equals(shared) && !caller.wasThrottled) {
+                warmUpRow = new ScoredRow(scorerIndex, payload);
+                isStalled = false;
+            }
+            return score;
+        }
+
+        void beginStart() {
+            if (starting != null || System.nanoTime() - retryAtNanos < 0) {
+                return;
+            }
+            try {
+                var process = new ScorerProcess(crashReportFile);
+                starting = process;
+                startNanos = System.nanoTime();
+                var task = new FutureTask<>(() -> loadScorers(process));
+                loading = task;
+                Thread.ofPlatform().name("scorer-start").daemon().start(() -> {
+                    task.run();
+                    LockSupport.unpark(supervisor);
+                });
+            } catch (IOException e) {
+                recordFailedStart(e.toString());
+            }
+        }
+
+        private ScorerProcess loadScorers(ScorerProcess process) throws IOException {
+            process.loadScorers(classConfigs);
+            ScoredRow row = warmUpRow;
+            if (row != null && equals(shared)) {
+                // If this call never returns, the next start does without it.
+                warmUpRow = null;
+                try {
+                    process.computeScore(row.scorerIndex(), row.payload(), new SandboxProcessor.Caller());
+                } catch (ScoreException _) {
+                    // Control rows decide whether the scorers work.
+                }
+            }
+            return process;
+        }
+
+        /** Returns whether the starting process has become the current one. */
+        boolean finishStart() {
+            if (starting == null || loading == null) {
+                return false;
+            }
+            if (!loading.isDone()) {
+                if (System.nanoTime() - startNanos > timeoutNanos << backoffExponent) {
+                    starting.kill();
+                }
+                return false;
+            }
+            boolean isLoaded = loading.state() == Future.State.SUCCESS && starting.isUsable();
+            if (isLoaded) {
+                current = starting;
+                backoffExponent = 0;
+            } else {
+                starting.kill();
+                recordFailedStart(
+                        loading.state() == Future.State.FAILED
+                                ? loading.exceptionNow().toString()
+                                : "it ended or timed out in its first call");
+            }
+            starting = null;
+            return isLoaded;
+        }
+
+        private void recordFailedStart(String reason) {
+            LOG.warn("Cannot start a scorer process: {}", reason);
+            retryAtNanos = System.nanoTime() + (MIN_START_BACKOFF_NANOS << backoffExponent);
+            backoffExponent = Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT);
+        }
+    }
+}

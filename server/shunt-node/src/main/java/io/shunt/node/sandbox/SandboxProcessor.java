@@ -1,0 +1,50 @@
+package io.shunt.node.sandbox;
+
+import io.shunt.protocol.ForwardingProcessor;
+import io.shunt.protocol.Processor;
+
+/** Extends the CPU clock and the throttling of a worker's threads to the calls that they make to scorer processes. */
+public final class SandboxProcessor extends ForwardingProcessor {
+    private static final ThreadLocal<Caller> CURRENT_CALLER = ThreadLocal.withInitial(Caller::new);
+
+    /** One call of {@link #runIsolated}. */
+    static final class Caller {
+        volatile boolean isThrottled;
+        volatile boolean wasThrottled;
+        volatile boolean usesSandbox;
+
+        /** The CPU time in scorer processes. Only the calling thread uses it. */
+        long cpuNanos;
+    }
+
+    public SandboxProcessor(Processor delegate) {
+        super(delegate);
+    }
+
+    static Caller getCurrentCaller() {
+        return CURRENT_CALLER.get();
+    }
+
+    @Override
+    public IsolatedThread runIsolated(Steps steps, Runnable onFinished) {
+        var caller = new Caller();
+        IsolatedThread thread = super.runIsolated(
+                nowNanos -> {
+                    CURRENT_CALLER.set(caller);
+                    return steps.runStep(nowNanos);
+                },
+                onFinished);
+        return throttled -> {
+            if (throttled) {
+                caller.wasThrottled = true;
+            }
+            caller.isThrottled = throttled;
+            thread.setThrottled(throttled && !caller.usesSandbox);
+        };
+    }
+
+    @Override
+    public long getCpuTimeNanos() {
+        return super.getCpuTimeNanos() + CURRENT_CALLER.get().cpuNanos;
+    }
+}

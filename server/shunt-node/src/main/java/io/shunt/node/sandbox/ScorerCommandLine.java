@@ -1,0 +1,41 @@
+package io.shunt.node.sandbox;
+
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** The command line of a scorer process, which derives from its worker's. */
+final class ScorerCommandLine {
+    /**
+     * The flags that a scorer may depend on, and those that shorten a start. Others can name ports or files of the worker,
+     * and tools recognize a node's process by {@code -Dshunt.data}.
+     */
+    private static final Pattern INHERITED_FLAG = Pattern.compile(
+            "-D(?!shunt\\.|com\\.sun\\.management\\.)|--|-Xmx|-Xss|-ea|-XX:[+-]?(ActiveProcessorCount|MaxDirectMemorySize"
+                    + "|TieredStopAtLevel|AOTCache=|UseCompactObjectHeaders|UnlockDiagnosticVMOptions|ArchiveRelocationMode)");
+
+    private ScorerCommandLine() {}
+
+    static ProcessBuilder createBuilder(Path socketPath, Path crashReportFile) {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseSerialGC",
+                "-XX:-UsePerfData",
+                "-Xms16m",
+                "-XX:-CreateCoredumpOnCrash",
+                "-XX:ErrorFile=" + crashReportFile));
+        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .filter(flag -> INHERITED_FLAG.matcher(flag).lookingAt())
+                .forEach(command::add);
+        command.addAll(List.of(
+                "-cp", System.getProperty("java.class.path"), ScorerMain.class.getName(), socketPath.toString()));
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .redirectOutput(ProcessBuilder.Redirect.INHERIT)
+                .redirectError(ProcessBuilder.Redirect.INHERIT);
+        // The input arguments include their contents.
+        builder.environment().keySet().removeAll(List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"));
+        return builder;
+    }
+}

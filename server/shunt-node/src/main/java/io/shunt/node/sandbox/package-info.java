@@ -1,0 +1,5 @@
+/** Runs scorer classes in child processes of their worker. See journal/scorer-processes.md. */
+@NullMarked
+package io.shunt.node.sandbox;
+
+import org.jspecify.annotations.NullMarked;
