@@ -10,6 +10,9 @@
 
 Filtering by the client's clock was rejected, since that can be the wrong one.
 
+The first version of this fix caused a bug, which a second tester (a model) found: while the other coordinator was down, expired scans held their verdicts and filled
+the buffer, so valid scans were dropped. Refused scans now release their verdicts at once, and give up their memory first.
+
 **Cost.** A screen whose scan really is outside the retention causes up to two further stores.
 
 **Tests.** `ResendRefusalTest`. `StoreTest.exposesRefusedWriteWithTheVerdicts` keeps its assertions, but its other coordinators now answer a store.

@@ -10,10 +10,12 @@ import io.shunt.protocol.RateLimiter;
 import io.shunt.protocol.wire.Failure;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -33,6 +35,7 @@ final class CallContext {
     private final Set<Call<?>> activeCalls = new LinkedHashSet<>();
     private final Set<RoutedCall<?>> waitingCalls = new LinkedHashSet<>();
     private final Map<AttemptReason, LongAdder> attemptCounts = new EnumMap<>(AttemptReason.class);
+    private final SequencedMap<StoreCall, Failure> refusedStores = new LinkedHashMap<>();
     private final LongAdder deniedRetryCount;
 
     /** Unconfirmed scans and the pages of unfinished results each get this much. */
@@ -103,6 +106,7 @@ final class CallContext {
     void removeCall(Call<?> call) {
         activeCalls.remove(call);
         waitingCalls.remove(call);
+        refusedStores.remove(call);
         activeCallCount = activeCalls.size();
     }
 
@@ -144,6 +148,15 @@ final class CallContext {
     Failure reserveResultPage(Attempt attempt, int byteCount) {
         attempt.addPageBytes(byteCount);
         resultPageBytes += byteCount;
+        if (resultPageBytes > bufferLimitBytes) {
+            // Another attempt's coordinator may have paused halfway through the same result.
+            for (Attempt other : attempt.getCall().getAttempts()) {
+                if (!other.equals(attempt) && other.getPageBytes() > 0) {
+                    other.cancel();
+                    removeAttempt(other);
+                }
+            }
+        }
         // Inside a coordinator, pages are off the heap.
         if (resultPageBytes <= bufferLimitBytes || coordinators instanceof LocalCoordinator) {
             return null;
@@ -196,12 +209,21 @@ final class CallContext {
 
     /** Reserves memory to keep a screen's scans after its deadline. Half of the pending calls are left to new queries. */
     boolean tryReserveResend(int byteCount) {
-        if (activeCallCount >= ClientEngine.MAX_PENDING_CALL_COUNT / 2
+        while (activeCallCount >= ClientEngine.MAX_PENDING_CALL_COUNT / 2
                 || resendBytes + byteCount > Math.min(MAX_RESEND_BYTES, bufferLimitBytes)) {
-            return false;
+            if (refusedStores.isEmpty()) {
+                return false;
+            }
+            Map.Entry<StoreCall, Failure> oldest = refusedStores.pollFirstEntry();
+            oldest.getKey().failWithRefusal(oldest.getValue());
         }
         resendBytes += byteCount;
         return true;
+    }
+
+    /** Lets {@code call} end with {@code refusal} if scans that no coordinator has refused need its memory. */
+    void addRefusedStore(StoreCall call, Failure refusal) {
+        refusedStores.put(call, refusal);
     }
 
     void releaseResend(int byteCount) {

@@ -99,7 +99,7 @@ final class ScreenCall extends QueryCall<ScreenResult> {
         return new ScreenResult(queryResult, outcome.state() == Future.State.SUCCESS, outcome);
     }
 
-    private void releaseIfPending() {
+    void releaseIfPending() {
         if (!getFuture().isDone()) {
             release();
         }

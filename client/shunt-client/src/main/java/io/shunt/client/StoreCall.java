@@ -114,8 +114,15 @@ final class StoreCall extends RoutedCall<Void> {
         refusingNodeIds.add(attempt.getLink().getNodeId());
         if (!continuesScreen || !hasAlternativeCoordinator()) {
             failWithRefusal(failure);
-        } else if (!hasRunningAttempt()) {
+            return;
+        }
+        context.addRefusedStore(this, failure);
+        if (!hasRunningAttempt()) {
             dispatch(AttemptReason.RESEND);
+        }
+        if (!hasRunningAttempt() && screen != null) {
+            // The verdicts do not wait for a coordinator that is down.
+            context.getLoop().execute(screen::releaseIfPending);
         }
     }
 

@@ -41,6 +41,33 @@ class ClientHeapTest {
     }
 
     @Test
+    void discardsThePagesOfAPausedCoordinatorForThoseOfItsHedge() {
+        cluster.setHandler(exchange -> exchange.answerInPages(9, PAGE_BYTES, 1));
+        var future = cluster.sweep();
+        cluster.runFor(5);
+        cluster.exchanges.getFirst().getCoordinator().node.getLoop().pause();
+
+        cluster.waitFor(future);
+
+        assertThat(future.resultNow().rows()).hasSize(9);
+    }
+
+    @Test
+    void refusedScansNeitherDelayVerdictsNorDisplaceValidScans() {
+        cluster.get(1).node.crash();
+        cluster.runFor(2_000);
+        cluster.setHandler(ResendRefusalTest::refuseWrite);
+        assertThat(cluster.waitFor(cluster.screen(0))).isZero();
+        cluster.runScreens(1_000, _ -> 0);
+        cluster.setHandler(Exchange::answerUnstored);
+
+        var valid = cluster.screen(0);
+        cluster.waitFor(valid);
+
+        assertThat(valid.resultNow().storeOutcome()).isNotDone();
+    }
+
+    @Test
     void keepsAnsweringOnceUnconfirmedScansFillTheirBuffer() {
         cluster.setHandler(Exchange::answerUnstored);
 

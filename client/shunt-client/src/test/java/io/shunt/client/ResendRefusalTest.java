@@ -77,7 +77,7 @@ class ResendRefusalTest {
         assertThat(answered.resultNow().storeOutcome()).isNotDone();
     }
 
-    private static void refuseWrite(Exchange exchange) {
+    static void refuseWrite(Exchange exchange) {
         if (exchange.request.hasScreen()) {
             exchange.respond(Response.newBuilder()
                     .setResult(exchange.createSummary()

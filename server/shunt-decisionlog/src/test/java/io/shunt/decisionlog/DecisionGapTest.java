@@ -1,5 +1,6 @@
 package io.shunt.decisionlog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Decision;
@@ -8,6 +9,7 @@ import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Scan;
 import io.shunt.protocol.DecisionCodec;
 import io.shunt.protocol.wire.DecisionReport;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.SimulatedNetwork;
@@ -164,6 +166,28 @@ class DecisionGapTest {
         assertThat(history.gaps())
                 .extracting(DecisionHistory.Gap::from)
                 .containsExactly(history.logs().getFirst().from());
+    }
+
+    @Test
+    void knownIssueUnfinishedSearchOfARotatedFormat2LogCannotContinue() throws IOException {
+        Files.createDirectory(directory);
+        List<String> lines;
+        try (InputStream content = getClass().getResourceAsStream("format-2.jsonl")) {
+            lines = new String(content.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> !line.contains("\"start\""))
+                    .toList();
+        }
+        Files.write(directory.resolve("decisions-0000000007.jsonl"), lines);
+        Files.write(directory.resolve("decisions-0000000008.jsonl"), lines);
+
+        DecisionReport report = new DecisionSearch("coordinator-0", directory, "LF1", null).searchBlock();
+
+        DecisionReport.Gap gap = report.getGapsList().getLast();
+        assertThat(gap.getReason()).contains("did not finish in time");
+        KnownIssue.expectFailure(
+                "has a start",
+                () -> assertThat(gap.hasFrom()).as("the gap has a start").isTrue());
     }
 
     /** The previous run ends as in a crash, unless it was stopped. */
