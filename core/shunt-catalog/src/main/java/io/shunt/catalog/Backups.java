@@ -23,7 +23,7 @@ public final class Backups {
     private static final int TARGET_PAGE_BYTES = 4 << 20;
 
     /** Far below the largest integer that JSON readers represent exactly. */
-    private static final long MAX_VERSION_FLOOR = 1_000_000_000_000L;
+    private static final long MAX_SKIPPED_VERSION_COUNT = 1_000_000_000_000L;
 
     private Backups() {}
 
@@ -174,9 +174,9 @@ public final class Backups {
                     "no surviving node knows which versions and revocations followed the backup; pass --version-floor with at least the highest version that its cluster ever published, which also replaces every token");
         }
         long floor = options.getVersionFloor();
-        if (floor < backupVersion || floor > MAX_VERSION_FLOOR) {
+        if (floor < backupVersion || floor > backupVersion + MAX_SKIPPED_VERSION_COUNT) {
             throw ShuntException.invalidArgument("version_floor=%d, expected from the backup's version %d to %d"
-                    .formatted(floor, backupVersion, MAX_VERSION_FLOOR));
+                    .formatted(floor, backupVersion, backupVersion + MAX_SKIPPED_VERSION_COUNT));
         }
         ClusterState.Builder topology = current.toBuilder();
         RevokedTokens.revoke(topology, _ -> true);

@@ -227,6 +227,21 @@ class CatalogRecoveryTest {
     }
 
     @Test
+    void backupAfterTheHighestFloorCanBeRestoredWithoutSurvivors() {
+        long floor = 1_000_000_000_000L;
+        for (int count = 0; count < 2; count++) {
+            cluster.witnessStoreById.clear();
+            loseCatalog(List.of());
+            floor = call(createRestore(
+                            RestoreOptions.newBuilder().setVersionFloor(floor).setNewToken(TestCluster.ADMIN)))
+                    .getVersion();
+            backup = readBackup();
+        }
+
+        assertThat(listVersions()).containsExactly(1_000_000_001_001L, 1L);
+    }
+
+    @Test
     void refusesBackupOfAnotherCatalog() throws IOException {
         backup = readFormat1Backup();
         loseCatalog(List.of());
