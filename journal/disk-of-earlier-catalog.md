@@ -6,7 +6,8 @@ version without the newest ban was served.
 **Cause.** Every catalog is the same Raft group, and a restored one starts again at term 1. The old log looked newer, so its replica was elected.
 
 **Fix.** Each Raft message carries the id of the sender's catalog, and a replica drops those of another. A replica takes part only after it has applied enough of its own committed entries to know that id,
-which also works for the disks of earlier releases. It forgets a topology that such a peer gave it while it started.
+which also works for the disks of earlier releases. It forgets a topology that such a peer gave it while it started. At first it did so only once it was current, and the tester's script showed a
+restarted majority that asked the witnesses about the wrong catalog.
 
 Reading the id from the log's first command was rejected, because that entry may never have been committed. Telling the minority to empty its disk was rejected, because it may be the current one.
 

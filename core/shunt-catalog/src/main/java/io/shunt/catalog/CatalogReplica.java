@@ -239,7 +239,7 @@ public final class CatalogReplica implements Component {
         isCurrent = replica.isCurrent();
         CatalogState state = replica.getState();
         CatalogPosition position = state.getPosition(known.topology().getEpoch());
-        if (isCurrent && !Positions.isSameCatalog(known.topology(), position)) {
+        if (!Positions.isSameCatalog(known.topology(), position) && (isCurrent || hasOwnAddress(state.topology()))) {
             // A peer on the disk of an earlier catalog supplied the topology before the log did.
             known = Positions.EMPTY;
             position = state.getPosition(0);

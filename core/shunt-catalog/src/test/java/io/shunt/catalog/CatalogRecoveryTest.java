@@ -132,6 +132,8 @@ class CatalogRecoveryTest {
     void startingReplicaForgetsTheTopologyOfAPeerOnAnEarlierCatalogsDisk() {
         loseCatalog(List.of());
         ClusterState recovered = pinTopology();
+        int commandCount = cluster.log.commands.size();
+        importRule();
 
         Cancellable delay = cluster.network.hold((sender, _, _) -> sender.equals("catalog-1"));
         cluster.restart("catalog-1");
@@ -148,8 +150,9 @@ class CatalogRecoveryTest {
         cluster.runUntil(() -> cluster.topologyById.get("catalog-1").getState().equals(lostTopology));
 
         delay.cancel();
-        cluster.getLog(1).releaseApply();
-        cluster.runUntil(() -> cluster.replicaById.get("catalog-1").getUnreadyReason() == null);
+        // To catch up, the replica may need the witnesses, which answer only their own catalog.
+        cluster.getLog(1).setApplyLimit(commandCount);
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
 
         assertThat(cluster.topologyById.get("catalog-1").getState()).isEqualTo(recovered);
     }
