@@ -11,6 +11,8 @@ import java.util.function.BiConsumer;
 
 /** Converts rules and conditions to and from their wire and stored form. It does not validate them. */
 public final class RuleCodec {
+    private static final int MAX_QUOTED_LENGTH = 64;
+
     private RuleCodec() {}
 
     public static RuleRecord encode(Rule rule) {
@@ -19,9 +21,9 @@ public final class RuleCodec {
             throw ShuntException.invalidArgument("rule \"" + rule.id() + "\": action is required");
         }
         return RuleRecord.newBuilder()
-                .setId(rule.id())
+                .setId(checkText(rule.id()))
                 .setBlocks(rule.action() == Action.BLOCK)
-                .setNote(rule.note())
+                .setNote(checkText(rule.note()))
                 .setConditions(encode(rule.conditions()))
                 .build();
     }
@@ -62,8 +64,18 @@ public final class RuleCodec {
     private static void addItems(
             List<String> items, ConditionsRecord.Builder record, BiConsumer<ConditionsRecord.Builder, String> adder) {
         for (int index = 0; index < items.size(); index++) {
-            adder.accept(record, items.get(index));
+            adder.accept(record, checkText(items.get(index)));
         }
+    }
+
+    /** Protobuf would encode an unpaired surrogate as a question mark. */
+    private static String checkText(String text) {
+        int index = ScanCodec.findUnpairedSurrogate(text);
+        if (index >= 0) {
+            throw ShuntException.invalidArgument("a rule or where has an unpaired surrogate at index=%d, after \"%s\""
+                    .formatted(index, text.substring(Math.max(0, index - MAX_QUOTED_LENGTH), index)));
+        }
+        return text;
     }
 
     public static Rule decode(RuleRecord record) {

@@ -140,4 +140,14 @@ public final class ScanCodec {
             throw ShuntException.invalidArgument("epoch_second=" + time.getEpochSecond() + " is out of range");
         }
     }
+
+    /** Returns the index of the first unpaired surrogate, which UTF-8 cannot encode, or -1. */
+    public static int findUnpairedSurrogate(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            if (Character.isSurrogate(text.charAt(index)) && Character.isBmpCodePoint(text.codePointAt(index++))) {
+                return index - 1;
+            }
+        }
+        return -1;
+    }
 }

@@ -3,12 +3,15 @@ package io.shunt.rules;
 import io.shunt.protocol.ScanFields;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The normalized forms of one text field of the current scan, each computed on first use. */
 final class FieldText {
     /** A shorter field is searched faster than a result is looked up. */
     private static final int MIN_MEMOIZED_BYTE_COUNT = 128;
+
+    private static final String SUPERSCRIPT_DIGITS = "⁰¹²³⁴⁵⁶⁷⁸⁹";
 
     final int fieldNumber;
 
@@ -72,10 +75,24 @@ final class FieldText {
 
     private Cache getCache(ScanFields scan) {
         if (cache == null) {
-            NormalizedText[] readings = NormalizedText.createReadings(scan.getText(fieldNumber));
+            NormalizedText[] readings = createReadings(scan.getText(fieldNumber));
             cache = new Cache(kind == Terms.PARTY ? NameAffixes.addReadingsWithoutAffixes(readings) : readings);
         }
         return cache;
+    }
+
+    /** A superscript digit can belong to a word, or be a footnote mark between two. */
+    private static NormalizedText[] createReadings(String text) {
+        NormalizedText[] readings = NormalizedText.createReadings(text);
+        String unmarked = text;
+        for (int index = 0; index < text.length(); index++) {
+            if (text.charAt(index) >= '²' && SUPERSCRIPT_DIGITS.indexOf(unmarked.charAt(index)) >= 0) {
+                unmarked = unmarked.replace(text.charAt(index), '.');
+            }
+        }
+        return unmarked.equals(text)
+                ? readings
+                : Stream.of(readings, NormalizedText.createReadings(unmarked)).flatMap(Stream::of).toArray(NormalizedText[]::new);
     }
 
     private boolean searchReadings(ScanFields scan, CharSequence phrases, int start, int end) {

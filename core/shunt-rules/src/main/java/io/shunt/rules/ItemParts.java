@@ -10,9 +10,12 @@ final class ItemParts {
     private static final String SEPARATORS = "|｜/／";
     private static final Pattern BAR = Pattern.compile("[|｜]");
 
-    /** A slash, unless it is between two digits or between two single letters. */
+    /**
+     * A slash, unless it is between two digits or between two single letters. A lookbehind steps back by code points
+     * only if a literal supplementary character follows in the pattern, so it ends with zero repetitions of one.
+     */
     private static final Pattern SLASH = Pattern.compile(
-            "(?!(?<=\\p{Nd}).\\p{Nd}|(?<=\\p{LC})(?<![\\p{L}\\p{M}]\\p{LC}).\\p{LC}(?![\\p{L}\\p{M}]))[/／]");
+            "(?!(?<=\\p{Nd}).\\p{Nd}|(?<=\\p{LC})(?<![\\p{L}\\p{M}]\\p{LC}).\\p{LC}(?![\\p{L}\\p{M}]))[/／]𠀀{0}");
 
     private ItemParts() {}
 

@@ -2,6 +2,7 @@ package io.shunt.rules;
 
 import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.ScanCodec;
 import java.util.List;
 
 /** Checks rules. {@link RuleIndex} accepts exactly the rules that pass. */
@@ -58,10 +59,9 @@ public final class RuleValidator {
             throw field.createError(text, "has length=%d, expected at most %d".formatted(text.length(), maxLength));
         }
         // UTF-8 cannot encode an unpaired surrogate, so the stored rule would differ from this one.
-        for (int index = 0; index < text.length(); index++) {
-            if (Character.isSurrogate(text.charAt(index)) && text.codePointAt(index++) <= Character.MAX_VALUE) {
-                throw field.createError(text, "has an unpaired surrogate at index=" + (index - 1));
-            }
+        int index = ScanCodec.findUnpairedSurrogate(text);
+        if (index >= 0) {
+            throw field.createError(text, "has an unpaired surrogate at index=" + index);
         }
     }
 }

@@ -13,6 +13,7 @@ import io.shunt.api.ShuntException;
 import io.shunt.api.Verdict;
 import io.shunt.json.JsonInput;
 import io.shunt.json.ScanJson;
+import io.shunt.protocol.RuleCodec;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.ScanFields;
 import io.shunt.rules.format.RuleJson;
@@ -297,6 +298,18 @@ class ConditionsTest {
                         "a", Action.BLOCK, "", Conditions.builder().party(items).build()))) {
             assertThatThrownBy(() -> RuleValidator.validate(rule, SCORERS)).isInstanceOf(ShuntException.class);
         }
+    }
+
+    @Test
+    void rejectsAnUnpairedSurrogateBeforeEncodingReplacesIt() {
+        Conditions valid = Conditions.builder().keyword("a𠀀").build();
+        for (Rule rule : List.of(
+                new Rule("a\ud800", Action.BLOCK, "", valid),
+                new Rule("a", Action.BLOCK, "a\udc00", valid),
+                new Rule("a", Action.BLOCK, "", Conditions.builder().keyword("a\ud800b").build()))) {
+            assertThatThrownBy(() -> RuleCodec.encode(rule)).hasMessageContaining("unpaired surrogate at index=1");
+        }
+        assertThat(RuleCodec.decode(RuleCodec.encode(valid))).isEqualTo(valid);
     }
 
     @Test

@@ -118,6 +118,21 @@ class RuleIndexTest {
     }
 
     @Test
+    void keepsASlashBetweenSingleSupplementaryLetters() {
+        Rule rule = new Rule(
+                "r",
+                Action.BLOCK,
+                "",
+                Conditions.builder().party("𝐌/𝐒 Velmatek").build());
+        RuleIndex index = RuleIndex.build(List.of(rule), SCORERS);
+        Scan.Builder scan = Scan.builder("intake-0", "1", Instant.EPOCH, "P1");
+        assertThat(index.match(scan.shipper("M/S Velmatek").build(), new int[2]).ruleIds())
+                .containsExactly("r");
+        assertThat(index.match(scan.shipper("S Velmatek").build(), new int[2]).ruleIds())
+                .isEmpty();
+    }
+
+    @Test
     void rejectsDuplicateId() {
         Rule rule = new RandomRules(1).createRule("a");
         assertThatThrownBy(() -> RuleIndex.build(List.of(rule, rule), SCORERS)).hasMessage("id=\"a\" is a duplicate");

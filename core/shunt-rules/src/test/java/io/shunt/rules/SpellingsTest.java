@@ -117,6 +117,9 @@ class SpellingsTest {
             鎮 | 鎭 | true
             ivory｜tusk | carved tusk | true
             ivory/tusk | carved tusk | false
+            sulfuric acid | sulfuric¹ acid | true
+            U235 | U²³⁵ | true
+            U²³⁵ | U²³⁸ | false
             H2O | H2O2 | false
             """)
     void matchesKeyword(String keyword, String description, boolean expected) {
