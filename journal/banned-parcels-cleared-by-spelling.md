@@ -32,4 +32,7 @@ suffix, or with mixed simplified and traditional Han, and each name of an item t
 `SpellingsTest`: 84 of its 115 cases fail without the fix.
 
 The matching version is 3 and the compiled format 4. A stored rule version matches more scans than under 0.2.0. A node loads ICU's Han transforms
-during its warm-up, which took 0.3 s and 3 MiB of heap in a separate JVM. Irregular HS codes take a slower path. Throughput was not measured.
+during its warm-up, which took 0.3 s and 3 MiB of heap in a separate JVM. Irregular HS codes take a slower path. The throughput of scans was not measured.
+
+Compiling an OFAC name under C1 took 1.8, 2.2 and 3.1 µs, against 1.2, 1.3 and 1.4 µs in 0.2.0 (alternating runs on a busy machine). A first version
+with capturing lambdas and streams took three times as long as 0.2.0, and changes of a million names then passed their timeout of 10 s.

@@ -31,7 +31,7 @@ final class CompiledDeltas {
             RuleDelta delta,
             CompiledRules upserts,
             List<String> scorerNames) {
-        if (delta.getUpsertsCount() < MIN_UPSERT_COUNT) {
+        if (delta.getUpsertsCount() < MIN_UPSERT_COUNT || upserts.getHeapBytes() > 4L * MAX_BYTES) {
             return null;
         }
         ByteString content = CompiledContent.newBuilder()

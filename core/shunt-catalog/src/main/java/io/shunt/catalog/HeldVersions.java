@@ -62,6 +62,40 @@ final class HeldVersions {
     }
 
     /**
+     * Returns whether the heap has room to build another index. If the held ones exceed {@code maxBytes}, it first drops
+     * superseded ones, oldest first, that have had their minimum retention. Even a small change can copy the whole index.
+     */
+    boolean tryReleaseHeap(long maxBytes, long activeVersion, long nowNanos) {
+        evict(activeVersion, nowNanos);
+        while (exceedsHeap(maxBytes)) {
+            long version = entryByVersion.firstKey();
+            if (nowNanos - supersededNanosByVersion.getOrDefault(version, nowNanos) <= MIN_RETENTION_NANOS) {
+                return false;
+            }
+            entryByVersion.remove(version);
+            supersededNanosByVersion.remove(version);
+            evict(activeVersion, nowNanos);
+        }
+        return true;
+    }
+
+    /** The newest index may exceed {@code maxBytes} by itself, and must leave room for the versions of small changes. */
+    private boolean exceedsHeap(long maxBytes) {
+        long newestBytes = 0;
+        long olderBytes = 0;
+        RuleIndex successor = null;
+        for (Entry entry : entryByVersion.descendingMap().values()) {
+            if (successor == null) {
+                newestBytes = entry.index().getHeapBytes();
+            } else {
+                olderBytes += entry.index().getHeapBytesNotIn(successor);
+            }
+            successor = entry.index();
+        }
+        return olderBytes > Math.max(maxBytes - newestBytes, maxBytes / 16);
+    }
+
+    /**
      * Drops superseded versions that no query can still use. Under memory pressure it drops them earlier, oldest first,
      * except for the predecessor of the active version. The newest version stays, as the base of the next delta.
      */

@@ -36,6 +36,7 @@ final class RuleChanges {
     private final List<String> scorerNames;
     private final Set<String> upsertedIds;
     private final CompiledRules compiledRules;
+    private final CompiledSizes sizes;
     private final List<ChangedRule> changedRules = new ArrayList<>();
     private final RuleDelta.Builder delta = RuleDelta.newBuilder();
     private int addedCount;
@@ -55,6 +56,7 @@ final class RuleChanges {
         byteCount = base.getByteCount();
         scorerNames = state.topology().getScorerNamesList();
         compiledRules = new CompiledRules(scorerNames, upsertCount);
+        sizes = new CompiledSizes(base, compiledRules);
     }
 
     /** Returns the command for the version that follows {@code state.headVersion()}, or throws {@link ShuntException}. */
@@ -95,6 +97,7 @@ final class RuleChanges {
         }
         changes.delete(requested.getDeletedIdsList(), options.getReplaceAll());
         changes.checkResult(head, options);
+        long compiledBytes = changes.sizes.checkVersion(state.getVersion(head).getCompiledBytes());
 
         RuleDelta delta = changes.delta.build();
         ByteString encodedDelta = delta.toByteString();
@@ -110,6 +113,7 @@ final class RuleChanges {
                         .setDeletedCount(changes.delta.getDeletedIdsCount())
                         .setContentHash(contentHash))
                 .setDelta(encodedDelta)
+                .setCompiledBytes(compiledBytes)
                 .setRequestKey(request.getKey())
                 .setRequestHash(request.getContentHash())
                 .build();
@@ -133,7 +137,10 @@ final class RuleChanges {
         if (!previous.isEmpty() && canonical.equals(previous)) {
             return;
         }
-        compiledRules.add(rule);
+        sizes.addRule(rule);
+        if (!previous.isEmpty()) {
+            sizes.removeRule(rule.id(), previous);
+        }
         changedRules.add(new ChangedRule(rule.id(), canonical));
         addedCount += previous.isEmpty() ? 1 : 0;
         byteCount += canonical.size() - previous.size();
@@ -155,6 +162,7 @@ final class RuleChanges {
                 .distinct()
                 .forEach(id -> {
                     delta.addDeletedIds(id);
+                    sizes.removeRule(id, base.findRule(id));
                     byteCount -= base.findRule(id).size();
                 });
     }

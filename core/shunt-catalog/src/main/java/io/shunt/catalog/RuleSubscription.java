@@ -39,6 +39,8 @@ public final class RuleSubscription implements Component, RuleVersions {
     private static final long MIN_FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(40);
     private static final long MAX_FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
 
+    private static final long HEAP_POLL_NANOS = MILLISECONDS.toNanos(100);
+
     private final NodeContext context;
     private final BackgroundExecutor background;
     private final IndexCache indexCache;
@@ -51,6 +53,10 @@ public final class RuleSubscription implements Component, RuleVersions {
     private Topology topology = Positions.EMPTY.topology();
     private Supplier<WorkerLoad> loadSource = WorkerLoad::getDefaultInstance;
     private List<String> replicaIds = List.of();
+
+    /** A build takes up to twice the size of its result, on top of this. */
+    private long maxHeldBytes = Runtime.getRuntime().maxMemory() / 3;
+
     private long headVersion;
     private long activeVersion;
     private boolean hasCurrentAnnouncement;
@@ -79,6 +85,10 @@ public final class RuleSubscription implements Component, RuleVersions {
     /** Lets the leader delay an activation until the workers that hold the version can carry the load. */
     public void setLoadSource(Supplier<WorkerLoad> source) {
         loadSource = source;
+    }
+
+    void setMaxHeldBytes(long bytes) {
+        maxHeldBytes = bytes;
     }
 
     /** Returns the version whose content a worker would get from {@code envelope}, or 0 if there is none. */
@@ -200,6 +210,10 @@ public final class RuleSubscription implements Component, RuleVersions {
     private void startInstall(Peer source, VersionTransfer transfer) {
         long version = transfer.getId().getVersion();
         installingVersion = version;
+        if (!held.tryReleaseHeap(maxHeldBytes, activeVersion, context.loop().nanoTime())) {
+            context.loop().schedule(HEAP_POLL_NANOS, () -> startInstall(source, transfer));
+            return;
+        }
         HeldVersions.Entry base = transfer.getFullChecksum().isEmpty() ? held.find(getNewestVersion()) : null;
         List<String> scorerNames = transfer.getScorerNamesList();
         WorkerLoad load = loadSource.get();

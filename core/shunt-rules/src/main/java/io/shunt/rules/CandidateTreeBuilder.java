@@ -53,7 +53,7 @@ final class CandidateTreeBuilder {
         int[] ordinals = new int[rules.size()];
         Arrays.setAll(ordinals, ordinal -> ordinal);
         builder.writeNode(ordinals, 0);
-        return new CandidateTree(builder.data.toArray());
+        return new CandidateTree(builder.data.releaseArray());
     }
 
     /** Writes a node that discriminates on kinds from {@code firstKind}, and its descendants. Returns its offset. */
@@ -67,8 +67,12 @@ final class CandidateTreeBuilder {
         }
         int slotCount = 2 * keyCount;
         int tableEnd = HEADER_SIZE + slotCount * SLOT_SIZE;
-        // The root's table is most of a large tree, and must not be copied for the sake of a few children.
-        data.ensureCapacity(data.size() + tableEnd + tableEnd / 16);
+        if (data.size() == 0) {
+            // Growing the array of a large tree would take several times its size. A shared key has a repeated posting.
+            int repeatCount = postings.length - keyCount;
+            int childCount = Math.min(keyCount, repeatCount);
+            data.ensureCapacity(tableEnd + childCount * (HEADER_SIZE + 1) + repeatCount + layout.getCost());
+        }
         int node = data.reserve(tableEnd);
         IntList unkeyedOrdinals = new IntList();
         for (int ordinal : ordinals) {

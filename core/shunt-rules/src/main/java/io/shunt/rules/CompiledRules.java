@@ -54,6 +54,10 @@ public final class CompiledRules {
         return new CompiledRules(List.of(scorer), 1).add(rule, maxBytes);
     }
 
+    public long getHeapBytes() {
+        return store.getHeapBytes();
+    }
+
     public ByteString encode() {
         return UnsafeByteOperations.unsafeWrap(store.encode());
     }

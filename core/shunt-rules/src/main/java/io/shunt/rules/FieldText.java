@@ -92,7 +92,9 @@ final class FieldText {
         }
         return unmarked.equals(text)
                 ? readings
-                : Stream.of(readings, NormalizedText.createReadings(unmarked)).flatMap(Stream::of).toArray(NormalizedText[]::new);
+                : Stream.of(readings, NormalizedText.createReadings(unmarked))
+                        .flatMap(Stream::of)
+                        .toArray(NormalizedText[]::new);
     }
 
     private boolean searchReadings(ScanFields scan, CharSequence phrases, int start, int end) {

@@ -109,6 +109,11 @@ final class IntList {
         size = distinctCount;
     }
 
+    /** Like {@link #toArray}, but avoids the copy if few unused elements follow. The list must not change afterwards. */
+    int[] releaseArray() {
+        return values.length - size > size / 3 ? toArray() : values;
+    }
+
     int[] toArray() {
         return Arrays.copyOf(values, size);
     }

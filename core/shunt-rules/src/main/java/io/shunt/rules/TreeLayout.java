@@ -26,6 +26,7 @@ final class TreeLayout {
     /** A leaf has a rule's range entry, and its share of the inner entries and of a header. */
     private final int leafCost;
 
+    private final int cost;
     private final byte[] kindMasks;
     private final int[] keyCounts = new int[Terms.KIND_COUNT];
 
@@ -38,18 +39,28 @@ final class TreeLayout {
                 MIN_BUDGET
                         + (long) BUDGET_PER_RULE * rules.size()
                         + (long) BUDGET_PER_KEY * rules.getKeyStart(rules.size()));
+        long totalCost = Long.MAX_VALUE;
         // The most costly rules give way first.
-        for (long maxRuleCost = budget, totalCost = Long.MAX_VALUE; totalCost > budget; ) {
+        for (long maxRuleCost = budget; totalCost > budget; ) {
             totalCost = 0;
             long highestCost = 0;
             for (int ordinal = 0; ordinal < rules.size(); ordinal++) {
                 checkpoint.run();
-                long cost = selectKinds(ordinal, maxRuleCost);
-                totalCost += cost;
-                highestCost = Math.max(highestCost, cost);
+                long ruleCost = selectKinds(ordinal, maxRuleCost);
+                totalCost += ruleCost;
+                highestCost = Math.max(highestCost, ruleCost);
             }
             maxRuleCost = highestCost / 2;
         }
+        for (byte kindMask : kindMasks) {
+            totalCost += kindMask == 0 ? leafCost : 0;
+        }
+        cost = Math.toIntExact(totalCost);
+    }
+
+    /** Returns about the most elements that the rules which are not only listed take, besides the root's table. */
+    int getCost() {
+        return cost;
     }
 
     /** Returns a bit for each kind on which the tree discriminates a rule. */

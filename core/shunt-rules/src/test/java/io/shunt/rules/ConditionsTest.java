@@ -306,7 +306,11 @@ class ConditionsTest {
         for (Rule rule : List.of(
                 new Rule("a\ud800", Action.BLOCK, "", valid),
                 new Rule("a", Action.BLOCK, "a\udc00", valid),
-                new Rule("a", Action.BLOCK, "", Conditions.builder().keyword("a\ud800b").build()))) {
+                new Rule(
+                        "a",
+                        Action.BLOCK,
+                        "",
+                        Conditions.builder().keyword("a\ud800b").build()))) {
             assertThatThrownBy(() -> RuleCodec.encode(rule)).hasMessageContaining("unpaired surrogate at index=1");
         }
         assertThat(RuleCodec.decode(RuleCodec.encode(valid))).isEqualTo(valid);

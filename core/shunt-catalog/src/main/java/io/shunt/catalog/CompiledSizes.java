@@ -1,0 +1,95 @@
+package io.shunt.catalog;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Rule;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.CatalogCodec;
+import io.shunt.rules.CompiledRules;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Compiles the upserts of one change, and refuses a version whose index would not fit into a worker's default heap. Only
+ * new changes pass through it, so its limits keep no stored version from loading.
+ */
+final class CompiledSizes {
+    static final long MAX_RULE_BYTES = 128 << 20;
+
+    /** A worker holds the active version while it builds the next, which takes about twice the size of the result. */
+    static final long MAX_VERSION_BYTES = 576 << 20;
+
+    /** A change that adds at most this may use the reserve, so that an urgent ban fits into a full catalog. */
+    private static final long MAX_SMALL_GROWTH_BYTES = 64 << 10;
+
+    private static final long RESERVE_BYTES = 32 << 20;
+
+    private final RuleTable base;
+    private final CompiledRules upserts;
+    private final Set<String> removedIds = new HashSet<>();
+    private long removedEncodedBytes;
+    private long upsertedBytes;
+
+    CompiledSizes(RuleTable base, CompiledRules upserts) {
+        this.base = base;
+        this.upserts = upserts;
+    }
+
+    /** Throws {@link ShuntException} if {@code rule} is invalid or past a limit. */
+    void addRule(Rule rule) {
+        long ruleBytes = upserts.add(rule, MAX_RULE_BYTES);
+        if (ruleBytes > MAX_RULE_BYTES) {
+            throw createError("rule id='%s'".formatted(rule.id()), MAX_RULE_BYTES);
+        }
+        upsertedBytes += ruleBytes;
+        if (upsertedBytes > MAX_VERSION_BYTES + RESERVE_BYTES) {
+            throw createError("the rules", MAX_VERSION_BYTES);
+        }
+    }
+
+    /** Notes that the change replaces or deletes a rule of the base. */
+    void removeRule(String id, ByteString encoded) {
+        removedIds.add(id);
+        removedEncodedBytes += encoded.size();
+    }
+
+    /**
+     * Returns the compiled size of the new version, or throws {@link ShuntException}.
+     *
+     * @param recordedBaseBytes that of the base, or 0 if an earlier release stored it
+     */
+    long checkVersion(long recordedBaseBytes) {
+        long keptBytes = recordedBaseBytes > 0 && 2 * removedEncodedBytes < base.getByteCount()
+                ? Math.max(0, recordedBaseBytes - measureRules(removedIds.stream()))
+                : measureRules(base.listIds().stream().filter(id -> !removedIds.contains(id)));
+        long versionBytes = keptBytes + upsertedBytes;
+        if (versionBytes > MAX_VERSION_BYTES
+                && !mayExceedLimit(
+                        recordedBaseBytes > 0 ? recordedBaseBytes : keptBytes + measureRules(removedIds.stream()),
+                        versionBytes)) {
+            throw createError("the rules", MAX_VERSION_BYTES);
+        }
+        return versionBytes;
+    }
+
+    /** An earlier release may have stored a base that is past the reserve too. */
+    static boolean mayExceedLimit(long baseBytes, long versionBytes) {
+        long reserveEnd = MAX_VERSION_BYTES + RESERVE_BYTES;
+        return versionBytes - baseBytes <= MAX_SMALL_GROWTH_BYTES
+                && (versionBytes <= reserveEnd || baseBytes > reserveEnd);
+    }
+
+    private long measureRules(Stream<String> ids) {
+        return ids.mapToLong(
+                        id -> CompiledRules.measureRule(CatalogCodec.decodeRule(base.findRule(id)), MAX_RULE_BYTES))
+                .sum();
+    }
+
+    private static ShuntException createError(String subject, long maxBytes) {
+        return new ShuntException(
+                ErrorCode.LIMIT_EXCEEDED,
+                "%s would take over %d bytes on a worker, with all spellings of the names and keywords"
+                        .formatted(subject, maxBytes));
+    }
+}
