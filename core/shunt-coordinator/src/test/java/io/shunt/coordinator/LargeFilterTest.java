@@ -70,12 +70,7 @@ class LargeFilterTest {
 
     @Test
     void compilesOnlyAsManyDeltasAtOnceAsFitAndThenReleasesThem() {
-        for (int index = 0; index < 4_000; index++) {
-            addForm(
-                    "r" + index,
-                    Conditions.builder().keyword("x".repeat(500) + index).build(),
-                    2);
-        }
+        addLargeForms();
         storeScans(40, 4);
 
         for (int round = 0; round < 2; round++) {
@@ -84,6 +79,35 @@ class LargeFilterTest {
                             .mapToObj(id -> cluster.await(id).getFailure().getCode()))
                     .containsExactlyInAnyOrder("", "", "OVERLOADED", "OVERLOADED");
             cluster.scheduler.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    @Test
+    void compilesADeltaOnceForAllPartsOfAQuery() {
+        addLargeForms();
+        storeScans(40, 4);
+
+        List<Long> requestIds = TestCluster.INTAKE_IDS.stream()
+                .map(station -> cluster.submit(
+                        Request.newBuilder()
+                                .setSweep(TestCluster.createSweep()
+                                        .setQueryId(7)
+                                        .setAllStations(false)
+                                        .addStations(station)
+                                        .setRecall(RecallQuery.newBuilder().setSinceVersion(1))),
+                        20_000))
+                .toList();
+
+        requestIds.forEach(id -> assertListsHeavyRows(cluster.await(id), 40));
+    }
+
+    /** The coordinator has room to compile these twice at a time. */
+    private void addLargeForms() {
+        for (int index = 0; index < 4_000; index++) {
+            addForm(
+                    "r" + index,
+                    Conditions.builder().keyword("x".repeat(500) + index).build(),
+                    2);
         }
     }
 

@@ -57,6 +57,7 @@ import io.shunt.query.execution.Decisions;
 import io.shunt.query.execution.DeltaService;
 import io.shunt.query.execution.EndedQuery;
 import io.shunt.query.execution.QueryObserver;
+import io.shunt.query.execution.SharedDeltas;
 import io.shunt.rules.RuleIndex;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
@@ -259,6 +260,7 @@ final class TestCluster {
                         loop,
                         this::readDelta,
                         new TimerProcessor(scheduler, coordinatorNode.getLoop()),
+                        new SharedDeltas(),
                         2 * scoreCostNanos),
                 null,
                 createWriter(loop),

@@ -19,6 +19,7 @@ import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.protocol.wire.TaskOutput.Rejection;
 import io.shunt.protocol.wire.WorkerLoad;
+import io.shunt.rules.ScanFilter;
 import io.shunt.worker.scoring.ScoreRequestServer;
 import io.shunt.worker.scoring.ScorerExecutor;
 import java.util.ArrayList;
@@ -40,6 +41,8 @@ public final class Worker implements Component {
     private static final long MAX_HELD_BYTES = 24 << 20;
     /** Above this, the rows of a page are returned without scores, which leaves room for screens. */
     private static final long MAX_HELD_BYTES_FOR_PAGES = MAX_HELD_BYTES / 3;
+
+    private static final int MAX_SMALL_WHERE_BYTES = 16 << 10;
 
     /** A larger page waits while its coordinator's connection is not writable. */
     private static final int MAX_UNPACED_PAGE_BYTES = 4 << 10;
@@ -165,7 +168,7 @@ public final class Worker implements Component {
         }
         if (draining) {
             reject(task, Rejection.UNAVAILABLE);
-        } else if (!tryHoldBytes(task, request.getSerializedSize()) || taskByKey.size() > MAX_TASK_COUNT) {
+        } else if (!tryHoldRequest(task) || taskByKey.size() > MAX_TASK_COUNT) {
             reject(task, Rejection.BUSY);
         } else if (request.getRuleVersion() != 0 && task.matcher == null) {
             reject(task, Rejection.VERSION_MISSING);
@@ -181,6 +184,17 @@ public final class Worker implements Component {
         } else {
             scanSource.read(request, () -> !isActive(task), (page, retainedBytes) -> onPage(task, page, retainedBytes));
         }
+    }
+
+    /** A parsed {@code where} takes several times its encoded size. Reads with a large one leave room for screens. */
+    private boolean tryHoldRequest(ActiveTask task) {
+        Task request = task.request;
+        long whereBytes = request.hasWhere() || request.hasSlice()
+                ? ScanFilter.estimateParsedBytes(
+                        request.hasSlice() ? request.getSlice().getWhere() : request.getWhere())
+                : 0;
+        return (whereBytes <= MAX_SMALL_WHERE_BYTES || heldBytes < MAX_HELD_BYTES / 2)
+                && tryHoldBytes(task, request.getSerializedSize() + whereBytes);
     }
 
     /** Counts {@code bytes} until the task ends, and returns whether the worker is within its limit. */

@@ -9,6 +9,7 @@ import io.shunt.api.Scan;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.wire.Task;
 import io.shunt.rules.RuleIndex;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.TimerProcessor;
@@ -16,16 +17,42 @@ import io.shunt.testkit.VirtualScheduler;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class JoinSliceTest {
+    private final VirtualScheduler scheduler = new VirtualScheduler(1);
+    private final SimulatedNode node = new SimulatedNetwork(scheduler).addNode("rule-0");
+
     /** A row is estimated at 1 µs, and takes 5 ms. */
     @ParameterizedTest
     @CsvSource({"1, 1000", "1000, 5000000"})
     void attributesALongJoinToTheRowOnlyIfItHasManyMatches(int ruleCount, double expectedWorkNanos) {
-        var scheduler = new VirtualScheduler(1);
-        SimulatedNode node = new SimulatedNetwork(scheduler).addNode("rule-0");
+        ActiveTask task = createTask(ruleCount);
+        var slice = new JoinSlice(task, new TimerProcessor(scheduler, node.getLoop()), 5_000_000, 1);
+
+        slice.run();
+
+        assertThat(task.matchCount).isEqualTo(ruleCount);
+        assertThat(slice.getWorkNanos()).isEqualTo(expectedWorkNanos);
+    }
+
+    /** The coordinator decodes, counts and encodes all matches of one row in one step of its event loop. */
+    @Test
+    void boundsTheMatchesOfOneOutput() {
+        ActiveTask task = createTask(3 * ActiveTask.MAX_MATCH_COUNT);
+
+        new JoinSlice(task, new TimerProcessor(scheduler, node.getLoop()), 0, 1).run();
+
+        KnownIssue.expectFailure(
+                "matches in one output",
+                () -> assertThat(task.matchCount)
+                        .as("matches in one output")
+                        .isLessThan(2 * ActiveTask.MAX_MATCH_COUNT));
+    }
+
+    private ActiveTask createTask(int ruleCount) {
         Scan scan = Scan.builder("intake-0", "1", Instant.EPOCH, "parcel")
                 .weightG(1L)
                 .build();
@@ -40,11 +67,6 @@ class JoinSliceTest {
                         .mapToObj(index -> new Rule("rule-" + index, Action.INSPECT, "", conditions))
                         .toList(),
                 List.of());
-        var slice = new JoinSlice(task, new TimerProcessor(scheduler, node.getLoop()), 5_000_000, 1);
-
-        slice.run();
-
-        assertThat(task.matchCount).isEqualTo(ruleCount);
-        assertThat(slice.getWorkNanos()).isEqualTo(expectedWorkNanos);
+        return task;
     }
 }

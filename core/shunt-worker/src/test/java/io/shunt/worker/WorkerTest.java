@@ -10,6 +10,7 @@ import io.shunt.protocol.Component;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Processor;
 import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.KeyedScan;
@@ -123,6 +124,28 @@ class WorkerTest {
                 .extracting(TaskOutput::getTaskId, TaskOutput::getRejection)
                 .containsExactly(tuple(3L, TaskOutput.Rejection.BUSY));
         assertThat(core.getCpuTimeNanos()).isEqualTo(6 * ROW_CPU_NANOS);
+    }
+
+    @Test
+    void countsAWhereByItsParsedSizeAndLeavesRoomForScreens() {
+        var where = ConditionsRecord.newBuilder()
+                .addAllParty(Collections.nCopies(10_000, "Dov"))
+                .build();
+        Peer peer = node.getPeer("coordinator-0");
+        node.getLoop().execute(() -> {
+            for (int id = 1; id <= 61; id++) {
+                var task = ExecutionMessage.newBuilder()
+                        .setTask(id <= 60 ? createReadTask(id).setWhere(where) : createLargeTask(id, 10));
+                worker.onMessage(peer, Envelope.newBuilder().setExecution(task).build(), 0);
+            }
+        });
+        run(1_000);
+
+        assertThat(outputs)
+                .filteredOn(output -> output.getRejection() == TaskOutput.Rejection.BUSY)
+                .extracting(TaskOutput::getTaskId)
+                .hasSizeBetween(30, 50)
+                .doesNotContain(61L);
     }
 
     @Test

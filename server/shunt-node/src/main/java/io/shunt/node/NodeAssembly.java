@@ -32,6 +32,7 @@ import io.shunt.query.SchedulingPolicy;
 import io.shunt.query.admission.HeapBudget;
 import io.shunt.query.execution.DeltaService;
 import io.shunt.query.execution.QueryObserver;
+import io.shunt.query.execution.SharedDeltas;
 import io.shunt.storage.Disk;
 import io.shunt.storage.ProgressWitness;
 import io.shunt.storage.QuorumWriter;
@@ -67,7 +68,7 @@ public final class NodeAssembly implements Component {
     private boolean draining;
 
     /** What the event loops of a coordinator have in common. */
-    private record SharedState(LoopGroup<CoordinatorAdmin> admins, HeapBudget heap) {}
+    private record SharedState(LoopGroup<CoordinatorAdmin> admins, HeapBudget heap, SharedDeltas deltas) {}
 
     /** Builds the node {@code context.nodeId()}. A production node passes {@link FaultDecorators#NONE}. */
     public NodeAssembly(ClusterFile clusterFile, NodeContext context, NodeResources resources, FaultDecorators faults)
@@ -77,7 +78,7 @@ public final class NodeAssembly implements Component {
                 context,
                 resources,
                 faults,
-                new SharedState(new LoopGroup<>(), new HeapBudget(resources.getMaxHeapBytes())));
+                new SharedState(new LoopGroup<>(), new HeapBudget(resources.getMaxHeapBytes()), new SharedDeltas()));
     }
 
     private NodeAssembly(
@@ -137,6 +138,7 @@ public final class NodeAssembly implements Component {
                 context.loop(),
                 catalog,
                 resources.createProcessor(1),
+                shared.deltas(),
                 Math.round(clusterFile.config().joinCostUs() * 1_000));
         var policy = SchedulingPolicy.create(
                 clusterFile.config().policy(), clusterFile.config().tuning());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.DeltaSource;
@@ -32,17 +33,16 @@ public final class DeltaService {
     private final EventLoop loop;
     private final DeltaSource source;
     private final Processor processor;
+    private final SharedDeltas shared;
     private final long joinCostNanos;
 
     /** A verified {@link VersionDelta}. {@code ruleCount} is the size of its last version. */
-    record Delta(ByteString encoding, DeltaIndex index, int ruleCount) {
-        long getHeapBytes() {
-            return encoding.size() + index.getHeapBytes();
-        }
-    }
+    record Delta(ByteString encoding, DeltaIndex index, int ruleCount, long reservedBytes) {}
 
     /** {@code joinCostNanos} is the stand-in cost of joining one row with the whole catalog. */
-    public DeltaService(EventLoop loop, DeltaSource source, Processor processor, long joinCostNanos) {
+    public DeltaService(
+            EventLoop loop, DeltaSource source, Processor processor, SharedDeltas shared, long joinCostNanos) {
+        this.shared = shared;
         this.loop = loop;
         this.source = source;
         this.processor = processor;
@@ -55,7 +55,7 @@ public final class DeltaService {
 
     /**
      * Runs one of the callbacks later, unless {@code pipeline} closes. {@code proposal} is an encoded {@code RuleDelta} that
-     * follows {@code target}. The pipeline's memory includes {@link Delta#getHeapBytes} until the caller releases that.
+     * follows {@code target}. The pipeline's memory includes {@link Delta#reservedBytes} until the caller releases that.
      */
     void loadDelta(
             RowPipeline pipeline,
@@ -82,6 +82,48 @@ public final class DeltaService {
                                 + USUAL_EXPANSION * response.getPayload().size());
             }
         });
+    }
+
+    /**
+     * Like {@link #loadDelta}, for a part of a recall. It uses the delta of another part if there is one, and the caller
+     * must call {@link #releaseSharedDeltas}.
+     */
+    void loadSharedDelta(
+            RowPipeline pipeline,
+            SharedDeltas.Key key,
+            ByteString proposal,
+            Consumer<Delta> onLoaded,
+            Consumer<Failure> onFailure) {
+        if (pipeline.isClosed()) {
+            return;
+        }
+        SharedDeltas.Load load = shared.joinLoad(key, proposal, pipeline);
+        if (!load.owner().equals(pipeline)) {
+            var _ = load.result()
+                    .thenAccept(result -> loop.execute(() -> result.ifPresentOrElse(
+                            delta -> onLoaded.accept(new Delta(delta.encoding(), delta.index(), delta.ruleCount(), 0)),
+                            () -> loadSharedDelta(pipeline, key, proposal, onLoaded, onFailure))));
+            return;
+        }
+        loadDelta(
+                pipeline,
+                key.fromVersion(),
+                key.target(),
+                proposal,
+                Limits.MAX_REQUEST_BYTES,
+                pipeline.getDeadlineNanos() - nanoTime(),
+                delta -> {
+                    load.result().complete(Optional.of(delta));
+                    onLoaded.accept(delta);
+                },
+                failure -> {
+                    releaseSharedDeltas(pipeline);
+                    onFailure.accept(failure);
+                });
+    }
+
+    void releaseSharedDeltas(RowPipeline pipeline) {
+        shared.releaseLoads(pipeline);
     }
 
     /** Compiles a delta within memory that it has reserved before, and starts again with more if that is too little. */
@@ -115,7 +157,7 @@ public final class DeltaService {
                 runInBackground(
                         () -> Optional.ofNullable(compileDelta(maxCompiledBytes)),
                         delta -> {
-                            if (tryReserve(delta.map(Delta::getHeapBytes).orElse(0L) - reservedBytes)) {
+                            if (tryReserve(delta.map(Delta::reservedBytes).orElse(0L) - reservedBytes)) {
                                 delta.ifPresentOrElse(onLoaded, () -> start(2 * maxCompiledBytes));
                             }
                         },
@@ -157,7 +199,9 @@ public final class DeltaService {
                     throw new ShuntException(ErrorCode.DEADLINE_EXCEEDED, "the query has ended");
                 }
             });
-            return index == null ? null : new Delta(encoding, index, delta.getRuleCount());
+            return index == null
+                    ? null
+                    : new Delta(encoding, index, delta.getRuleCount(), encoding.size() + index.getHeapBytes());
         }
     }
 

@@ -55,12 +55,7 @@ final class PartExecution implements RowPipeline.Listener {
         this.pipeline = pipelines.createPipeline(plan, request, history, this);
         this.scan = request.message().getSweep().hasRecall()
                 ? new RecallScan(
-                        pipelines,
-                        tasks,
-                        pipeline,
-                        topology,
-                        request.message().getSweep().getRecall(),
-                        random)
+                        pipelines, tasks, pipeline, topology, request.message().getSweep(), random)
                 : new ScanExecution(pipelines.getScheduler(), tasks, pipeline, topology, random);
     }
 
@@ -122,6 +117,9 @@ final class PartExecution implements RowPipeline.Listener {
 
     void close() {
         pipeline.close();
+        if (scan instanceof RecallScan) {
+            deltas.releaseSharedDeltas(pipeline);
+        }
         freeRowsIfUnused();
     }
 

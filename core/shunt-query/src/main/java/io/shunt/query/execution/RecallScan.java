@@ -20,6 +20,7 @@ import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.SliceReply;
 import io.shunt.protocol.wire.SliceRequest;
+import io.shunt.protocol.wire.SweepQuery;
 import io.shunt.query.cost.FilterPlacement;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.cost.SchedulerConfig;
@@ -58,6 +59,7 @@ final class RecallScan implements PartInput {
     private final RandomGenerator random;
     private final Topology topology;
     private final RecallQuery query;
+    private final long queryId;
     private final List<Group> groups = new ArrayList<>();
     private final Map<NodeModel, Replica> replicaByNode = new HashMap<>();
 
@@ -120,7 +122,7 @@ final class RecallScan implements PartInput {
             TaskTracker tasks,
             RowPipeline pipeline,
             Topology topology,
-            RecallQuery query,
+            SweepQuery sweep,
             RandomGenerator random) {
         this.config = pipelines.getScheduler().getConfig();
         this.deltas = pipelines.getDeltaService();
@@ -128,7 +130,8 @@ final class RecallScan implements PartInput {
         this.pipeline = pipeline;
         this.topology = topology;
         this.random = random;
-        this.query = query;
+        this.query = sweep.getRecall();
+        this.queryId = sweep.getQueryId();
         this.candidateIndex = new RowIndex(pipeline.getLedger().getArchive());
         this.pass = new Pass(pipeline.getPlan().getSnapshot());
     }
@@ -148,6 +151,7 @@ final class RecallScan implements PartInput {
         groups.clear();
         listedSlices.clear();
         rebaseCount++;
+        deltas.releaseSharedDeltas(pipeline);
         pipeline.reserveMemory(-reservedDeltaBytes);
         reservedDeltaBytes = 0;
         pass = new Pass(snapshot);
@@ -167,15 +171,12 @@ final class RecallScan implements PartInput {
 
     private void loadDelta(long fromVersion, Snapshot target, ByteString proposal, Consumer<DeltaService.Delta> step) {
         Consumer<DeltaService.Delta> boundStep = bindToPass(step);
-        deltas.loadDelta(
+        deltas.loadSharedDelta(
                 pipeline,
-                fromVersion,
-                target,
+                new SharedDeltas.Key(queryId, fromVersion, target),
                 proposal,
-                Limits.MAX_REQUEST_BYTES,
-                pipeline.getDeadlineNanos() - deltas.nanoTime(),
                 delta -> {
-                    reservedDeltaBytes += delta.getHeapBytes();
+                    reservedDeltaBytes += delta.reservedBytes();
                     boundStep.accept(delta);
                 },
                 bindToPass(pipeline::fail));

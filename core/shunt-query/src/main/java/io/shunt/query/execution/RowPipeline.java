@@ -56,7 +56,8 @@ final class RowPipeline implements AdmissionController.Candidate {
     private long batchDueNanos;
     private long inputKnownNanos = RequestTimeline.NOT_REACHED;
     private long lastScoredNanos;
-    private boolean closed;
+    /** Background work reads it, to stop early. */
+    private volatile boolean closed;
 
     /** The owner of a pipeline. */
     interface Listener {

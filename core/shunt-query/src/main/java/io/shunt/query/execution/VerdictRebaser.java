@@ -134,7 +134,7 @@ final class VerdictRebaser {
                     // A silent catalog must leave time to join again.
                     (pipeline.getDeadlineNanos() - deltas.nanoTime()) / 4,
                     delta -> {
-                        deltaBytes = delta.getHeapBytes();
+                        deltaBytes = delta.reservedBytes();
                         runStep(() -> onDelta(delta));
                     },
                     _ -> runStep(() -> pipeline.rejoinRows(deltas.nanoTime())));
