@@ -36,3 +36,14 @@ during its warm-up, which took 0.3 s and 3 MiB of heap in a separate JVM. Irregu
 
 Compiling an OFAC name under C1 took 1.8, 2.2 and 3.1 µs, against 1.2, 1.3 and 1.4 µs in 0.2.0 (alternating runs on a busy machine). A first version
 with capturing lambdas and streams took three times as long as 0.2.0, and changes of a million names then passed their timeout of 10 s.
+
+## Corrections after a review of the fix
+
+Another independent tester (a model) found that the first version matched too much, and still missed two kinds.
+
+| Find | Correction |
+| --- | --- |
+| `Daniel Teo` blocked every Daniel, and `Ou Li` every Li | Rare forms that are common names left the lists (Teo, v.o.s., Ky, SCI, a.m.b.a., S.a.p.A.). A leading `OÜ` needs its diaeresis |
+| `Dov Import/Export` blocked every Export, and `(UK/Ireland)` every Ireland | Those words are no names, and a slash in parentheses does not cut |
+| `HS 09.01.21` matched chapter 01, and `8544.49.93.00.00` chapter 93 | A length in a label touches its letters. No heading ends in `00` |
+| `Quorvane S.A./Velmatek S.A.` and `85.07 93.06` cleared | A legal form ends a name. A dotted run after another is a code |

@@ -106,7 +106,9 @@ final class HsCodes {
             for (int offset = offsets.get(group) + SUBHEADING_LENGTH;
                     offset + SUBHEADING_LENGTH <= groupEnd;
                     offset += 2) {
-                addReading(digits.substring(offset, Math.min(groupEnd, offset + Terms.MAX_HS_DIGITS)));
+                if (startsHeading(offset)) {
+                    addReading(digits.substring(offset, Math.min(groupEnd, offset + Terms.MAX_HS_DIGITS)));
+                }
             }
         }
     }
@@ -128,10 +130,17 @@ final class HsCodes {
         }
         return isDetached
                 || (length == 1 && getLength(group + 1) > 1)
-                || (followsLetter && length > 1 && value <= MAX_LENGTH_IN_LABEL);
+                || (followsLetter
+                        && gaps.get(group).isEmpty()
+                        && !followsPeriod(group + 1)
+                        && value >= Terms.MAX_HS_DIGITS
+                        && value <= MAX_LENGTH_IN_LABEL);
     }
 
     private boolean startsLaterCode(int group, int start, int end) {
+        if (!startsHeading(offsets.get(group)) && getLength(group) % 2 == 0) {
+            return false;
+        }
         boolean isOverlong = countDigits(start, end) > Terms.MAX_HS_DIGITS;
         int dottedLength =
                 followsPeriod(group) ? 0 : countDigits(group, findNextGroup(group, end, next -> !followsPeriod(next)));
@@ -143,7 +152,14 @@ final class HsCodes {
             return (isOverlong && !completesFirstCode) || dottedLength + getLength(group) % 2 > CODE_LENGTH;
         }
         boolean startsPairs = group + 2 < end && getLength(group + 1) == 2 && getLength(group + 2) == 2;
-        return isOverlong && (dottedLength >= CODE_LENGTH || (startsPairs && countDigits(start, group) > CODE_LENGTH));
+        boolean followsDottedRun = group > start + 1 && followsPeriod(group - 1);
+        return (dottedLength >= CODE_LENGTH && (isOverlong || followsDottedRun))
+                || (isOverlong && startsPairs && countDigits(start, group) > CODE_LENGTH);
+    }
+
+    /** No heading ends in 00, but the national digits of a long code often do. */
+    private boolean startsHeading(int offset) {
+        return digits.charAt(offset + 2) != '0' || digits.charAt(offset + 3) != '0';
     }
 
     /** Adds a code as it is written, and with the zeros that it loses in a conversion to a number. */

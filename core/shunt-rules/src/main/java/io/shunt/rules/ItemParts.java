@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Finds the names or keywords in a list item that may hold several, as "Parts of an item" in docs/matching.md defines. */
 final class ItemParts {
@@ -11,11 +12,15 @@ final class ItemParts {
     private static final Pattern BAR = Pattern.compile("[|｜]");
 
     /**
-     * A slash, unless it is between two digits or between two single letters. A lookbehind steps back by code points
+     * A slash, unless it is in parentheses, between two digits or between two single letters. A lookbehind steps back by code points
      * only if a literal supplementary character follows in the pattern, so it ends with zero repetitions of one.
      */
     private static final Pattern SLASH = Pattern.compile(
-            "(?!(?<=\\p{Nd}).\\p{Nd}|(?<=\\p{LC})(?<![\\p{L}\\p{M}]\\p{LC}).\\p{LC}(?![\\p{L}\\p{M}]))[/／]𠀀{0}");
+            "(?!(?<=\\p{Nd}).\\p{Nd}|(?<=\\p{LC})(?<![\\p{L}\\p{M}]\\p{LC}).\\p{LC}(?![\\p{L}\\p{M}]))[/／](?![^(（]*[)）])𠀀{0}");
+
+    /** These often follow a slash inside one name. */
+    private static final AffixTrie TRADE_WORDS =
+            new AffixTrie(Stream.of("import", "export", "offshore"), AffixTrie.FORWARD);
 
     private ItemParts() {}
 
@@ -44,13 +49,17 @@ final class ItemParts {
         return false;
     }
 
-    /** One word after a longer name belongs to it: "Dov Machinery Import/Export Corporation" does not ban "Export". */
+    /** One word after a longer name belongs to it: "Dov Liberation Party/Front" does not ban "Front". */
     private static void addSides(String[] sides, List<String> parts) {
         for (int index = 0; sides.length > 1 && index < sides.length; index++) {
             String side = sides[index];
             String previous = index == 0 ? "" : sides[index - 1];
             if (isName(side)
                     && (countTokens(getPlainReading(previous)) <= 2
+                            || LegalForms.ALL
+                                            .findEnds(getPlainReading(previous))
+                                            .cardinality()
+                                    > 1
                             || CharacterFolding.isWhitespace(previous.charAt(previous.length() - 1))
                             || CharacterFolding.isWhitespace(side.charAt(0))
                             || hasSeveralWords(LegalForms.ALL.getCore(getPlainReading(side))))) {
@@ -62,7 +71,8 @@ final class ItemParts {
     /** "Velmatek NV/SA" does not ban every SA. */
     private static boolean isName(String part) {
         NormalizedText name = getPlainReading(part);
-        return name.toString().codePoints().count() > 1 && !LegalForms.ALL.isForm(LegalForms.ALL.getCore(name));
+        String core = LegalForms.ALL.getCore(name);
+        return name.toString().codePoints().count() > 1 && !LegalForms.ALL.isForm(core) && !TRADE_WORDS.hasEntry(core);
     }
 
     private static boolean hasSeveralWords(String phrase) {

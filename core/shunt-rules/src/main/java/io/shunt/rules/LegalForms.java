@@ -27,14 +27,15 @@ public final class LegalForms {
 
     static final Set<String> FURTHER_FORMS = Set.of("""
             aksjeselskap aktieselskab aktsiaselts anpartsselskab beslotenvennootschap compania
-            federalstateunitaryenterprise fgup gie mchj naamlozevennootschap osakeyhtio osauhing osoo ou
-            privatejointstockcompany prjsc sc sci scop scp scsp selarl sociedadderesponsabilidadlimitada
-            sociedadeanonima sociedadporaccionessimplificada societaaresponsabilitalimitata societaperazioni
-            societearesponsabilitelimitee societeparactionssimplifiee vof vzw ycompania ад акціонернетовариство гуп
-            доо дооел еад жшс зат индивидуальныйпредприниматель ип муп мчж нао непубличноеакционерноеобщество одо осоо
-            пат прат приватнеакціонернетовариство публічнеакціонернетовариство руп тзов
-            товариствозобмеженоювідповідальністю товариществосограниченнойответственностью тоо уп фгуп
-            федеральноегосударственноеунитарноепредприятие фоп ххк чп чуп բբը սպը փբը შპს 合同会社 合名会社 合資会社 特例有限会社 相互会社
+            federalstateunitaryenterprise fgup gie godokaisha kabushikigaisha kabushikikaisha mchj
+            naamlozevennootschap osakeyhtio osauhing osoo privatejointstockcompany prjsc sc scop scp scsp selarl
+            sociedadderesponsabilidadlimitada sociedadeanonima sociedadporaccionessimplificada
+            societaaresponsabilitalimitata societaperazioni societearesponsabilitelimitee societeparactionssimplifiee
+            vof vzw ycompania yugenkaisha ад акціонернетовариство гуп доо дооел еад жшс зат
+            индивидуальныйпредприниматель ип муп мчж нао непубличноеакционерноеобщество одо осоо пат прат
+            приватнеакціонернетовариство публічнеакціонернетовариство руп тзов товариствозобмеженоювідповідальністю
+            товариществосограниченнойответственностью тоо уп фгуп федеральноегосударственноеунитарноепредприятие фоп
+            ххк чп чуп բբը սպը փբը შპს 合同会社 合名会社 合資会社 特例有限会社 相互会社
             """.split("\\s"));
 
     static final Set<String> LEADING_FORMS = Set.of("""
@@ -46,13 +47,14 @@ public final class LegalForms {
 
     /** At the start of a name, most of these are its initials: "PC World" is not "World". */
     static final Set<String> TRAILING_FORMS = Set.of("""
-            ac akciovaspolecnost amba ans berhad bsc bscc bt cc cic cio clg commv cvba dac decv derl eg ehf eireli ek
-            enr epp est eu fz fzcllc fzellc gbr gesmbh ggmbh gk haftungsbeschrankt hb hf jdoo kb kkt
-            kommanditgesellschaft ks ksc kscc kscp ky lc lllp mmc npc nyrt og opc persero private
-            proprietarylimited psc qpsc qsc rt saa sab sagl saoc sapa sapi scarl scl scoop scrl sdn sendirianberhad
-            shpk ska sll slne slp sofom spc spj spk spolkaakcyjna spolkajawna spolkakomandytowa
-            spolkazograniczonaodpowiedzialnoscia spolkazoo spolsro sprderl srls sti tbk teo teoranta ulc vos yk αβεε
-            αε επε ικε οε בעמ المحدودة ذمم سهامیخاص سهامیعام شذمم شمح شمع شمل شمم จำกัด มหาชน 公司 有限合伙 股份公司
+            ac akciovaspolecnost ans berhad bsc bscc bt cc cic cio clg commv cvba dac decapitalvariable decv derl eg
+            ehf eireli ek enr epp est eu freezonecompany freezoneestablishment fz fzcllc fzellc gbr gesellschaftmbh
+            gesmbh ggmbh gk haftungsbeschrankt hb hf jdoo kb kkt kommanditgesellschaft ks ksc kscc kscp lc lllp mmc
+            npc nyrt og opc ou pcl persero private proprietarylimited psc publiccoltd publiccompanylimited qpsc qsc rt
+            saa sab sagl saoc sapi scarl scl scoop scrl sdn sendirianberhad shpk ska sll slne slp sofom spc spj spk
+            spolkaakcyjna spolkajawna spolkakomandytowa spolkazograniczonaodpowiedzialnoscia spolkazoo spolsro sprderl
+            srls sti tbk teoranta ulc yk αβεε αε επε ικε οε בעמ المحدودة ذمم سهامیخاص سهامیعام شذمم شمح شمع شمل شمم
+            จำกัด มหาชน 公司 有限合伙 股份公司
             """.split("\\s"));
 
     /** These are forms only in parentheses, because they also start or end ordinary words. */
@@ -63,7 +65,7 @@ public final class LegalForms {
     /** No letter of an abbreviation precedes this character. */
     private static final char FIRST_HANGUL_JAMO = '\u1100';
 
-    private static final Pattern ABBREVIATION = Pattern.compile("(?:^|[(（])\\h*(?:%s|%s)\\h*(?:[)）]|\\z)"
+    private static final Pattern ABBREVIATION = Pattern.compile("(?:^|[(（])\\h*(?:%s|%s)\\h*(?:[)）]|\\z)|^OÜ(?!\\p{L})"
             .formatted(
                     String.join("|", ABBREVIATIONS),
                     Normalizer2.getNFDInstance().normalize(String.join("|", ABBREVIATIONS))));
@@ -119,10 +121,10 @@ public final class LegalForms {
         return forwardTrie.hasEntry(phrase) || backwardTrie.hasEntry(phrase);
     }
 
-    /** Returns {@code item} with a hyphen instead of each parenthesized abbreviation, such as {@code (株)}. */
+    /** Returns {@code item} with a hyphen instead of each abbreviation such as {@code (株)}, and of a leading {@code OÜ}. */
     static String removeAbbreviations(String item) {
         for (int index = 0; index < item.length(); index++) {
-            if (item.charAt(index) >= FIRST_HANGUL_JAMO) {
+            if (item.charAt(index) >= FIRST_HANGUL_JAMO || item.charAt(index) == 'Ü') {
                 return ABBREVIATION.matcher(item).replaceAll("-");
             }
         }

@@ -45,15 +45,15 @@ public final class RandomRules {
         "a"
     };
     private static final String[] NAME_TOKENS = {
-        "ab", "ba", "a", "S", "Jr", "II", "i", "v", "Sr", "Dr", "Ets", "Est", "SC", "Co"
+        "ab", "ba", "a", "S", "Jr", "II", "i", "v", "Sr", "Dr", "Ets", "Est", "SC", "Co", "OÜ", "Export"
     };
     private static final String[][] ALPHABETS = {TOKENS, TOKENS, EAST_ASIAN_TOKENS, NAME_TOKENS};
     private static final String[] GAPS = {
         " ", " ", " ", "", "", "-", ".", ". ", "'", " & ", "|", "\\", "\u00a0", "\n", ", ", ",", "™", "\u3164", "/",
-        " / ", "／", "、"
+        " / ", "／", "、", "¹"
     };
     private static final String[] HS_LABELS = {
-        "HS6-", "HS 10 ", "1) ", "01.", "2022 ", "HS2007:", "HS 2012.", "1.01E+5 "
+        "HS6-", "HS 10 ", "HS10 ", "1) ", "01.", "2022 ", "HS2007:", "HS 2012.", "1.01E+5 "
     };
     private static final long[] LARGE_NUMBERS = {Integer.MAX_VALUE, 1L << 31, 1L << 40, Long.MAX_VALUE};
 

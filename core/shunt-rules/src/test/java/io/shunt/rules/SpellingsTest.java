@@ -68,6 +68,14 @@ class SpellingsTest {
             Velmatek NV/SA | Norte SA | false
             M/S Velmatek | M Trading | false
             Shop 24/7 Tools | Shop 24 | false
+            Quorvane S.A./Velmatek S.A. | Velmatek | true
+            Dov Trade S.A.L./Off-Shore | Norte Offshore | false
+            Dov Import/Export Ltd | Norte Export | false
+            Velmatek (UK/Ireland) Ltd | Bank of Ireland | false
+            Daniel Teo | Daniel Smith | false
+            Ou Li | Li Wang | false
+            OÜ Velmatek | Velmatek | true
+            Velmatek Kabushiki Kaisha | Velmatek K.K. | true
             Fund II | Fund | false
             MS General Trading | Dov General Trading | false
             华为技术 | 華为技術 | true
@@ -176,6 +184,13 @@ class SpellingsTest {
             930630 | 8507-9306.30 | true
             930630 | 850760930630 | true
             930630 | HS2007 9306.30 | true
+            9306 | 85.07 93.06 | true
+            9306 | 8507.60 93.06 | true
+            60 | 8507 60.10 | false
+            01 | HS 09.01.21 | false
+            06 | HS 10 06 30 | false
+            93 | 854449930000 | false
+            93 | 8544.49.93.00.00 | false
             930600 | 9306 | false
             30 | HS9306.30.10 | false
             30 | 8471 3010 | false

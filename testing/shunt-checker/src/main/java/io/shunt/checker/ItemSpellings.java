@@ -4,6 +4,7 @@ import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.text.Transliterator;
 import com.ibm.icu.text.UnicodeSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -11,8 +12,8 @@ import java.util.stream.Stream;
 /** Expands a {@code party} or {@code keyword} item into the spellings that docs/matching.md defines. */
 final class ItemSpellings {
     private static final Pattern BAR = Pattern.compile("[|｜]");
-    private static final Pattern ABBREVIATION =
-            Pattern.compile("(?:^|[(（])\\h*" + WordLists.toRegex(WordLists.ABBREVIATIONS) + "\\h*(?:[)）]|\\z)");
+    private static final Pattern ABBREVIATION = Pattern.compile(
+            "(?:^|[(（])\\h*" + WordLists.toRegex(WordLists.ABBREVIATIONS) + "\\h*(?:[)）]|\\z)|^OÜ(?!\\p{L})");
     private static final UnicodeSet SLASHES = new UnicodeSet("[/／]").freeze();
     private static final UnicodeSet IDEOGRAPHS = new UnicodeSet("[:Ideographic:]").freeze();
     private static final UnicodeSet CASED_LETTERS = new UnicodeSet("[[:Lu:][:Ll:][:Lt:]]").freeze();
@@ -61,12 +62,22 @@ final class ItemSpellings {
         int start = 2;
         int end = padded.length - 2;
         for (int index = start; index <= end; index++) {
-            if (index == end || (SLASHES.contains(padded[index]) && !joinsNeighbors(padded, index))) {
+            if (index == end
+                    || (SLASHES.contains(padded[index])
+                            && !joinsNeighbors(padded, index)
+                            && !isInParentheses(padded, index))) {
                 sides.add(new String(padded, start, index - start));
                 start = index + 1;
             }
         }
         return sides;
+    }
+
+    private static boolean isInParentheses(int[] codePoints, int slash) {
+        return Arrays.stream(codePoints, slash, codePoints.length)
+                .filter(codePoint -> "(（)）".indexOf(codePoint) >= 0)
+                .limit(1)
+                .anyMatch(codePoint -> codePoint == ')' || codePoint == '）');
     }
 
     private static boolean joinsNeighbors(int[] codePoints, int slash) {
@@ -83,6 +94,7 @@ final class ItemSpellings {
             String side = sides.get(index);
             Text core = PartyName.findCore(Text.parsePlain(side));
             if (Text.parsePlain(previous).countTokens() <= 2
+                    || PartyName.hasTrailingForm(Text.parsePlain(previous))
                     || Reading.WHITESPACE.contains(previous.codePointBefore(previous.length()))
                     || side.codePoints().limit(1).anyMatch(Reading.WHITESPACE::contains)
                     || core.hasHardGap()
@@ -99,6 +111,9 @@ final class ItemSpellings {
 
     private static boolean isName(String text) {
         Text reading = Text.parsePlain(text);
-        return reading.characters().codePoints().count() >= 2 && !PartyName.isLegalForm(PartyName.findCore(reading));
+        Text core = PartyName.findCore(reading);
+        return reading.characters().codePoints().count() >= 2
+                && !PartyName.isLegalForm(core)
+                && !List.of("import", "export", "offshore").contains(core.characters());
     }
 }

@@ -53,14 +53,17 @@ final class NaiveHsCodes {
                     .filter(word -> countDigits(word) >= 6 || countDigits(part) > MAX_CODE_LENGTH)
                     .forEach(codes::add);
         }
+        boolean touchesLetter = followsLetter && Character.isDigit(segment.charAt(0));
         for (String entry : splitEntries(segment)) {
             codes.add(entry);
             List<Group> groups = splitGroups(entry);
             for (int index = 1; index < groups.size(); index++) {
-                if ((index == 1 && startsWithLabel(groups, followsLetter)) || startsCode(groups, index)) {
+                if ((index == 1 && startsWithLabel(groups, followsLetter, touchesLetter))
+                        || startsCode(groups, index)) {
                     codes.add(entry.substring(groups.get(index).offset()));
                 }
             }
+            touchesLetter = false;
         }
         return codes;
     }
@@ -73,14 +76,14 @@ final class NaiveHsCodes {
         return splitText(marked.toString(), "x");
     }
 
-    private static boolean startsWithLabel(List<Group> groups, boolean followsLetter) {
+    private static boolean startsWithLabel(List<Group> groups, boolean followsLetter, boolean touchesLetter) {
         Group first = groups.getFirst();
         Group second = groups.get(1);
         boolean isDetached = second.getLength() >= 3
                 || (groups.size() > 2 && !second.gap().equals(groups.get(2).gap()));
         return switch (first.getLength()) {
             case 1 -> isDetached || second.getLength() == 2;
-            case 2, 3 -> isDetached || (followsLetter && first.isWithin(0, 12));
+            case 2, 3 -> isDetached || (touchesLetter && first.isWithin(10, 12) && !second.continuesDottedRun());
             case 4 ->
                 first.isWithin(2001, 2009)
                         ? isDetached && followsLetter
@@ -92,6 +95,13 @@ final class NaiveHsCodes {
     private static boolean startsCode(List<Group> groups, int index) {
         Group group = groups.get(index);
         List<Group> following = groups.subList(index + 1, groups.size());
+        if (!group.hasOddLength()
+                && following.stream()
+                        .map(Group::digits)
+                        .reduce(group.digits(), String::concat)
+                        .startsWith("00", 2)) {
+            return false;
+        }
         boolean isOverlong = sumLengths(groups.stream()) > MAX_CODE_LENGTH;
         int startedRunLength = group.continuesDottedRun()
                 ? 0
@@ -108,6 +118,9 @@ final class NaiveHsCodes {
                         .filter(next -> next.getLength() == 2)
                         .count()
                 == 2;
+        if (startedRunLength >= 4 && index > 1 && groups.get(index - 1).continuesDottedRun()) {
+            return true;
+        }
         return isOverlong
                 && (startedRunLength >= 4 || (sumLengths(groups.stream().limit(index)) >= 5 && precedesTwoPairs));
     }
@@ -129,7 +142,9 @@ final class NaiveHsCodes {
         }
         for (Group group : groups) {
             for (int offset = 6; offset + 6 <= group.getLength(); offset += 2) {
-                expansions.add(group.digits().substring(offset));
+                if (!group.digits().startsWith("00", offset + 2)) {
+                    expansions.add(group.digits().substring(offset));
+                }
             }
         }
         return expansions;

@@ -55,6 +55,10 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
         return locateForms(reading, ALL_LEADING, ALL_TRAILING).getCore();
     }
 
+    static boolean hasTrailingForm(Text reading) {
+        return locateForms(reading, ALL_LEADING, ALL_TRAILING).ends.size() > 1;
+    }
+
     static boolean isLegalForm(Text text) {
         return ALL_LEADING.contains(text.characters()) || ALL_TRAILING.contains(text.characters());
     }

@@ -22,14 +22,15 @@ final class WordLists {
             """);
     static final List<String> FURTHER_FORMS = splitWords("""
             aksjeselskap aktieselskab aktsiaselts anpartsselskab beslotenvennootschap compania
-            federalstateunitaryenterprise fgup gie mchj naamlozevennootschap osakeyhtio osauhing osoo ou
-            privatejointstockcompany prjsc sc sci scop scp scsp selarl sociedadderesponsabilidadlimitada
-            sociedadeanonima sociedadporaccionessimplificada societaaresponsabilitalimitata societaperazioni
-            societearesponsabilitelimitee societeparactionssimplifiee vof vzw ycompania ад акціонернетовариство гуп
-            доо дооел еад жшс зат индивидуальныйпредприниматель ип муп мчж нао непубличноеакционерноеобщество одо
-            осоо пат прат приватнеакціонернетовариство публічнеакціонернетовариство руп тзов
-            товариствозобмеженоювідповідальністю товариществосограниченнойответственностью тоо уп фгуп
-            федеральноегосударственноеунитарноепредприятие фоп ххк чп чуп բբը սպը փբը შპს 合同会社 合名会社 合資会社 特例有限会社 相互会社
+            federalstateunitaryenterprise fgup gie godokaisha kabushikigaisha kabushikikaisha mchj
+            naamlozevennootschap osakeyhtio osauhing osoo privatejointstockcompany prjsc sc scop scp scsp selarl
+            sociedadderesponsabilidadlimitada sociedadeanonima sociedadporaccionessimplificada
+            societaaresponsabilitalimitata societaperazioni societearesponsabilitelimitee societeparactionssimplifiee
+            vof vzw ycompania yugenkaisha ад акціонернетовариство гуп доо дооел еад жшс зат
+            индивидуальныйпредприниматель ип муп мчж нао непубличноеакционерноеобщество одо осоо пат прат
+            приватнеакціонернетовариство публічнеакціонернетовариство руп тзов товариствозобмеженоювідповідальністю
+            товариществосограниченнойответственностью тоо уп фгуп федеральноегосударственноеунитарноепредприятие фоп
+            ххк чп чуп բբը սպը փբը შპს 合同会社 合名会社 合資会社 特例有限会社 相互会社
             """);
     static final List<String> KOREAN_FORMS = splitWords("""
             사단법인 유한공사 유한책임회사 유한회사 재단법인 주식회사 합명회사 합자회사 협동조합
@@ -41,13 +42,14 @@ final class WordLists {
             特定非営利活動法人 独立行政法人 社会福祉法人 社団法人 財団法人
             """);
     static final List<String> TRAILING_FORMS = splitWords("""
-            ac akciovaspolecnost amba ans berhad bsc bscc bt cc cic cio clg commv cvba dac decv derl eg ehf eireli
-            ek enr epp est eu fz fzcllc fzellc gbr gesmbh ggmbh gk haftungsbeschrankt hb hf jdoo kb kkt
-            kommanditgesellschaft ks ksc kscc kscp ky lc lllp mmc npc nyrt og opc persero private proprietarylimited
-            psc qpsc qsc rt saa sab sagl saoc sapa sapi scarl scl scoop scrl sdn sendirianberhad shpk ska sll slne
-            slp sofom spc spj spk spolkaakcyjna spolkajawna spolkakomandytowa spolkazograniczonaodpowiedzialnoscia
-            spolkazoo spolsro sprderl srls sti tbk teo teoranta ulc vos yk αβεε αε επε ικε οε בעמ المحدودة ذمم
-            سهامیخاص سهامیعام شذمم شمح شمع شمل شمم จำกัด มหาชน 公司 有限合伙 股份公司
+            ac akciovaspolecnost ans berhad bsc bscc bt cc cic cio clg commv cvba dac decapitalvariable decv derl eg
+            ehf eireli ek enr epp est eu freezonecompany freezoneestablishment fz fzcllc fzellc gbr gesellschaftmbh
+            gesmbh ggmbh gk haftungsbeschrankt hb hf jdoo kb kkt kommanditgesellschaft ks ksc kscc kscp lc lllp mmc
+            npc nyrt og opc ou pcl persero private proprietarylimited psc publiccoltd publiccompanylimited qpsc qsc rt
+            saa sab sagl saoc sapi scarl scl scoop scrl sdn sendirianberhad shpk ska sll slne slp sofom spc spj spk
+            spolkaakcyjna spolkajawna spolkakomandytowa spolkazograniczonaodpowiedzialnoscia spolkazoo spolsro sprderl
+            srls sti tbk teoranta ulc yk αβεε αε επε ικε οε בעמ المحدودة ذمم سهامیخاص سهامیعام شذمم شمح شمع شمل شمم
+            จำกัด มหาชน 公司 有限合伙 股份公司
             """);
     static final List<String> ABBREVIATIONS = splitWords("""
             カ ド ユ ｶ ﾄﾞ ﾕ 一社 一財 公社 公財 医 合 同 名 学 宗 有 株 特非 独 相 社 福 股 財 資 명 사 유 유한 자 재 주 합 합명 합자
