@@ -9,6 +9,7 @@ import io.shunt.catalog.WitnessStore;
 import io.shunt.coordinator.admin.CoordinatorAdmin;
 import io.shunt.decisionlog.DecisionLog;
 import io.shunt.decisionlog.SearchScheduler;
+import io.shunt.decisionlog.UnloggedRunMarker;
 import io.shunt.node.FileScorerArchive;
 import io.shunt.node.ScorerArchive;
 import io.shunt.node.config.ClusterConfig;
@@ -115,6 +116,7 @@ final class ServerResources extends ThreadResources {
                     .createObserver(context.nodeId(), createExecutor("slow-requests")));
         }
         if (config.decisionLogMib() == 0) {
+            UnloggedRunMarker.createMarker(options.dataDirectory().resolve(DecisionLog.DIRECTORY_NAME));
             return observers;
         }
         decisionLog = openDecisionLog(context);
