@@ -6,9 +6,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.WitnessMessage;
@@ -37,6 +39,7 @@ final class CatalogRecovery {
     private final Set<String> conflictingIds = new TreeSet<>();
 
     private Cancellable conflictPoll = () -> {};
+    private Topology clusterFile = Positions.EMPTY.topology();
     private @Nullable WitnessSurvey survey;
     private boolean isCommitting;
     private boolean isFinished;
@@ -46,6 +49,23 @@ final class CatalogRecovery {
         this.log = log;
         this.stateMachine = stateMachine;
         this.onChanged = onChanged;
+    }
+
+    void setClusterFile(Topology topology) {
+        clusterFile = topology;
+    }
+
+    /** A majority of dead machines cannot be replaced through the catalog, so under the override the cluster file decides. */
+    boolean hasSupersededAddress(ClusterState topology) {
+        return topology.getMembersList().stream()
+                .anyMatch(member -> !resolveMember(member).equals(member));
+    }
+
+    private Member resolveMember(Member member) {
+        Member configured = member.getRole() == NodeRole.CATALOG && log.isDiskTrusted() && !isFinished
+                ? clusterFile.findMember(member.getId())
+                : null;
+        return configured == null || configured.getAddress().equals(member.getAddress()) ? member : configured;
     }
 
     boolean isFinished() {
@@ -60,6 +80,11 @@ final class CatalogRecovery {
     String describeProgress() {
         if (!conflictingIds.isEmpty()) {
             return describeConflict(conflictingIds);
+        }
+        if (survey != null
+                && survey.findSummary() != null
+                && hasSupersededAddress(stateMachine.getState().topology())) {
+            return "the catalog has other replica addresses than this cluster file; start every replica with the same file and --trust-catalog-disk";
         }
         return survey == null ? "the catalog is initializing" : survey.describeProgress();
     }
@@ -79,7 +104,11 @@ final class CatalogRecovery {
             return;
         }
         if (survey == null && (!isEmpty || isLeader())) {
-            survey = new WitnessSurvey(context, knownTopology, log.isDiskTrusted(), onChanged);
+            survey = new WitnessSurvey(
+                    context,
+                    isEmpty || knownTopology.getEpoch() > 0 ? knownTopology : state.topology(),
+                    log.isDiskTrusted(),
+                    onChanged);
         }
         WitnessRecord summary = survey == null ? null : survey.findSummary();
         if (summary == null || isCommitting) {
@@ -92,7 +121,7 @@ final class CatalogRecovery {
                         .setCatalogId(context.loop().random().nextLong() | 1);
                 commit(state, CatalogState.createCommand().setTopology(topology));
             }
-        } else if (!hasLostState(state, summary)) {
+        } else if (!hasLostState(state, summary) && !hasSupersededAddress(state.topology())) {
             isFinished = true;
         } else if (isLeader()) {
             recover(state, summary);
@@ -192,6 +221,10 @@ final class CatalogRecovery {
         long discardedVersion = findFirstUnprovenVersion(state, summary);
         CatalogState remaining = discardedVersion == 0 ? state : state.discardVersions(discardedVersion);
         ClusterState.Builder topology = newest.toBuilder()
+                .clearMembers()
+                .addAllMembers(newest.getMembersList().stream()
+                        .map(this::resolveMember)
+                        .toList())
                 .setEpoch(Math.max(newest.getEpoch(), state.topology().getEpoch()));
         if (summary.getHasConflict()) {
             RevokedTokens.mergeRevocations(

@@ -115,6 +115,7 @@ public final class CatalogReplica implements Component {
         addressHash = CatalogMessages.getAddress(
                         known.topology(), replica.node().nodeId())
                 .hashCode();
+        replica.recovery().setClusterFile(known.topology());
         subscription.start();
         replica.divergence().start(CatalogMessages.getReplicaIds(known.topology()));
         log.start();
@@ -227,8 +228,9 @@ public final class CatalogReplica implements Component {
     /** A topology from before this machine replaced another is older than its cluster file. */
     private boolean hasOwnAddress(ClusterState topology) {
         return CatalogMessages.getAddress(new Topology(topology), replica.node().nodeId())
-                        .hashCode()
-                == addressHash;
+                                .hashCode()
+                        == addressHash
+                && !replica.recovery().hasSupersededAddress(topology);
     }
 
     private void update() {

@@ -125,8 +125,8 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
     private RequestVoteReplyProto collectVote(RequestVoteRequestProto request) throws IOException {
         if (!request.getPreVote()) {
             elections.onElection(request.getCandidateTerm());
+            directory.syncLog();
         }
-        directory.syncLog();
         RequestVoteReplyProto reply = RequestVoteReplyProto.parseFrom(
                 call(request.getServerRequest(), RaftMessage.Builder::setRequestVote, request, () -> {}));
         if (!reply.getServerReply().getSuccess()) {

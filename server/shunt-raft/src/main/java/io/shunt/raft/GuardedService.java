@@ -45,7 +45,9 @@ final class GuardedService {
             case REQUEST_VOTE ->
                 channel.serve(caller, callId, message.getRequestVote(), bytes -> {
                     RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(bytes.toByteArray());
-                    return syncAndEncode(serveVote(request));
+                    RequestVoteReplyProto reply = serveVote(request);
+                    // A pre-vote promises nothing, and its timeout does not back off for a slow sync.
+                    return request.getPreVote() ? encode(reply) : syncAndEncode(reply);
                 });
             case APPEND_ENTRIES ->
                 channel.serve(caller, callId, message.getAppendEntries(), bytes -> {

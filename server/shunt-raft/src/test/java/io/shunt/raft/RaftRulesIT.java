@@ -90,7 +90,7 @@ class RaftRulesIT {
 
         assertThat(newLeader.append(2, null, 1, BASE)).isTrue();
 
-        assertThat(newLeader.append(2, BASE, 1, BAN)).isTrue();
+        newLeader.replicate(2, BASE, 1, BAN);
         group.assertAppliedCommands("base", "ban");
     }
 
@@ -151,11 +151,12 @@ class RaftRulesIT {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void replicaStopsWhenTheLeaderContradictsAnAppliedEntry(boolean isInSnapshot) throws IOException {
-        assertThat(
-                        isInSnapshot
-                                ? oldLeader.installSnapshot(STALE_TAIL, "base", "stale", "stale tail")
-                                : oldLeader.append(1, null, 2, BASE, STALE, STALE_TAIL))
-                .isTrue();
+        if (isInSnapshot) {
+            assertThat(oldLeader.installSnapshot(STALE_TAIL, "base", "stale", "stale tail"))
+                    .isTrue();
+        } else {
+            oldLeader.replicate(1, null, 2, BASE, STALE, STALE_TAIL);
+        }
         oldLeader.replicate(1, STALE_TAIL, 3, createEntry(1, 3, "stale end"));
         group.assertAppliedCommands("base", "stale", "stale tail", "stale end");
 

@@ -48,6 +48,16 @@ class RatisLogIT {
         assertRules(2, 40_001);
     }
 
+    /** Segments have 32 KiB here. */
+    @Test
+    void singleReplicaSyncsTheNameOfANewSegment() throws IOException {
+        startCatalog(1);
+
+        List<String> syncedPaths = recordSyncedPaths(root, () -> catalog.addRules("import", 5_000));
+
+        assertThat(syncedPaths).anyMatch(path -> path.endsWith("/current"));
+    }
+
     @Test
     void anotherReplicaLeadsAfterTheLeaderStepsDown() throws IOException {
         startCatalog(3);
@@ -402,6 +412,28 @@ class RatisLogIT {
         catalog.start(1, true);
 
         assertThat(catalog.getRules().rules()).isEqualTo(TestCatalog.createRules("first", 1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 2", "3, 3", "5, 3"})
+    void overrideMovesAMajorityToNewAddressesAndKeepsTheSurvivingLog(int replicaCount, int startedCount)
+            throws IOException {
+        startCatalog(replicaCount);
+        catalog.waitUntil(() -> catalog.getNode(0).readMetric("rule_version") == 1);
+        catalog.stop(IntStream.range(0, replicaCount).toArray());
+        int[] started = IntStream.range(0, startedCount).toArray();
+        for (int index = 1; index < startedCount; index++) {
+            catalog.assignNewAddress(index);
+        }
+
+        Arrays.stream(started).forEach(index -> catalog.start(index, true));
+
+        catalog.waitUntilReady(started);
+        long version = catalog.addRules("second", 1);
+        catalog.waitUntilWitnessed(version);
+        catalog.stop(started);
+        catalog.start(started);
+        assertRules(version, 2);
     }
 
     @Test

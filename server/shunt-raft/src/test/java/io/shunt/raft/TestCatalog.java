@@ -166,13 +166,18 @@ final class TestCatalog implements AutoCloseable {
     TestNode replace(int index) throws IOException {
         Replica previous = replicaByIndex.remove(index);
         replacedReplicas.add(previous);
-        Member member = clusterFile
-                .getMembersBuilder(index)
-                .setAddress(reserveAddress(portReservations))
-                .build();
+        Member member = assignNewAddress(index);
         callUntilAnswered(CatalogRequest.newBuilder().setReplaceMember(member).build());
         start(index);
         return previous.node();
+    }
+
+    /** Edits only the cluster file. The new address has an empty disk. */
+    Member assignNewAddress(int index) throws IOException {
+        return clusterFile
+                .getMembersBuilder(index)
+                .setAddress(reserveAddress(portReservations))
+                .build();
     }
 
     /** Raises the topology's epoch by one. */
