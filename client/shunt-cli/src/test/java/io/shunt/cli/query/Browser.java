@@ -105,6 +105,12 @@ final class Browser implements AutoCloseable {
                 Map.of("width", width, "height", 0, "deviceScaleFactor", 0, "mobile", false));
     }
 
+    /** Fails the requests whose URL matches one of {@code patterns}, and no others. */
+    void blockUrls(String... patterns) {
+        driver.executeCdpCommand("Network.enable", Map.of());
+        driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of(patterns)));
+    }
+
     Object evaluateScript(String expression) {
         return driver.executeScript("return " + expression);
     }

@@ -19,16 +19,26 @@ class ConsoleFaultIT {
 
     @Test
     void reportsStaleAndPartialFiguresAndALostCatalog() throws Exception {
-        TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
         try (Browser browser = new Browser()) {
             browser.open(ApiCaller.getBaseUrl(CLUSTER, "coordinator-0"));
             browser.submit("#token", CLUSTER.getDirectory().readToken());
 
+            checkEmptyCatalog(browser);
+            TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
             checkLossOfAnotherCoordinator(browser);
             checkLossOfOwnCoordinator(browser);
             checkLossOfCatalog(browser);
             assertThat(browser.takeErrors()).allMatch(error -> error.contains("Failed to load resource"));
         }
+    }
+
+    private static void checkEmptyCatalog(Browser browser) {
+        browser.click("nav a", "Rules");
+        browser.waitForText("#history", "no version yet");
+        browser.click("#next-matches", "");
+        assertThat(browser.getText("#error")).isEmpty();
+        assertThat(browser.countElements(".pager [aria-disabled=true]")).isEqualTo(2);
+        browser.click("nav a", "Overview");
     }
 
     private static void checkLossOfAnotherCoordinator(Browser browser) throws Exception {

@@ -176,9 +176,36 @@ class ConsoleIT {
         browser.waitForText("#match-count", "2 of 2");
         browser.submit("#search-version", "999");
         browser.waitForText("#error", "INVALID_ARGUMENT");
-        assertThat(browser.getText("#matches") + browser.getText("#match-count"))
-                .isEmpty();
+        assertThat(browser.getText("#matches")).isEqualTo(browser.getText("#error"));
+        assertThat(browser.getText("#match-count")).isEmpty();
         assertThat(browser.takeErrors()).allMatch(error -> error.contains("403") || error.contains("400"));
+    }
+
+    @Test
+    void repeatsFailedLoadsAfterRecovery() throws IOException {
+        browser.open(ApiCaller.getBaseUrl(CLUSTER, "coordinator-0"));
+        browser.submit("#token", CLUSTER.getDirectory().readToken());
+        try {
+            browser.blockUrls("*query_id=*", "*/v1/rules/*");
+            browser.submit("#query-id", "0000000000000007");
+            browser.waitForText("#timeline", "does not answer");
+            browser.blockUrls("*/v1/rules/*");
+            browser.waitForText("#timeline", "No reachable coordinator has query");
+
+            browser.click("nav a", "Rules");
+            browser.waitForText("#error", "does not answer");
+            browser.blockUrls("*/v1/rules/diff*", "*/v1/rules/search*");
+            browser.waitForText("#history", MARKUP);
+            browser.waitForText("#diff", "does not answer");
+            browser.waitForText("#matches", "does not answer");
+        } finally {
+            browser.blockUrls();
+        }
+
+        browser.waitForText("#diff ins", "block");
+        browser.waitForText("#matches", "ivory");
+        browser.waitForNone("#error");
+        assertThat(browser.takeErrors()).allMatch(error -> error.contains("Failed to load resource"));
     }
 
     @Test
@@ -222,6 +249,7 @@ class ConsoleIT {
                     .setRuleVersion(index % 100 == 5 ? 8 : 9)
                     .setHealth(index == 777 ? Health.UNREACHABLE : index % 20 == 3 ? Health.SLOW : Health.READY);
         }
+        status.getNodesBuilder(3).setHealth(Health.NOT_SCORING).setScorerProblem("lacks the active scorers");
         Metrics metrics = new Metrics();
         try (NettyEventLoop loop = new NettyEventLoop("console-test", metrics)) {
             CoordinatorBackend backend =
@@ -239,6 +267,11 @@ class ConsoleIT {
                 browser.waitForText("#node-detail", "node-777");
                 assertThat(browser.countElements(".node")).isEqualTo(800);
                 assertThat(browser.countElements(".node.lagging")).isEqualTo(8);
+                browser.click(".node.not_scoring", "");
+                browser.waitForText("#node-detail", "lacks the active scorers");
+                assertThat(browser.evaluateScript(
+                                "getComputedStyle(document.querySelector('.node.not_scoring')).backgroundColor"))
+                        .isNotEqualTo("rgba(0, 0, 0, 0)");
                 browser.saveScreenshot("console-800-nodes");
                 // Leaves this server before it closes.
                 browser.open(ApiCaller.getBaseUrl(CLUSTER, "coordinator-0"));

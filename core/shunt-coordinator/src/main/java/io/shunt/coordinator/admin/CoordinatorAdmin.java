@@ -246,6 +246,7 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
                     statusBuilder.buildStatus(nodeId, context.loop().wallTimeMillis(), probedTopology, replyByNode));
         } else if (request.hasTraces()) {
             response.setTraces(QueryRecorder.mergeRecords(
+                    request.getTraces(),
                     replyByNode.values().stream().map(Reply::report).toList()));
         } else {
             for (Member member : members) {

@@ -13,11 +13,14 @@ import io.shunt.protocol.wire.NodeReport;
 import io.shunt.protocol.wire.QueryRecord;
 import io.shunt.protocol.wire.QueryRecords;
 import io.shunt.protocol.wire.QueryTrace;
+import io.shunt.protocol.wire.TracesRequest;
 import io.shunt.query.execution.EndedQuery;
 import io.shunt.query.execution.QueryObserver;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,19 +106,51 @@ final class QueryRecorder implements QueryObserver {
                         () -> report.addQueries(miss));
     }
 
-    /** Returns the newest missed and the newest answered queries among the reports, newest first. */
-    static QueryRecords mergeRecords(List<NodeReport> reports) {
+    /**
+     * Returns the newest missed and the newest answered queries among the reports, newest first, and each once. A request
+     * for one query also gets the traces of its other attempts and parts.
+     */
+    static QueryRecords mergeRecords(TracesRequest request, List<NodeReport> reports) {
+        Map<Long, List<QueryRecord>> recordsByQueryId = reports.stream()
+                .flatMap(report -> report.getQueriesList().stream())
+                .sorted(Comparator.comparing(
+                                (QueryRecord record) -> !record.getTrace().isEmpty())
+                        .thenComparing(record -> record.getRuleVersion() != 0)
+                        .thenComparingDouble(QueryRecord::getElapsedMs)
+                        .reversed())
+                .collect(Collectors.groupingBy(QueryRecord::getQueryId));
         QueryRecords.Builder merged = QueryRecords.newBuilder();
         int[] countByKind = new int[2];
-        reports.stream()
-                .flatMap(report -> report.getQueriesList().stream())
+        recordsByQueryId.values().stream()
+                .map(QueryRecorder::summarizeRecords)
                 .sorted(Comparator.comparingLong(QueryRecord::getEndedAtMillis).reversed())
                 .forEachOrdered(record -> {
                     if (countByKind[record.hasFailure() ? 1 : 0]++ < LISTED_COUNT_PER_KIND) {
                         merged.addQueries(record);
                     }
                 });
+        if (request.hasQueryId()) {
+            recordsByQueryId.getOrDefault(request.getQueryId(), List.of()).stream()
+                    .skip(1)
+                    .filter(record -> !record.getTrace().isEmpty())
+                    .limit(LISTED_COUNT_PER_KIND)
+                    .forEachOrdered(merged::addQueries);
+        }
         return merged.build();
+    }
+
+    /** Extends the first of one query's {@code records} with what the others know of the whole query. */
+    private static QueryRecord summarizeRecords(List<QueryRecord> records) {
+        QueryRecord.Builder summary = records.getFirst().toBuilder();
+        for (QueryRecord record : records) {
+            summary.setEndedAtMillis(Math.max(summary.getEndedAtMillis(), record.getEndedAtMillis()))
+                    .setElapsedMs(Math.max(summary.getElapsedMs(), record.getElapsedMs()))
+                    .setReplanCount(Math.max(summary.getReplanCount(), record.getReplanCount()));
+            if (record.hasFailure() && !summary.hasFailure()) {
+                summary.setFailure(record.getFailure());
+            }
+        }
+        return summary.build();
     }
 
     private void recordMiss(EndedQuery query) {

@@ -266,6 +266,26 @@ class CoordinatorAdminTest {
     }
 
     @Test
+    void listsAForwardedQueryOnceAndPutsATraceFirst() {
+        startCluster(0);
+        TestQuery attempt = new TestQuery(-7, 90_000_000, 0, ErrorCode.DEADLINE_EXCEEDED);
+        admins.get(1).onQueryEnded(attempt);
+        admins.get(1).onQueryEnded(new TestQuery(-7, 40_000_000, 0, ErrorCode.DEADLINE_EXCEEDED));
+        scheduler.runFor(Duration.ofMillis(5));
+        admins.get(0)
+                .getHttpOutcomes()
+                .recordOutcome(-7, false, 150_000_000, Failures.create(ErrorCode.DEADLINE_EXCEEDED, ""));
+
+        assertThat(call(TRACES).getTraces().getQueriesList())
+                .extracting(QueryRecord::getQueryId, QueryRecord::getElapsedMs)
+                .containsExactly(tuple(-7L, 150.0));
+        assertThat(findTrace(-7))
+                .extracting(
+                        QueryRecord::getElapsedMs, record -> record.getTrace().isEmpty())
+                .containsExactly(tuple(150.0, false), tuple(40.0, false));
+    }
+
+    @Test
     void showsAMissedPartOnlyUnderTheIdOfItsQuery() {
         startCluster(0);
         admins.get(0).onQueryEnded(new TestQuery(7, 0, 0, ErrorCode.OVERLOADED));

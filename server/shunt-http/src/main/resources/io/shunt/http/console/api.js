@@ -51,10 +51,13 @@ export async function fetchJson(path, parameters = {}) {
     if (response.status === 401 && hasToken()) {
       signOut(message);
     }
-    throw Object.assign(new Error(message), {code: body.error.code});
+    throw Object.assign(new Error(message), {code: body.error.code, status: response.status});
   }
   return body;
 }
+
+/** Returns whether the request that threw error may succeed if it is repeated. */
+export const isTransient = error => error.status === undefined || error.status >= 429;
 
 /** Runs action, and shows its error in the banner or clears the banner. */
 export async function reportErrors(action) {

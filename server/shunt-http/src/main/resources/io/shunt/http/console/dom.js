@@ -65,6 +65,8 @@ export const createBadge = (kind, text) => createElement('span', {class: `badge 
 
 export const createPlaceholder = text => createElement('p', {class: 'placeholder'}, text);
 
+export const createFailureNotice = error => createElement('p', {class: 'placeholder failure'}, error.message);
+
 /** Returns the children of a description list, for the [term, value] pairs whose value is not null. */
 export function createFacts(pairs) {
   return pairs.filter(([, value]) => value !== null)

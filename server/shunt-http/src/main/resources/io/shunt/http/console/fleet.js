@@ -54,6 +54,7 @@ function describeNode(node) {
   return [
     ...identity,
     ['Waiting for', node.unready_reason || null],
+    ['Scorers', node.scorer_problem || null],
     ['Rule version', node.rule_version ?? null],
     ['Load', formatPercent(node.load)],
     ['CPU', `${formatNumber(node.cpu_cores)} cores`],

@@ -5,7 +5,7 @@ import {renderCharts, renderSummary} from './charts.js';
 import {addSubmitListener, formatTime, getElement} from './dom.js';
 import {renderFleet} from './fleet.js';
 import {renderQueries} from './queries.js';
-import {loadRules} from './rules.js';
+import {loadRules, retryFailedLoads} from './rules.js';
 import {markStale, renderWarnings} from './warnings.js';
 
 const POLL_INTERVAL_MILLIS = 1000;
@@ -71,11 +71,13 @@ function showView() {
   }
 }
 
-async function pollOverview() {
+async function pollView() {
   if (getViewName() === 'overview' && !document.hidden) {
     await reportErrors(loadOverview);
+  } else if (getViewName() === 'rules' && !document.hidden) {
+    await retryFailedLoads();
   }
-  setTimeout(pollOverview, POLL_INTERVAL_MILLIS);
+  setTimeout(pollView, POLL_INTERVAL_MILLIS);
 }
 
 addSubmitListener('sign-in', () => {
@@ -89,4 +91,4 @@ addEventListener('hashchange', showView);
 addEventListener('pageshow', event => event.persisted && location.reload());
 showSignOutReason();
 showView();
-setTimeout(pollOverview, POLL_INTERVAL_MILLIS);
+setTimeout(pollView, POLL_INTERVAL_MILLIS);

@@ -1,9 +1,9 @@
 // Recent replanned and missed queries, and the timeline of the selected one.
 
-import {fetchJson} from './api.js';
+import {fetchJson, isTransient} from './api.js';
 import {
-  addSubmitListener, createBadge, createElement, createFacts, createPlaceholder, createSelectableRow, createSvgElement,
-  createTable, formatCount, formatMillis, formatNumber, formatTime, getElement, replaceContent, roundUpToStep,
+  addSubmitListener, createBadge, createElement, createFacts, createFailureNotice, createPlaceholder, createSelectableRow,
+  createSvgElement, createTable, formatCount, formatMillis, formatNumber, formatTime, getElement, replaceContent, roundUpToStep,
 } from './dom.js';
 
 const MAX_LISTED_ATTEMPT_COUNT = 200;
@@ -17,6 +17,7 @@ const LINK_PREFIX = '#query=';
 
 let recentQueries = [];
 let selectedId = null;
+let needsReload = false;
 
 export async function renderQueries(queries) {
   // The list holds still while it is being pointed at or navigated.
@@ -27,6 +28,8 @@ export async function renderQueries(queries) {
   const linkedId = location.hash.startsWith(LINK_PREFIX) ? location.hash.slice(LINK_PREFIX.length) : '';
   if (linkedId !== '' && linkedId !== selectedId) {
     await selectQuery(linkedId);
+  } else if (needsReload) {
+    await loadDetail(selectedId);
   } else if (selectedId === null) {
     if (queries.length > 0) {
       await selectQuery(queries[0].query_id);
@@ -62,29 +65,51 @@ function openQuery(queryId) {
 async function selectQuery(queryId) {
   selectedId = queryId;
   renderList();
-  const content = await fetchJson('v1/traces', {query_id: queryId}).then(
-    ({queries: [query]}) => query ? createDetail(query) : [createPlaceholder(
-      `No reachable coordinator has query ${queryId}. Only recent missed and replanned queries are kept.`)],
-    error => [createPlaceholder(error.message)]);
-  if (selectedId === queryId) {
-    replaceContent('timeline', ...content);
+  await loadDetail(queryId);
+}
+
+async function loadDetail(queryId) {
+  needsReload = false;
+  const {queries, error} = await fetchJson('v1/traces', {query_id: queryId}).catch(error => ({error}));
+  if (selectedId !== queryId) {
+    return;
+  }
+  if (error) {
+    needsReload = isTransient(error);
+    replaceContent('timeline', createFailureNotice(error));
+  } else if (queries.length === 0) {
+    needsReload = true;
+    replaceContent('timeline', createPlaceholder(
+      `No reachable coordinator has query ${queryId}. Only recent missed and replanned queries are kept.`));
+  } else {
+    replaceContent('timeline', ...createDetail(queries));
   }
 }
 
-function createDetail(query) {
-  const {explain} = query;
-  const traceFacts = explain === undefined ? [] : [
-    ['Deadline', formatMillis(explain.deadline_ms)],
-    ['Rule version', explain.pinned_ms === null ? 'not pinned' : `${query.rule_version}, pinned at ${formatMillis(explain.pinned_ms)}`],
-    ['Plan', explain.logical_plan],
-  ];
+/** The first record describes the whole query. The others are its further attempts and parts. */
+function createDetail(records) {
+  const [query] = records;
   return [
     createElement('h2', {}, createElement('span', {}, 'Query ', createElement('code', {}, query.query_id)), createOutcomeBadge(query)),
     createElement('dl', {class: 'facts'},
-      createFacts([['Latency', formatMillis(query.elapsed_ms)], ...traceFacts, ['Error', query.failure?.message ?? null]])),
-    explain === undefined
-      ? createPlaceholder('This query has no timeline: it ended before it was planned, or was not sampled.')
-      : createTimeline(explain),
+      createFacts([['Latency', formatMillis(query.elapsed_ms)], ['Error', query.failure?.message ?? null]])),
+    ...(query.explain === undefined
+      ? [createPlaceholder('This query has no timeline: it ended before it was planned, or was not sampled.')]
+      : records.flatMap(createTraceDetail)),
+  ];
+}
+
+function createTraceDetail(record, index) {
+  const {explain} = record;
+  return [
+    createElement('dl', {class: 'facts'}, createFacts([
+      ['Coordinator', record.coordinator],
+      ['Time left on arrival', formatMillis(explain.deadline_ms)],
+      ['Rule version', explain.pinned_ms === null ? 'not pinned' : `${record.rule_version}, pinned at ${formatMillis(explain.pinned_ms)}`],
+      ['Plan', explain.logical_plan],
+      ['Error', index > 0 ? record.failure?.message ?? null : null],
+    ])),
+    createTimeline(explain),
   ];
 }
 

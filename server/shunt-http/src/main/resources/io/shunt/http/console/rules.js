@@ -1,28 +1,48 @@
 // Rule search, version history and diffs.
 
-import {fetchJson, reportErrors} from './api.js';
+import {fetchJson, isTransient, reportErrors} from './api.js';
 import {
-  addClickListener, addSubmitListener, createBadge, createCells, createElement, createPlaceholder, createSelectableRow,
-  createTable, formatCount, getElement, replaceContent, setEnabled,
+  addClickListener, addSubmitListener, createBadge, createCells, createElement, createFailureNotice, createPlaceholder,
+  createSelectableRow, createTable, formatCount, getElement, replaceContent, setEnabled,
 } from './dom.js';
 
 const PAGE_SIZE = 100;
 
 const newestRequestById = new Map();
+const failedLoadById = new Map();
 let search;
 let versions = [];
 let selectedVersion = null;
 
 export async function loadRules() {
   versions = [];
+  failedLoadById.clear();
   await loadHistory();
   if (versions.length > 0) {
     await Promise.all([selectVersion(versions[0].version), searchRules()]);
   }
 }
 
+/** Repeats the loads that failed for a transient cause. */
+export async function retryFailedLoads() {
+  const loads = [...failedLoadById.values()];
+  if (loads.length > 0) {
+    await reportErrors(() => Promise.all(loads.map(load => load())));
+  }
+}
+
+function recordFailure(id, error, load) {
+  if (isTransient(error)) {
+    failedLoadById.set(id, load);
+  }
+}
+
 async function loadHistory() {
-  const page = await fetchJson('v1/rules/history', {before_version: versions.at(-1)?.version ?? ''});
+  failedLoadById.delete('history');
+  const page = await fetchJson('v1/rules/history', {before_version: versions.at(-1)?.version ?? ''}).catch(error => {
+    recordFailure('history', error, versions.length > 0 ? loadHistory : loadRules);
+    throw error;
+  });
   const oldestVersion = versions.at(-1)?.version ?? Infinity;
   versions.push(...page.versions.filter(entry => entry.version < oldestVersion));
   setEnabled('older-versions', versions.at(-1)?.version > 1);
@@ -54,21 +74,31 @@ function selectVersion(version) {
   return compareVersions();
 }
 
-/** Clears the element's old result, and returns null if a later request for that element has started meanwhile. */
-async function fetchForElement(id, path, parameters) {
-  replaceContent(id, createPlaceholder('Loading…'));
+/**
+ * Replaces the element's old result, also with an error, after which load may be repeated. Returns null if a later request
+ * for that element has started meanwhile.
+ */
+async function fetchForElement(id, path, parameters, load) {
+  if (!failedLoadById.delete(id)) {
+    replaceContent(id, createPlaceholder('Loading…'));
+  }
   const request = fetchJson(path, parameters);
   newestRequestById.set(id, request);
-  await Promise.allSettled([request]);
+  const [{reason: error}] = await Promise.allSettled([request]);
   if (newestRequestById.get(id) !== request) {
     return null;
   }
-  replaceContent(id);
+  if (error) {
+    recordFailure(id, error, load);
+    replaceContent(id, createFailureNotice(error));
+  }
   return request;
 }
 
-async function compareVersions() {
-  const diff = await fetchForElement('diff', 'v1/rules/diff', {from: getElement('from-version').value, to: getElement('to-version').value});
+const compareVersions = () => loadDiff({from: getElement('from-version').value, to: getElement('to-version').value});
+
+async function loadDiff(parameters) {
+  const diff = await fetchForElement('diff', 'v1/rules/diff', parameters, () => loadDiff(parameters));
   if (diff === null) {
     return;
   }
@@ -90,7 +120,7 @@ async function loadMatches(parameters) {
   getElement('match-count').textContent = '';
   setEnabled('previous-matches', false);
   setEnabled('next-matches', false);
-  const result = await fetchForElement('matches', 'v1/rules/search', parameters);
+  const result = await fetchForElement('matches', 'v1/rules/search', parameters, () => loadMatches(parameters));
   if (result === null) {
     return;
   }
