@@ -2,8 +2,11 @@ package io.shunt.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.testkit.KnownIssue;
+import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -13,6 +16,9 @@ class RandomFaultRunTest {
                         LongStream.rangeClosed(1, 40),
                         // Several long sweeps meet on one join worker, which has no time to spare.
                         LongStream.of(6400, 8029, 9394),
+                        // Each of these has found a bug.
+                        LongStream.of(1077, 1827, 5057, 5129, 5183, 6317, 6761, 6841, 7371, 7809),
+                        LongStream.of(5000071, 5000148, 5001920, 5002151, 5003295, 5004075),
                         LongStream.range(RandomWorkload.FIRST_EXTENDED_SEED, RandomWorkload.FIRST_EXTENDED_SEED + 10),
                         LongStream.range(RandomWorkload.FIRST_RECALL_SEED, RandomWorkload.FIRST_RECALL_SEED + 10),
                         LongStream.range(
@@ -28,5 +34,15 @@ class RandomFaultRunTest {
                 .as("bin/shunt simulate random-faults --seed %d", seed)
                 .isEmpty();
         assertThat(run.report().checked().queries()).isPositive();
+    }
+
+    /** Known issue under the {@code hedge} baseline. See journal/feasible-sweeps-shed.md. */
+    @Test
+    void answersFeasibleSweepsThatFillALoneWorker() {
+        List<String> failures = RandomFaultRun.run(5007721).failures();
+        assertThat(failures).allMatch(failure -> failure.contains("missed after the faults ended"));
+
+        KnownIssue.expectFailure(
+                "missed after the faults ended", () -> assertThat(failures).isEmpty());
     }
 }

@@ -26,6 +26,8 @@ public final class AdmissionController {
     private final Set<Candidate> queries = new LinkedHashSet<>();
     /** The share of the join workers' capacity that this lane gets while it has a backlog. */
     private double measuredShare = 1;
+    /** The highest recent {@link #measuredShare}. */
+    private double peakShare;
     /** The time that a row takes of all the join workers together. One costly row can double their own reports. */
     private double meanRowNanos;
     // These two fade more slowly than a queue drains, or refusals would cause further ones until it is empty.
@@ -97,6 +99,7 @@ public final class AdmissionController {
         recentQueryCount *= retainedShare;
         recentShedCount *= retainedShare;
         sampleThroughput(nowNanos);
+        peakShare = Math.max(measuredShare, peakShare * retainedShare);
         if (hasBacklog) {
             List<Candidate> victims = selectVictims(null, nowNanos);
             String reason = victims.isEmpty() ? "" : describeBacklog();
@@ -129,7 +132,11 @@ public final class AdmissionController {
         var entries = new PriorityQueue<>(
                 Comparator.comparingDouble(Entry::savingNanos).reversed());
         List<Candidate> victims = new ArrayList<>();
-        double rowNanos = predictDrainNanos(1);
+        // A lane stalls while its workers run other coordinators' earlier deadlines, and then gets its share back. So
+        // a running query is judged by the recent peak, unless others were shed already.
+        double peakWeight = newcomer == null ? Math.max(0, 1 - recentShedCount) : 0;
+        double share = getShare() + peakWeight * Math.max(0, peakShare - getShare());
+        double rowNanos = getRowNanos() / share;
         double totalNanos = rowNanos * countUnfinishedRows();
         double queuedNanos = 0;
         double usableShare = 1;
@@ -150,23 +157,25 @@ public final class AdmissionController {
             totalNanos += unreadNanos;
             queuedNanos += ownNanos;
             // Nothing is shed for a query that is nearly done, or that is most of the queue and may be misjudged.
+            // Without queued rows, a query is late for another cause, and shedding frees nothing.
             if (!query.isMostlyFinished()
+                    && entries.element().drainNanos() > 0
                     && 2 * ownNanos < totalNanos
-                    && queuedNanos > usableShare * computeCapacityNanos(slackNanos - marginNanos)) {
+                    && queuedNanos > usableShare * computeCapacityNanos(slackNanos - marginNanos, share)) {
                 Entry victim = entries.remove();
                 victims.add(victim.query());
                 queuedNanos -= victim.drainNanos();
             }
             // A query's rows are dropped at its deadline.
-            queuedNanos = Math.min(queuedNanos, computeCapacityNanos(Math.max(0, slackNanos)));
+            queuedNanos = Math.min(queuedNanos, computeCapacityNanos(Math.max(0, slackNanos), share));
         }
         return victims;
     }
 
     /** Returns the drain time of the rows that can finish within {@code horizonNanos}. A drop in throughput soon ends. */
-    private double computeCapacityNanos(long horizonNanos) {
+    private double computeCapacityNanos(long horizonNanos, double share) {
         long distantNanos = Math.max(0, horizonNanos - 2 * config.memoryNanos);
-        return horizonNanos + distantNanos * Math.max(0, model.getWorkerShare() / getShare() - 1);
+        return horizonNanos + distantNanos * Math.max(0, model.getWorkerShare() / share - 1);
     }
 
     /** Predicts the time in which this lane finishes {@code rowCount} rows. */

@@ -195,6 +195,28 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void doesNotShedAQueryThatWaitsOnlyForItsReplicas() {
+        admitQueries(1, 0, 400);
+        admitQueries(1, 1_000, 10_000);
+        nowNanos += 390 * MILLISECOND;
+
+        admission.review(nowNanos);
+
+        assertThat(shedQueries).isEmpty();
+    }
+
+    @Test
+    void shedsRunningQueriesForALastingStallButNotForABriefOne() {
+        admitQueries(3, 1_000, 850);
+
+        sampleThroughput(0, false, 300 * MILLISECOND);
+        assertThat(shedQueries).isEmpty();
+
+        sampleThroughput(0, false, 300 * MILLISECOND);
+        assertThat(shedQueries).isNotEmpty();
+    }
+
+    @Test
     void keepsAShorterQueueInLastingOverload() {
         admitQueries(100, 100, 400);
         admittedQueries.subList(0, 10).forEach(admission::remove);

@@ -1,0 +1,17 @@
+# Admission shed feasible sweeps (K51)
+
+**Found by** the simulator's random faults: seeds 5004075 (`static`) and 5007721 (`hedge`), and 5003295 (`greedy`) when the seeds that once failed were added to `RandomFaultRunTest`.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| In 5003295, a lane's measured share fell from 1.03 to 0.30 in a stall of 300 ms, on a worker that two coordinators use. Admission took that for the lasting throughput | A running query is judged by the recent peak of the share, which fades over a second. Once one is shed, the measured share counts again | That seed, and `AdmissionControllerTest` |
+| A sweep that waited only for its replicas was shed near its deadline, which freed nothing and hid `INPUT_UNAVAILABLE` | Nothing without queued rows is shed | `AdmissionControllerTest` |
+
+**Cost.** In a real slowdown, the first running query is shed later. The `overload` workload was not remeasured.
+
+Seed 5004075 had stopped failing before these fixes, through unrelated changes of timing, so its cause is not established.
+
+**Open.** Seed 5007721 is an expected failure. When it first sheds, five sweeps hold 3,985 rows of 0.5 ms for one worker, with at most 1,974 ms left, so some miss may be inevitable.
+`JoinLedger` reports a load near 0.8, probably because it omits the rows of the other shed sweeps. The check was left as strict as it is.
+
+**Tried and undone.** After a rebase, the verdicts of hedged tasks are discarded, which idled that seed's queue for up to 600 ms. Keeping them did not make it pass.
