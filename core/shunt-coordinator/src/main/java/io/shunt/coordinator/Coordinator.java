@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.CatalogGateway;
 import io.shunt.protocol.Component;
 import io.shunt.protocol.EventLoop;
@@ -108,6 +109,11 @@ public final class Coordinator implements Component {
         }
     }
 
+    /** Runs {@code onConfirmed} once a catalog majority has answered a pin round that starts after this call. */
+    public Cancellable confirmMajority(Runnable onConfirmed) {
+        return engine.requestPin(_ -> onConfirmed.run());
+    }
+
     /** Throws {@link IllegalStateException} if a running query has lost or duplicated a row. It visits every row. */
     public void checkInvariants() {
         engine.checkInvariants();
@@ -145,7 +151,7 @@ public final class Coordinator implements Component {
             }
             routeRequest(request, message, grant, request.deadlineNanos() - request.arrivalNanos());
         } catch (ShuntException e) {
-            request.fail(Failures.fromException(e));
+            engine.refuseRequest(request, Failures.fromException(e));
         }
     }
 

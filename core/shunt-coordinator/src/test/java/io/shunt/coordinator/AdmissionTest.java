@@ -17,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each sweep has 250 rows, whose join takes the four workers 25 ms. */
@@ -54,6 +55,21 @@ class AdmissionTest {
         List<Long> requestIds = runSweeps(30, 0);
 
         assertThat(requestIds).extracting(id -> getFailure(id).getCode()).containsOnly("CATALOG_UNAVAILABLE");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, OVERLOADED", "false, DEADLINE_EXCEEDED"})
+    void reportsFullMemoryOnlyWithACatalogMajority(boolean hasMajority, String expectedCode) {
+        cluster.catalogAvailable = hasMajority;
+        cluster.logBacklogBytes = TestCluster.MAX_HEAP_BYTES;
+
+        long requestId = cluster.screen(createScans(10_000), 400);
+        cluster.scheduler.runFor(Duration.ofMillis(hasMajority ? 20 : 390));
+
+        assertThat(cluster.findResponse(requestId)
+                        .map(response -> response.getFailure().getCode()))
+                .contains(expectedCode);
+        assertThat(cluster.writtenScans).isEmpty();
     }
 
     @Test

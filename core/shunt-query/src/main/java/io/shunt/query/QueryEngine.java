@@ -19,6 +19,7 @@ import io.shunt.protocol.VersionPinner;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.CoordinatorStatus;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.Request;
 import io.shunt.query.admission.Batcher;
@@ -40,6 +41,7 @@ import io.shunt.query.execution.PartSubscription;
 import io.shunt.query.execution.PipelineFactory;
 import io.shunt.query.execution.QueryObserver;
 import io.shunt.query.execution.QueryTracker;
+import io.shunt.query.execution.RefusalSender;
 import io.shunt.query.execution.RowScheduler;
 import io.shunt.query.execution.SchedulerMetrics;
 import io.shunt.query.execution.ScreenExecution;
@@ -74,6 +76,7 @@ public final class QueryEngine implements Component {
     private final PartRouter router;
     private final PartRegistry parts;
     private final PinRounds pins;
+    private final RefusalSender refusals;
     private final Batcher batcher;
     private final LoadMeter loadMeter;
     private final InputShedder shedder;
@@ -105,7 +108,9 @@ public final class QueryEngine implements Component {
         health = new HealthMonitor(context, config, model, LocalPeer.createLoopback(context.nodeId(), loop, this));
         var metrics = new SchedulerMetrics(context.metrics());
         tasks = new TaskTracker(config, model, health, new Reoptimizer(policy.rules()), metrics, loop.random());
-        queries = new QueryTracker(context, config, observers, metrics);
+        pins = new PinRounds(pinner, loop, pin -> onTopology(pin.topology()));
+        refusals = new RefusalSender(loop, pins);
+        queries = new QueryTracker(context, config, observers, metrics, refusals);
         scoreRecovery = new ScoreRecovery(context, config, model);
         memory = new MemoryBudget(heap, queries::sumObserverBacklogBytes);
         var selector = new NodeSelector(config, model, policy.ranking(), health, loop.random());
@@ -115,7 +120,6 @@ public final class QueryEngine implements Component {
                 new RowScheduler(Lane.SWEEP, config, model, selector, tasks), memory, scoreRecovery, deltas);
         router = new PartRouter(tasks);
         parts = new PartRegistry(sweeps, router, loop);
-        pins = new PinRounds(pinner, loop, pin -> onTopology(pin.topology()));
         batcher = new Batcher(config, model, pins, writer);
         loadMeter = new LoadMeter(loop, config);
         shedder = new InputShedder(config);
@@ -171,8 +175,16 @@ public final class QueryEngine implements Component {
         }
     }
 
+    /** Answers a request that was not started. */
+    public void refuseRequest(ClientRequest request, Failure failure) {
+        refusals.refuseRequest(request, failure);
+        batcher.requestFlush(config.getMaxBatchNanos(request.deadlineNanos() - request.arrivalNanos()));
+        scheduleDispatch();
+    }
+
     /** Passes the pin of the next shared round to {@code onPinned}. */
     public Cancellable requestPin(Consumer<Pin> onPinned) {
+        batcher.requestFlush(config.maxBatchNanos);
         scheduleDispatch();
         return pins.add(onPinned);
     }

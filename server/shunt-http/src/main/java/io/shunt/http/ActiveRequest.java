@@ -1,6 +1,7 @@
 package io.shunt.http;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.socket.DuplexChannel;
@@ -27,6 +28,13 @@ import org.jspecify.annotations.Nullable;
 final class ActiveRequest {
     private static final int SMALL_REPLY_BYTES = 100_000;
 
+    /** A query's own timeout names its cause, so it gets this long to arrive. */
+    private static final long TIMEOUT_MARGIN_NANOS = MILLISECONDS.toNanos(10);
+
+    private static final Reply UNCONFIRMED_OVERLOAD = Reply.ofError(
+            ErrorCode.CATALOG_UNAVAILABLE,
+            "cause=http: this server is overloaded, and no majority of the catalog replicas answered in time");
+
     private final HttpConnection connection;
     private final Channel channel;
     private final ServerContext server;
@@ -38,8 +46,10 @@ final class ActiveRequest {
 
     private long timeoutNanos;
     private boolean keepAlive;
+    private boolean hasContent;
     private boolean bodyRead;
     private boolean handlerRunning;
+    private boolean replyStarted;
     private boolean replyWritten;
     private boolean ended;
     private Runnable releaseReplyBytes = () -> {};
@@ -66,7 +76,7 @@ final class ActiveRequest {
         boolean expectsContinue = HttpUtil.is100ContinueExpected(head);
         switch (server.router().routeRequest(head, arrivalNanos)) {
             case Router.Refused(Reply refusal) when expectsContinue -> refuseAndClose(refusal);
-            case Router.Refused(Reply refusal) -> writeReply(refusal);
+            case Router.Refused(Reply refusal) -> writeRefusal(refusal);
             case Router.Admitted(Exchange admitted) -> {
                 exchange = admitted;
                 Duration timeout = server.limits().transferTimeout();
@@ -101,13 +111,32 @@ final class ActiveRequest {
         try {
             exchange.getBody().append(content.content());
         } catch (ShuntException e) {
-            writeReply(Reply.ofFailure(e));
+            writeRefusal(Reply.ofFailure(e));
             return;
         }
         if (bodyRead) {
             connection.cancelTimer();
             startHandler(exchange);
+        } else if (query != null && !hasContent) {
+            long peekedTimeoutNanos = exchange.getBody().peekTimeoutNanos();
+            if (peekedTimeoutNanos < server.limits().transferTimeout().toNanos()) {
+                startDeadlineTimer(exchange, peekedTimeoutNanos);
+            }
         }
+        hasContent = true;
+    }
+
+    /** The query's own timer starts only after its upload, its parsing and its wait for the event loop. */
+    private void startDeadlineTimer(Exchange running, long queryTimeoutNanos) {
+        long dueNanos = running.getArrivalNanos() + queryTimeoutNanos + TIMEOUT_MARGIN_NANOS;
+        connection.setTimer(Duration.ofNanos(dueNanos - System.nanoTime()), () -> {
+            running.abandon();
+            writeReply(Reply.ofError(
+                    ErrorCode.DEADLINE_EXCEEDED,
+                    bodyRead
+                            ? "cause=http: the deadline passed while the query waited for this server's parser or event loop"
+                            : "cause=http: the deadline passed before the request body arrived"));
+        });
     }
 
     private void startHandler(Exchange complete) {
@@ -115,9 +144,10 @@ final class ActiveRequest {
             timeoutNanos = complete.getBody().peekTimeoutNanos();
             Executor parserExecutor = complete.getBody().isLarge() ? complete.getBulkExecutor() : channel.eventLoop();
             if (server.shedder().shouldRefuse(parserExecutor, timeoutNanos)) {
-                writeReply(LoadShedder.REFUSAL);
+                writeRefusal(LoadShedder.REFUSAL);
                 return;
             }
+            startDeadlineTimer(complete, timeoutNanos);
         }
         handlerRunning = true;
         var _ = complete.start(query == null ? 0 : query.id())
@@ -133,16 +163,13 @@ final class ActiveRequest {
             }
             exchange.abandon();
         }
-        // A running handler still holds the body.
-        if (!handlerRunning) {
-            releaseExchange();
-        }
+        releaseExchange();
         markEnded();
     }
 
     private void onHandlerFinished(@Nullable Reply reply, @Nullable Throwable failure) {
         handlerRunning = false;
-        if (ended) {
+        if (ended || replyStarted) {
             releaseExchange();
         } else if (reply == null) {
             writeReply(Reply.ofFailure(requireNonNull(failure)));
@@ -179,7 +206,32 @@ final class ActiveRequest {
     private void refuseAndClose(Reply refusal) {
         keepAlive = false;
         bodyRead = true;
-        writeReply(refusal);
+        writeRefusal(refusal);
+    }
+
+    /** Refuses a request before its handler starts. A query gets 429 only if the catalog has a majority (P7). */
+    private void writeRefusal(Reply refusal) {
+        if (query == null || refusal.status() != ErrorCode.OVERLOADED.getHttpStatus()) {
+            writeReply(refusal);
+            return;
+        }
+        releaseExchange();
+        // The deadline of a body that has not arrived is unknown.
+        connection.setTimer(
+                timeoutNanos > 0 ? Duration.ofNanos(timeoutNanos / 2) : MajorityCheck.TIMEOUT,
+                () -> writePendingRefusal(UNCONFIRMED_OVERLOAD));
+        var _ = server.router()
+                .getBackend()
+                .confirmMajority()
+                .thenAcceptAsync(
+                        hasMajority -> writePendingRefusal(hasMajority ? refusal : UNCONFIRMED_OVERLOAD),
+                        channel.eventLoop());
+    }
+
+    private void writePendingRefusal(Reply refusal) {
+        if (!replyStarted && !ended) {
+            writeReply(refusal);
+        }
     }
 
     private void writeReply(Reply reply) {
@@ -202,6 +254,7 @@ final class ActiveRequest {
             query.recordReply(reply);
             query = null;
         }
+        replyStarted = true;
         keepAlive = writer.start(head.protocolVersion(), keepAlive);
     }
 
@@ -225,7 +278,8 @@ final class ActiveRequest {
     }
 
     private void releaseExchange() {
-        if (exchange != null) {
+        // A running handler still holds the body.
+        if (exchange != null && !handlerRunning) {
             exchange.getBody().release();
             exchange = null;
         }

@@ -31,6 +31,9 @@ public interface Backend {
         return 1;
     }
 
+    /** Completes within a second, with whether a majority of the catalog replicas has answered since this call. */
+    CompletableFuture<Boolean> confirmMajority();
+
     /** Completes with an empty value if queries can be served, and otherwise with what they are waiting for. */
     CompletableFuture<Optional<String>> checkReadiness();
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.client.ClientEngine;
 import io.shunt.client.ScreenForwarder;
 import io.shunt.client.ShuntClient;
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Component;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.LocalPeer;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,8 @@ public final class CoordinatorBackend implements Backend, Component {
     private final Component coordinator;
     private final Supplier<@Nullable String> unreadyReason;
     private final Predicate<ByteString> isTokenKnown;
+    private final MajorityCheck majorityCheck;
+    private Function<Runnable, Cancellable> majorityProbe;
     private @Nullable ScreenForwarder forwarder;
     private OutcomeRecorder outcomeRecorder = OutcomeRecorder.NONE;
     private volatile Map<ByteString, Caller> callerByTokenHash = Map.of();
@@ -52,6 +56,16 @@ public final class CoordinatorBackend implements Backend, Component {
         this.metrics = metrics;
         this.coordinator = coordinator;
         this.unreadyReason = unreadyReason;
+        this.majorityCheck = new MajorityCheck(loop::execute, this::probeMajority);
+        this.majorityProbe = onConfirmed -> loop.schedule(0, onConfirmed);
+    }
+
+    /**
+     * Must precede the start of the server, unless the coordinator has no catalog. {@code majorityProbe} runs its argument
+     * when a majority of the catalog replicas has answered.
+     */
+    public void setMajorityProbe(Function<Runnable, Cancellable> majorityProbe) {
+        this.majorityProbe = majorityProbe;
     }
 
     /** Must precede the start of the server. */
@@ -96,6 +110,19 @@ public final class CoordinatorBackend implements Backend, Component {
     @Override
     public OutcomeRecorder getOutcomeRecorder() {
         return outcomeRecorder;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirmMajority() {
+        return majorityCheck.confirmMajority();
+    }
+
+    private void probeMajority(CompletableFuture<Boolean> outcome) {
+        Cancellable probe = majorityProbe.apply(() -> outcome.complete(true));
+        loop.schedule(MajorityCheck.TIMEOUT.toNanos(), () -> {
+            probe.cancel();
+            outcome.complete(false);
+        });
     }
 
     @Override

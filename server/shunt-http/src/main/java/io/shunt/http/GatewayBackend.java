@@ -17,10 +17,15 @@ public final class GatewayBackend implements Backend {
 
     private final ShuntClient client;
     private final ByteString tokenHash;
+    private final MajorityCheck majorityCheck;
 
     public GatewayBackend(ShuntClient client, String token) {
         this.client = client;
         this.tokenHash = Tokens.hashToken(token);
+        this.majorityCheck = new MajorityCheck(client.getExecutor(), outcome -> {
+            var _ = client.getActiveVersion(MajorityCheck.TIMEOUT)
+                    .whenComplete((_, failure) -> outcome.complete(failure == null));
+        });
     }
 
     @Override
@@ -42,6 +47,11 @@ public final class GatewayBackend implements Backend {
     @Override
     public OutcomeRecorder getOutcomeRecorder() {
         return OutcomeRecorder.NONE;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirmMajority() {
+        return majorityCheck.confirmMajority();
     }
 
     @Override

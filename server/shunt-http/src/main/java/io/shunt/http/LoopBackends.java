@@ -49,6 +49,11 @@ public final class LoopBackends implements Backend {
     }
 
     @Override
+    public CompletableFuture<Boolean> confirmMajority() {
+        return threadBackend.get().confirmMajority();
+    }
+
+    @Override
     public CompletableFuture<Optional<String>> checkReadiness() {
         return backends.stream()
                 .map(Backend::checkReadiness)

@@ -62,6 +62,10 @@ final class Router {
                 .toList();
     }
 
+    Backend getBackend() {
+        return backend;
+    }
+
     Decision routeRequest(HttpRequest request, long arrivalNanos) {
         try {
             QueryStringDecoder uri = decodeUri(request.uri());

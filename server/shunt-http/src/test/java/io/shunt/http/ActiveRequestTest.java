@@ -4,34 +4,44 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.shunt.client.ShuntClient;
+import io.shunt.protocol.Metrics;
 import io.shunt.protocol.OutcomeRecorder;
+import io.shunt.protocol.wire.TokenRole;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ActiveRequestTest {
+    private final Queue<Runnable> bulkTasks = new ArrayDeque<>();
+
     @Test
     void withholdsResultWhoseFirstChunkIsEncodedAfterTheDeadline() throws IOException {
         Route route = Route.createPublicGet("/late", _ -> CompletableFuture.completedFuture(createLateReply()));
         try (var server = new TestServer(TestServer.LIMITS, null)) {
-            EmbeddedChannel channel = connect(server, List.of(route), new LoadShedder(Runnable::run, System::nanoTime));
+            EmbeddedChannel channel =
+                    connect(server.getBackend(), List.of(route), new LoadShedder(Runnable::run, System::nanoTime));
 
             channel.writeInbound(
                     new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/late"),
@@ -51,6 +61,47 @@ class ActiveRequestTest {
             """)
     void refusesUnparsedQueryIfAStandingQueueIsTooLongForItsDeadline(String body, int expectedStatus)
             throws IOException {
+        try (var server = new TestServer(TestServer.LIMITS, null)) {
+            assertThat(sendToOverloadedServer(server, body, true)).isEqualTo(expectedStatus);
+        }
+    }
+
+    @Test
+    void reportsNoOverloadWithoutACatalogMajority() throws IOException {
+        try (var server = new TestServer(TestServer.LIMITS, null)) {
+            assertThat(sendToOverloadedServer(server, "{\"deadline_ms\": 150}", false))
+                    .isEqualTo(503);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void timesOutAQueryThatWaitsForItsBodyOrItsParser(boolean isBodyComplete) throws Exception {
+        try (var server = new TestServer(TestServer.LIMITS, null)) {
+            EmbeddedChannel channel =
+                    connect(server.getBackend(), QueryRoutes.createRoutes(), new LoadShedder(Runnable::run, () -> 0));
+            var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/screen");
+            head.headers().set("Authorization", "Bearer " + TestServer.TOKEN);
+            var body = Unpooled.copiedBuffer("{\"deadline_ms\": 1, \"scans\": []}" + " ".repeat(20_000), UTF_8);
+
+            channel.writeInbound(
+                    head, isBodyComplete ? new DefaultLastHttpContent(body) : new DefaultHttpContent(body));
+            Thread.sleep(20);
+            channel.runPendingTasks();
+
+            assertThat(channel.<HttpResponse>readOutbound())
+                    .extracting(response -> response.status().code())
+                    .isEqualTo(504);
+            bulkTasks.forEach(Runnable::run);
+            channel.runPendingTasks();
+            assertThat(channel.outboundMessages()).isEmpty();
+            assertThat(server.hasMessage()).isFalse();
+            channel.finishAndReleaseAll();
+        }
+    }
+
+    /** Returns the status of the response. */
+    private int sendToOverloadedServer(TestServer server, String body, boolean hasMajority) {
         var nowNanos = new AtomicLong();
         Queue<Runnable> backendQueue = new ArrayDeque<>();
         var shedder = new LoadShedder(backendQueue::add, nowNanos::get);
@@ -60,23 +111,55 @@ class ActiveRequestTest {
             var _ = shedder.shouldRefuse(Runnable::run, 0);
             nowNanos.addAndGet(MILLISECONDS.toNanos(100));
         }
-        try (var server = new TestServer(TestServer.LIMITS, null)) {
-            EmbeddedChannel channel = connect(server, QueryRoutes.createRoutes(), shedder);
-            var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/screen");
-            head.headers().set("Authorization", "Bearer " + TestServer.TOKEN);
+        EmbeddedChannel channel = connect(
+                new FixedMajorityBackend(server.getBackend(), hasMajority), QueryRoutes.createRoutes(), shedder);
+        var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/screen");
+        head.headers().set("Authorization", "Bearer " + TestServer.TOKEN);
 
-            channel.writeInbound(
-                    head,
-                    new DefaultLastHttpContent(
-                            Unpooled.copiedBuffer(body.replace("PADDING", "x".repeat(1_000)), UTF_8)));
+        channel.writeInbound(
+                head,
+                new DefaultLastHttpContent(Unpooled.copiedBuffer(body.replace("PADDING", "x".repeat(1_000)), UTF_8)));
 
-            assertThat(channel.<HttpResponse>readOutbound().status().code()).isEqualTo(expectedStatus);
-            channel.finishAndReleaseAll();
+        int status = channel.<HttpResponse>readOutbound().status().code();
+        channel.finishAndReleaseAll();
+        return status;
+    }
+
+    /** Answers on the calling thread, as an {@link EmbeddedChannel} requires. */
+    private record FixedMajorityBackend(Backend delegate, boolean hasMajority) implements Backend {
+        @Override
+        public CompletableFuture<Boolean> confirmMajority() {
+            return CompletableFuture.completedFuture(hasMajority);
+        }
+
+        @Override
+        public ShuntClient findClient(ByteString tokenHash) {
+            return delegate.findClient(tokenHash);
+        }
+
+        @Override
+        public boolean lacksRole(ByteString tokenHash, TokenRole role) {
+            return delegate.lacksRole(tokenHash, role);
+        }
+
+        @Override
+        public Executor getExecutor() {
+            return delegate.getExecutor();
+        }
+
+        @Override
+        public OutcomeRecorder getOutcomeRecorder() {
+            return delegate.getOutcomeRecorder();
+        }
+
+        @Override
+        public CompletableFuture<Optional<String>> checkReadiness() {
+            return delegate.checkReadiness();
         }
     }
 
-    private static EmbeddedChannel connect(TestServer server, List<Route> routes, LoadShedder shedder) {
-        var router = new Router(server.getBackend(), routes, TestServer.LIMITS, Runnable::run);
+    private EmbeddedChannel connect(Backend backend, List<Route> routes, LoadShedder shedder) {
+        var router = new Router(backend, routes, TestServer.LIMITS, bulkTasks::add);
         var context = new ServerContext(
                 TestServer.LIMITS,
                 router,
@@ -85,7 +168,7 @@ class ActiveRequestTest {
                 new ByteBudget(0),
                 new ByteBudget(0),
                 new LongAdder(),
-                server.metrics);
+                new Metrics());
         var channel = new EmbeddedChannel();
         channel.pipeline().addLast(new HttpConnection(channel, context));
         return channel;

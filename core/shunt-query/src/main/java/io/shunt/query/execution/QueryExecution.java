@@ -259,7 +259,11 @@ public abstract sealed class QueryExecution implements EndedQuery
 
     final void fail(Failure newFailure) {
         if (!isEnded()) {
-            request.fail(newFailure);
+            if (isPinned()) {
+                request.fail(newFailure);
+            } else {
+                tracker.getRefusalSender().refuseRequest(request, newFailure);
+            }
             end(newFailure);
         }
     }

@@ -30,17 +30,23 @@ public final class QueryTracker {
     private final SchedulerConfig config;
     private final List<QueryObserver> observers;
     private final SchedulerMetrics metrics;
+    private final RefusalSender refusals;
     private final Map<ClientRequest.Key, QueryExecution> queryByKey = new LinkedHashMap<>();
     private final TickSchedule ticks = new TickSchedule();
 
     private final RowVerdictCodec rowCodec = new RowVerdictCodec();
 
     public QueryTracker(
-            NodeContext context, SchedulerConfig config, List<QueryObserver> observers, SchedulerMetrics metrics) {
+            NodeContext context,
+            SchedulerConfig config,
+            List<QueryObserver> observers,
+            SchedulerMetrics metrics,
+            RefusalSender refusals) {
         this.context = context;
         this.config = config;
         this.observers = observers;
         this.metrics = metrics;
+        this.refusals = refusals;
         context.metrics().registerGauge("running_queries", queryByKey::size);
     }
 
@@ -50,6 +56,10 @@ public final class QueryTracker {
 
     SchedulerConfig getConfig() {
         return config;
+    }
+
+    RefusalSender getRefusalSender() {
+        return refusals;
     }
 
     String getNodeId() {

@@ -81,6 +81,7 @@ final class ServerLoop implements AutoCloseable {
         var backend = new CoordinatorBackend(
                 loop, metrics, coordinator, getTokenLease()::isTokenKnown, assembly::getUnreadyReason);
         backend.setForwarder(assembly.add(new ScreenForwarder(context, coordinator)));
+        backend.setMajorityProbe(coordinator::confirmMajority);
         backend.setOutcomeRecorder(
                 assembly.findComponent(CoordinatorAdmin.class).orElseThrow().getHttpOutcomes());
         return assembly.add(backend);
