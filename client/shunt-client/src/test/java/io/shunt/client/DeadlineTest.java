@@ -13,6 +13,7 @@ import io.shunt.api.ScreenRequest;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultPage;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedEventLoop;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -88,6 +89,22 @@ class DeadlineTest {
         cluster.waitFor(second);
         assertThat(first).isCompleted();
         assertThat(getErrorCode(second)).isEqualTo(ErrorCode.DEADLINE_EXCEEDED);
+    }
+
+    /** Known issue: a timeout is as late as the client's only thread. See journal/late-responses.md. */
+    @Test
+    void expiresCallOnTimeWhileTheClientsThreadIsBusy() {
+        cluster.setHandler(_ -> {});
+        var future = cluster.screen(0);
+        cluster.runFor(100);
+        loop.execute(() -> loop.consumeCpu(MILLISECONDS.toNanos(200)));
+        cluster.runFor(100);
+
+        KnownIssue.expectFailure(
+                "50 ms after its deadline",
+                () -> assertThat(future)
+                        .as("the future 50 ms after its deadline")
+                        .isDone());
     }
 
     @Test

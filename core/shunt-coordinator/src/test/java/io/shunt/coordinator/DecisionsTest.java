@@ -8,10 +8,13 @@ import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
 import io.shunt.query.execution.Decisions;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.worker.StandInScorer;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +47,23 @@ class DecisionsTest {
         assertThat(cluster.clientMessages)
                 .allMatch(message -> message.getResultPage().getFlaggedScansCount() == 0
                         && message.getResponse().getResult().getFlaggedScansCount() == 0);
+    }
+
+    /** Known issue: the log cannot know that a result arrived too late. See journal/decision-gaps.md. */
+    @Test
+    void logsNothingForAResultThatMissesItsCallersDeadline() {
+        cluster.network.hold((_, _, envelope) -> envelope.getClient().hasResponse());
+        long requestId = cluster.screen(createScans(8), 150);
+        cluster.scheduler.runFor(Duration.ofMillis(150));
+        assertThat(cluster.findResponse(requestId)).isEmpty();
+        cluster.send(ClientMessage.newBuilder().setCancelRequestId(requestId));
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+        KnownIssue.expectFailure(
+                "decisions of a screen that timed out",
+                () -> assertThat(cluster.loggedDecisions)
+                        .as("decisions of a screen that timed out")
+                        .isEmpty());
     }
 
     @Test

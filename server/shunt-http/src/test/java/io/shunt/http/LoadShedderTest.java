@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.testkit.KnownIssue;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 /** The backend is a queue in virtual time that serves 1,000 queries a second. */
 class LoadShedderTest {
     private static final long SERVICE_NANOS = MILLISECONDS.toNanos(1);
+    private static final long REFUSAL_NANOS = SERVICE_NANOS * 3 / 10;
     private static final long SHORT_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
     private static final Executor IDLE_PARSER = Runnable::run;
 
@@ -20,6 +22,7 @@ class LoadShedderTest {
     private final Queue<Task> tasks = new ArrayDeque<>();
     private long nowNanos;
     private long busyUntilNanos;
+    private long lastSentNanos;
     private int inTimeCount;
     private int lateCount;
     private int refusedCount;
@@ -52,6 +55,45 @@ class LoadShedderTest {
         offerQueries(2_000, 3, SECONDS.toNanos(30));
 
         assertThat(inTimeCount).isEqualTo(6_000);
+    }
+
+    /** Known issue: once refusals are late, the callers' new connections keep them late. See journal/http-overload.md. */
+    @Test
+    void recoversFromAPauseWhileRefusalsShareTheThreadOfTheAnswers() {
+        offerQueriesToOneThread(2_200, 2);
+        assertThat(lateCount).isZero();
+
+        busyUntilNanos += MILLISECONDS.toNanos(300);
+        offerQueriesToOneThread(2_200, 5);
+        lateCount = 0;
+        offerQueriesToOneThread(2_200, 1);
+
+        KnownIssue.expectFailure(
+                "late responses",
+                () -> assertThat(lateCount)
+                        .as("late responses 5 s after the pause")
+                        .isZero());
+    }
+
+    /**
+     * The backend's thread also reads and refuses the requests. A refusal costs 0.3 of an answer, and so does the new
+     * connection of a caller that has timed out.
+     */
+    private void offerQueriesToOneThread(int ratePerSecond, int durationSeconds) {
+        for (int count = 0; count < ratePerSecond * durationSeconds; count++) {
+            lastSentNanos += SECONDS.toNanos(1) / ratePerSecond;
+            nowNanos = Math.max(lastSentNanos, busyUntilNanos);
+            // A probe runs after the requests that were sent before it was queued.
+            while (!tasks.isEmpty() && tasks.element().dueNanos() <= lastSentNanos) {
+                tasks.remove().action().run();
+            }
+            boolean isRefused = shedder.shouldRefuse(IDLE_PARSER, SHORT_TIMEOUT_NANOS);
+            busyUntilNanos = nowNanos + (isRefused ? REFUSAL_NANOS : SERVICE_NANOS);
+            if (busyUntilNanos - lastSentNanos > SHORT_TIMEOUT_NANOS) {
+                lateCount++;
+                busyUntilNanos += REFUSAL_NANOS;
+            }
+        }
     }
 
     private void offerQueries(int ratePerSecond, int durationSeconds, long timeoutNanos) {

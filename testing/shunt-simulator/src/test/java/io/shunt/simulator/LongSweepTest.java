@@ -2,6 +2,7 @@ package io.shunt.simulator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
@@ -19,6 +20,7 @@ import io.shunt.api.SweepRequest;
 import io.shunt.checker.NaiveMatcher;
 import io.shunt.node.fault.FaultSettings;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.VirtualScheduler;
 import io.shunt.workload.Node;
 import io.shunt.workload.Role;
@@ -32,9 +34,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sweep of several seconds while the rules change 10 times a second. */
 class LongSweepTest {
@@ -145,6 +150,52 @@ class LongSweepTest {
         assertThat(readRowCounts).isSorted().endsWith((long) ROW_COUNT);
     }
 
+    /** Known issue for recalls and large screens. See journal/repeated-queries.md. */
+    @ParameterizedTest
+    @ValueSource(strings = {"sweep", "recall", "screen"})
+    void repeatUnderTheSameQueryIdSharesTheWork(String type) {
+        RecallRequest recall = prepareRecallOfAllRows().allowOlderVersion();
+        // With its first sweep, each coordinator learns that the other has started.
+        for (int count = 0; count < 8; count++) {
+            simulation.await(simulation
+                    .getCluster()
+                    .startClient()
+                    .api()
+                    .sweep(new SweepRequest(FROM, FROM, null, null, true, Duration.ofSeconds(1), false)));
+            simulation.getScheduler().runFor(Duration.ofMillis(100));
+        }
+        var joinedRowCount = new LongAdder();
+        simulation
+                .getCluster()
+                .getNetwork()
+                .observe((_, _, envelope) ->
+                        joinedRowCount.add(envelope.getExecution().getOutput().getJoinedRowCount()));
+        List<CompletableFuture<?>> copies = new ArrayList<>();
+        for (int count = 0; count < 2; count++) {
+            SimulatedCluster.Client caller = simulation.getCluster().startClient();
+            long startNanos = caller.loop().nanoTime();
+            copies.add(
+                    switch (type) {
+                        case "sweep" -> caller.api().sweep(createSweep(), startNanos, 7);
+                        case "recall" -> caller.api().recall(recall, startNanos, 7);
+                        default -> caller.api().screen(createLargeScreen(), startNanos, 7);
+                    });
+            simulation.getScheduler().runFor(Duration.ofMillis(700));
+        }
+        // Of two copies that run in full, one can be shed.
+        copies.forEach(copy -> simulation.await(copy.exceptionally(_ -> null)));
+
+        KnownIssue.Check check = () -> {
+            assertThat(joinedRowCount.sum()).as("joined rows").isLessThan(ROW_COUNT * 3 / 2);
+            assertThat(copies).as("copies with few joined rows").noneMatch(CompletableFuture::isCompletedExceptionally);
+        };
+        if (type.equals("sweep")) {
+            assertThatCode(check::run).doesNotThrowAnyException();
+        } else {
+            KnownIssue.expectFailure("joined rows", check);
+        }
+    }
+
     private record Screens(List<Long> deliveredVersions, double meanLatencyNanos) {}
 
     /** The delivered versions include that of {@code query}. */
@@ -190,9 +241,17 @@ class LongSweepTest {
     }
 
     private CompletableFuture<QueryResult> startSweep() {
-        return client.api()
-                .sweep(new SweepRequest(
-                        FROM, FROM.plusMillis(ROW_COUNT), null, null, true, Duration.ofSeconds(20), false, true));
+        return client.api().sweep(createSweep());
+    }
+
+    private static SweepRequest createSweep() {
+        return new SweepRequest(
+                FROM, FROM.plusMillis(ROW_COUNT), null, null, true, Duration.ofSeconds(20), false, true);
+    }
+
+    private ScreenRequest createLargeScreen() {
+        return new ScreenRequest(
+                IntStream.range(0, ROW_COUNT).mapToObj(this::createScan).toList(), Duration.ofSeconds(20));
     }
 
     private void assertEqualsWholeEvaluation(QueryResult result) {
