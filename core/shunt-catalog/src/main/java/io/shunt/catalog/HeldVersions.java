@@ -28,8 +28,12 @@ final class HeldVersions {
 
     private static final int MAX_VERSION_COUNT = Long.SIZE;
 
+    /** Versions that queries still use may exceed the usual count, or a long query would have to join its rows again. */
+    private static final int MAX_COUNT_WITH_USED_VERSIONS = 2 * MAX_VERSION_COUNT;
+
     private final NavigableMap<Long, Entry> entryByVersion = new TreeMap<>();
     private final Map<Long, Long> supersededNanosByVersion = new HashMap<>();
+    private final Map<Long, Long> usedNanosByVersion = new HashMap<>();
     private final List<Long> earlierVersions = new ArrayList<>();
     private long mask;
 
@@ -39,6 +43,14 @@ final class HeldVersions {
     @Nullable
     Entry find(long version) {
         return entryByVersion.get(version);
+    }
+
+    /** Notes that a task has asked for {@code version}, which is held. */
+    void recordUse(long version, long nowNanos) {
+        // Short queries use every recent version, and must not displace the version of a long one.
+        if (getNewestId().getVersion() - version >= MAX_VERSION_COUNT / 2) {
+            usedNanosByVersion.put(version, nowNanos);
+        }
     }
 
     VersionId getNewestId() {
@@ -109,7 +121,9 @@ final class HeldVersions {
         for (Iterator<Entry> entries = entryByVersion.descendingMap().values().iterator(); entries.hasNext(); ) {
             Entry entry = entries.next();
             long version = entry.id().getVersion();
-            boolean isEvicted = heldCount == MAX_VERSION_COUNT;
+            Long usedNanos = usedNanosByVersion.get(version);
+            boolean isInUse = usedNanos != null && nowNanos - usedNanos < MIN_RETENTION_NANOS;
+            boolean isEvicted = heldCount >= (isInUse ? MAX_COUNT_WITH_USED_VERSIONS : MAX_VERSION_COUNT);
             if (version < Math.min(activeVersion, newestVersion)) {
                 long ageNanos = nowNanos - supersededNanosByVersion.computeIfAbsent(version, _ -> nowNanos);
                 boolean isOverBudget = successorBytes > MAX_SUPERSEDED_BYTES && version < predecessorVersion;
@@ -119,6 +133,7 @@ final class HeldVersions {
             if (isEvicted) {
                 entries.remove();
                 supersededNanosByVersion.remove(version);
+                usedNanosByVersion.remove(version);
             } else {
                 heldCount++;
                 if (newestVersion - version < Long.SIZE) {

@@ -99,7 +99,11 @@ public final class RuleSubscription implements Component, RuleVersions {
     @Override
     public @Nullable RowMatcher findMatcher(long version, ByteString contentHash) {
         HeldVersions.Entry entry = held.find(version);
-        return entry != null && entry.id().getContentHash().equals(contentHash) ? entry.index() : null;
+        if (entry == null || !entry.id().getContentHash().equals(contentHash)) {
+            return null;
+        }
+        held.recordUse(version, context.loop().nanoTime());
+        return entry.index();
     }
 
     @Override

@@ -322,6 +322,27 @@ class SweepRootTest {
                 .containsEntry("buffered_row_bytes", 0.0);
     }
 
+    @Test
+    void releasesThePartResultsThatARebaseSupersedes() {
+        List<ByteString> rows = List.of(ByteString.copyFrom(new byte[16 << 20]));
+        for (int version = 2; version < 10; version++) {
+            cluster.activeVersion = version;
+            Part part = parts.getLast();
+            part.sendMessage(ClientMessage.newBuilder()
+                    .setResultPage(ResultPage.newBuilder()
+                            .setRequestId(part.request().getId())
+                            .addAllRows(rows)));
+            runMillis(10);
+            Part rebasedPart = parts.get(parts.size() - 2);
+            rebasedPart.sendResult(rebasedPart.createResult().setRuleVersion(version));
+            runMillis(100);
+        }
+
+        assertThat(cluster.findResponse(requestId)).isEmpty();
+        parts.subList(parts.size() - 3, parts.size()).forEach(Part::sendResult);
+        assertThat(awaitWholeResult().getRuleVersion()).isEqualTo(9);
+    }
+
     private void assertPromptFailure(ErrorCode expectedCode, List<Part> cancelledParts) {
         runMillis(10);
         assertThat(cluster.findResponse(requestId)

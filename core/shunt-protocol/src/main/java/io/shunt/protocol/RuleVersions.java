@@ -16,7 +16,7 @@ public interface RuleVersions {
     /** Returns a mask in which bit {@code i} is set if the worker holds {@code getNewestVersion() - i}. */
     long getVersionMask();
 
-    /** Returns the held versions that are too low for the mask, after a recovery of the catalog has skipped numbers. */
+    /** Returns the held versions that are too low for the mask: a long query uses them, or a recovery skipped numbers. */
     default List<Long> getEarlierVersions() {
         return List.of();
     }

@@ -93,6 +93,20 @@ public final class CostModel {
         return scoreCosts.getMeanCpuNanos() * config.maxBatchRowCount > getPrice(intakePool) * config.exchangeCpuNanos;
     }
 
+    /** Returns whether at least half of the usable join workers hold newer versions only, after an eviction or a restart. */
+    public boolean isVersionDropped(long ruleVersion) {
+        int usableCount = 0;
+        int droppedCount = 0;
+        for (NodeModel node : joinPool.getNodes()) {
+            if (node.isUsable()) {
+                usableCount++;
+                droppedCount +=
+                        node.getLoad().getNewestRuleVersion() > ruleVersion && node.lacksVersion(ruleVersion) ? 1 : 0;
+            }
+        }
+        return droppedCount > 0 && 2 * droppedCount >= usableCount;
+    }
+
     public boolean hasWorkingScorer(long scorerDigest, long nowNanos) {
         return intakePool.hasWorkingScorer(scorerDigest, nowNanos) || joinPool.hasWorkingScorer(scorerDigest, nowNanos);
     }

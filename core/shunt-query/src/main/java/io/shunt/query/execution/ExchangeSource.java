@@ -23,6 +23,9 @@ final class ExchangeSource {
     /** Further copies of a part would only add to the load that makes its coordinators late. */
     private static final int MAX_RUNNING_TASK_COUNT = 3;
 
+    /** If this many coordinators cannot reach a part's replicas, those are probably down. */
+    private static final int MAX_PROMPT_MOVE_COUNT = 3;
+
     private final SweepExecution sweep;
     private final PartRouter router;
     private final PlanHistory history;
@@ -31,6 +34,7 @@ final class ExchangeSource {
     private final List<PartTask> tasks = new ArrayList<>(1);
     private @Nullable PartTask winner;
     private boolean released;
+    private int moveCount;
 
     ExchangeSource(
             SweepExecution sweep,
@@ -78,8 +82,43 @@ final class ExchangeSource {
         }
     }
 
+    /**
+     * Moves the part to another coordinator. Once several have failed alike, it moves only after half of its time, in case
+     * the replicas have returned for some. The last coordinator keeps enough time to name the replicas in its failure.
+     */
+    void onReplicasUnreachable(PartTask task, long nowNanos) {
+        task.lackedReplicas = true;
+        long slackNanos = task.getSlackNanos(nowNanos);
+        if (isObsolete() || !task.equals(tasks.getLast()) || slackNanos < sweep.request.getTimeoutNanos() / 4) {
+            return;
+        }
+        NodeModel node = selectCoordinator(nowNanos);
+        if (moveCount >= MAX_PROMPT_MOVE_COUNT || hasLackedReplicas(node)) {
+            if (task.getElapsedNanos(nowNanos) < slackNanos) {
+                return;
+            }
+            node = router.selectCoordinator(part.shardIndex(), sweep.getQueryId(), List.of(task), nowNanos);
+        }
+        if (node.isUsable() && !task.runsOnMachineOf(node)) {
+            moveCount++;
+            history.addRevision(
+                    Trigger.HEALTH, task.getNode() + " cannot reach the replicas", task.history, 0, nowNanos);
+            task.tracker.cancelTask(task, nowNanos);
+            startTask(node, nowNanos);
+        }
+    }
+
+    private boolean hasLackedReplicas(NodeModel node) {
+        return tasks.stream().anyMatch(task -> task.lackedReplicas && task.runsOnMachineOf(node));
+    }
+
     /** Starts a task once a coordinator is usable, if none was when the last task failed. */
     void restartIfIdle(long nowNanos) {
+        for (PartTask task : tasks) {
+            if (task.getState() != TaskStatus.State.RUNNING && !task.equals(winner)) {
+                task.discardResult();
+            }
+        }
         cancelSurplusTask(nowNanos);
         PartTask lastTask = tasks.getLast();
         if (isObsolete() || (lastTask.getState() == TaskStatus.State.RUNNING && !lastTask.isReplacedForHealth)) {
@@ -149,6 +188,15 @@ final class ExchangeSource {
         if (winner != null && getDeadlineNanos() - nowNanos > SweepExecution.SHORT_SWEEP_NANOS) {
             winner.sendCancellation();
         }
+        if (!sweep.isEnded()) {
+            // A rebase has replaced this source.
+            tasks.forEach(PartTask::discardResult);
+        }
+    }
+
+    /** Returns whether the part cannot finish under its rule version. */
+    boolean lacksRuleVersion() {
+        return winner == null && tasks.getLast().lacksRuleVersion;
     }
 
     boolean isObsolete() {

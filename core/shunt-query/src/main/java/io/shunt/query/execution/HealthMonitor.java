@@ -11,6 +11,7 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.WorkerLoad;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.NodeModel;
@@ -151,6 +152,21 @@ public final class HealthMonitor {
     private Stream<Link> streamSuspectWorkers() {
         return linkById.values().stream()
                 .filter(link -> link.node.isSuspect() && link.node.getMember().getRole() != NodeRole.COORDINATOR);
+    }
+
+    /** Returns for how long silent replicas have left {@code group} without a read quorum, or 0. */
+    long getUnreachableNanos(ReplicaGroup group, long nowNanos) {
+        int availableCount = 0;
+        long silentNanos = Long.MAX_VALUE;
+        for (String nodeId : group.getReplicasList()) {
+            NodeModel node = findNode(nodeId);
+            if (node != null && node.isSuspect()) {
+                silentNanos = Math.min(silentNanos, node.getFailedNanos(nowNanos));
+            } else if (node != null && !node.hasRefusedRead(nowNanos)) {
+                availableCount++;
+            }
+        }
+        return availableCount >= group.getReadQuorum() || silentNanos == Long.MAX_VALUE ? 0 : silentNanos;
     }
 
     void send(NodeModel node, Envelope.Builder envelope) {

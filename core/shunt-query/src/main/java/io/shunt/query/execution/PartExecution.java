@@ -140,7 +140,7 @@ final class PartExecution implements RowPipeline.Listener {
 
     /** Lets a recall join under a version that the workers still hold. Its result keeps its version, so it reads no row again. */
     void advanceJoinVersion(Snapshot newest, long nowNanos) {
-        if (newest.ruleVersion() > getJoinVersion() + SweepExecution.MAX_VERSION_LAG
+        if (newest.ruleVersion() > getJoinVersion()
                 && newest.scorerDigest() == plan.getSnapshot().scorerDigest()
                 && scan instanceof RecallScan recall
                 && recall.hasRowsToJoin()) {

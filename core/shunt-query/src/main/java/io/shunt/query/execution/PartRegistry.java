@@ -4,8 +4,12 @@ import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.SweepQuery;
 import io.shunt.query.cost.Estimates;
+import io.shunt.query.plan.Plan;
+import io.shunt.query.plan.PlanNode;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +47,23 @@ public final class PartRegistry {
 
     Topology getTopology() {
         return router.getLayout().getTopology();
+    }
+
+    /** Returns for how long this coordinator has reached no read quorum of some group that {@code plan} reads, or 0. */
+    long getUnreachableNanos(Plan plan, long nowNanos) {
+        long unreachableNanos = 0;
+        for (ScanRange range : ((PlanNode.QuorumScan) plan.getLeaf()).ranges()) {
+            ReplicaGroup group = getTopology().findGroup(range.getStations(0));
+            if (group != null) {
+                unreachableNanos = Math.max(
+                        unreachableNanos, router.getTaskTracker().getHealth().getUnreachableNanos(group, nowNanos));
+            }
+        }
+        return unreachableNanos;
+    }
+
+    boolean needsNewerVersion(PartExecution part) {
+        return pipelines.needsNewerVersion(part.getPipeline());
     }
 
     /** Attaches {@code subscription} to the part of its call, which starts unless it is running. */

@@ -67,6 +67,7 @@ public final class PartRouter {
             load += (node.isSuspect() ? Penalty.SILENT : Penalty.DRAINING).getLoad();
         }
         for (PartTask task : earlierTasks) {
+            load += task.lackedReplicas && task.runsOnMachineOf(node) ? Penalty.FAILED.getLoad() : 0;
             load += task.getNode().getMember().getRack() == node.getMember().getRack()
                     ? Penalty.FAILED_RACK.getLoad() / earlierTasks.size()
                     : 0;

@@ -2,10 +2,15 @@ package io.shunt.query.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.api.ErrorCode;
+import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.Progress;
 import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.query.admission.PinRounds;
+import io.shunt.query.cost.NodeModel;
+import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.plan.Plan;
 import io.shunt.query.plan.Snapshot;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +23,13 @@ public final class PartSubscription extends QueryExecution {
     // Another root can rebase the part after this request has ended.
     private @Nullable Plan plan;
     private int replanCount;
-    private long versionCheckedNanos;
+    private long checkDueNanos;
 
     public PartSubscription(ClientRequest request, QueryTracker tracker, PartRegistry registry, PinRounds pins) {
         super(request, tracker);
         this.registry = registry;
         this.pins = pins;
-        this.versionCheckedNanos = request.arrivalNanos();
+        this.checkDueNanos = request.arrivalNanos() + tracker.getConfig().silenceNanos;
     }
 
     @Override
@@ -59,11 +64,46 @@ public final class PartSubscription extends QueryExecution {
     void onTick(long nowNanos) {
         if (part != null) {
             part.tick(nowNanos);
-            if (part.getQuery().hasRecall() && nowNanos - versionCheckedNanos > SweepExecution.SHORT_SWEEP_NANOS) {
-                versionCheckedNanos = nowNanos;
-                pins.add(pin -> runStep(() -> requireNonNull(part).advanceJoinVersion(Snapshot.of(pin), nanoTime())));
+            if (nowNanos >= checkDueNanos && !isEnded()) {
+                SchedulerConfig config = tracker.getConfig();
+                checkDueNanos = nowNanos
+                        + config.silenceNanos
+                        + Math.min(config.memoryNanos, config.getStepNanos(nowNanos - request.arrivalNanos()));
+                checkProgress(part, nowNanos);
             }
         }
+    }
+
+    private void checkProgress(PartExecution runningPart, long nowNanos) {
+        if (lacksReplicas(runningPart, nowNanos)) {
+            reportToRoot(Progress.newBuilder().setLacksReplicas(true));
+        }
+        if (!registry.needsNewerVersion(runningPart)) {
+            return;
+        }
+        if (runningPart.getQuery().hasRecall()) {
+            pins.add(pin -> runStep(() -> runningPart.advanceJoinVersion(Snapshot.of(pin), nanoTime())));
+        } else {
+            // All parts of a sweep must have one version.
+            reportToRoot(Progress.newBuilder().setLacksRuleVersion(true));
+        }
+    }
+
+    /** A move discards the part's work, so the replicas must also have been silent for as long as that work took. */
+    private boolean lacksReplicas(PartExecution runningPart, long nowNanos) {
+        if (runningPart.getPipeline().isInputKnown()) {
+            return false;
+        }
+        long toleranceNanos = Math.max(
+                Math.min(NodeModel.FAULT_MEMORY_NANOS, tracker.getConfig().getStepNanos(request.getTimeoutNanos())),
+                (nowNanos - request.arrivalNanos()) / 2);
+        return registry.getUnreachableNanos(runningPart.getPlan(), nowNanos) > toleranceNanos
+                && runningPart.describeDelay().getCode().equals(ErrorCode.INPUT_UNAVAILABLE.name());
+    }
+
+    private void reportToRoot(Progress.Builder progress) {
+        request.send(ClientMessage.newBuilder()
+                .setProgress(progress.setRequestId(request.key().requestId())));
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.shunt.query.execution;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.ResultPages;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.CoordinatorStatus;
@@ -19,10 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The request for a part of a sweep, to one coordinator. */
 final class PartTask extends RemoteTask {
-    final ResultPages result = new ResultPages(ByteBuffer::allocateDirect);
+    ResultPages result = new ResultPages(ByteBuffer::allocateDirect);
     final PlanHistory.Entry history;
     /** The task was replaced because its coordinator was silent or stalling. */
     boolean isReplacedForHealth;
+
+    /** The task's coordinator has reported that it cannot reach the replicas. */
+    boolean lackedReplicas;
+
+    /** The task's coordinator has reported that its workers have dropped the rule version. */
+    boolean lacksRuleVersion;
 
     long readRowCount;
 
@@ -68,6 +75,7 @@ final class PartTask extends RemoteTask {
             return;
         }
         readRowCount = Math.max(readRowCount, message.getProgress().getReadRowCount());
+        lacksRuleVersion |= message.getProgress().getLacksRuleVersion();
         result.add(message);
         receivedBytes += message.getSerializedSize();
         ResultSummary summary = result.findCompleteSummary();
@@ -75,7 +83,22 @@ final class PartTask extends RemoteTask {
             history.rowCount = (int) summary.getRowCount();
             tracker.endTask(this, State.COMPLETED, nowNanos);
             source.onResult(this);
+        } else if (message.getProgress().getLacksReplicas()) {
+            source.onReplicasUnreachable(this, nowNanos);
         }
+    }
+
+    /** Frees the pages of an ended task, which the sweep's history would otherwise retain. */
+    void discardResult() {
+        if (receivedBytes > 0) {
+            result = new ResultPages(ByteBuffer::allocateDirect);
+            receivedBytes = 0;
+        }
+    }
+
+    /** Returns whether {@code other} is an event loop of the same coordinator. */
+    boolean runsOnMachineOf(NodeModel other) {
+        return LoopIds.getNodeId(getNode().getId()).equals(LoopIds.getNodeId(other.getId()));
     }
 
     long getReceivedBytes() {

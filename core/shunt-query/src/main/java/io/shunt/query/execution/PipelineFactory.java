@@ -62,6 +62,14 @@ public final class PipelineFactory {
         return memory.createReservation(scheduler.getLane(), queryKey);
     }
 
+    /** Returns whether {@code pipeline} has rows to join under a version that its workers have dropped. */
+    boolean needsNewerVersion(RowPipeline pipeline) {
+        return pipeline.getUnfinishedRowCount() > 0
+                && scheduler
+                        .getCostModel()
+                        .isVersionDropped(pipeline.getPlan().getSnapshot().ruleVersion());
+    }
+
     DeltaService getDeltaService() {
         return deltas;
     }

@@ -46,6 +46,7 @@ public final class ScreenExecution extends QueryExecution {
     private final long flushNanos;
     private long writeFlushNanos;
     private long pinRound;
+    private long versionCheckedNanos;
     private @Nullable Pin pin;
     /** The pin that the rows started with, which may be an earlier query's. */
     private @Nullable Pin startPin;
@@ -85,6 +86,7 @@ public final class ScreenExecution extends QueryExecution {
     void start(long nowNanos) {
         skipTicksUntil(getWriteDueNanos());
         memory.reserve(decoder.estimateHeapBytes());
+        versionCheckedNanos = nowNanos;
         pinRound = pins.getNextRound();
         requestPin(pins, this::onPinned);
         decodeScans();
@@ -142,6 +144,21 @@ public final class ScreenExecution extends QueryExecution {
                 started.rebase(plan, nanoTime());
             }
             onTick(nanoTime());
+        }
+    }
+
+    /** Continues under {@code newPin}, because the workers have dropped the pinned version. */
+    private void rebase(Pin newPin) {
+        if (isResponding() || newPin.ruleVersion() <= getRuleVersion()) {
+            return;
+        }
+        checkToken(newPin);
+        if (requireNonNull(findPipeline()).isShared()) {
+            // The other screens may have been answered from these rows.
+            pin = newPin;
+            restartAlone();
+        } else {
+            onPinned(newPin);
         }
     }
 
@@ -267,6 +284,12 @@ public final class ScreenExecution extends QueryExecution {
         RowPipeline pipeline = findPipeline();
         if (pin == null || pipeline == null || isResponding()) {
             return;
+        }
+        if (nowNanos - versionCheckedNanos > tracker.getConfig().memoryNanos) {
+            versionCheckedNanos = nowNanos;
+            if (pipelines.needsNewerVersion(pipeline)) {
+                pins.add(newPin -> runStep(() -> rebase(newPin)));
+            }
         }
         if (pipeline.isShared() && !request.message().getScreen().getListFailedRows()) {
             pipeline.getScoreFailures().requireNoFailure(rows);

@@ -35,13 +35,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SweepExecution extends QueryExecution {
     /**
-     * Most sweeps end within this time. One that runs longer counts its rows and checks for newer versions, and a repeat of
+     * Most sweeps end within this time. One that runs longer counts its rows and may need a newer version, and a repeat of
      * its call finds its finished parts for as long.
      */
     static final long SHORT_SWEEP_NANOS = MILLISECONDS.toNanos(500);
-
-    /** Workers hold the newest 64 versions, so a long sweep is rebased before it falls that far behind. */
-    static final int MAX_VERSION_LAG = 16;
 
     private final SweepQuery query;
     private final PinRounds pins;
@@ -184,10 +181,11 @@ public final class SweepExecution extends QueryExecution {
     @Override
     void onTick(long nowNanos) {
         reserveResultBytes();
-        if (plan != null && !query.hasRecall() && nowNanos - versionCheckedNanos > SHORT_SWEEP_NANOS) {
+        if (nowNanos - versionCheckedNanos > SHORT_SWEEP_NANOS
+                && sources.stream().anyMatch(ExchangeSource::lacksRuleVersion)) {
             versionCheckedNanos = nowNanos;
             pins.add(pin -> runStep(() -> {
-                if (!isResponding() && pin.ruleVersion() > getRuleVersion() + MAX_VERSION_LAG) {
+                if (!isResponding() && pin.ruleVersion() > getRuleVersion()) {
                     onPinned(pin);
                 }
             }));

@@ -1,0 +1,24 @@
+# One partitioned coordinator failed every sweep of its shard (K65, L15)
+
+**Found by** an independent tester (a model) of the leads. With the packets between one coordinator and the intake nodes dropped, 20 of 20 sweeps through a healthy one got `INPUT_UNAVAILABLE`.
+
+**Cause.** A root chose a part's coordinator by load and responsiveness only, and made that part's failure the sweep's.
+
+**Fix.** A part tells its root when silent replicas leave it without a read quorum, and the root moves it to another machine. The silence must have lasted an eighth of the timeout
+(at most 1 s), and as long as the part had worked before it, since a move discards that work. After three moves the replicas are probably down, so the part moves only once half of its
+time has passed. Recalls move in the same way. A coordinator that reaches no join worker was already avoided, through its load.
+
+| Option, none built | Why not |
+| --- | --- |
+| Report a high load, or unreadiness | With three replicas really down, every coordinator would, and screens would fail over in circles |
+| Start copies instead of moving | Sweeps that cannot succeed would triple their load |
+| Remember the coordinator for later sweeps | It knows of the silence itself, and reports after 10 ms |
+
+**Cost.** While the partition lasts, each sweep of the shard takes 10 ms and a round trip longer. `Progress` has a new field. The partitioned coordinator still reports ready.
+
+**Test.** `PartitionedCoordinatorTest`.
+
+## Superseded results (L15)
+
+Suspected by a tester (a model) from reading. A root's history retained, and counted, the pages of every part from before each rebase, so eight rebases with 16 MiB each gave a false 413.
+The pages of a replaced or cancelled task are now dropped. `SweepRootTest.releasesThePartResultsThatARebaseSupersedes` shows it.
