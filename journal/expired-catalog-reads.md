@@ -4,7 +4,7 @@
 
 **Cause.** A replica put every read on the executor that also evaluates writes, and never dropped one. The search ran to its end on a virtual thread that never yields.
 
-**Fix.** Reads wait in their own queue, small ones first, and reach the executor one at a time. One that its coordinator has not polled for 500 ms is dropped. Reads and writes have separate limits, on
+**Fix.** Reads wait in their own queue, small ones first, and reach the executor one at a time. One that its coordinator has not polled for 500 ms is dropped, and a coordinator stops polling when the query ends. Reads and writes have separate limits, on
 coordinators too. A full replica causes `OVERLOADED`, and a slow one `DEADLINE_EXCEEDED`, where both were `CATALOG_UNAVAILABLE`. A search runs on a platform thread, and stops at a disconnect or after 60 s.
 
 A second executor for reads was rejected, because both would need their own table of the rules. So was a cancellation message, which can be lost.

@@ -24,6 +24,7 @@ import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -125,13 +126,17 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
                     .formatted(request.getSerializedSize(), Limits.MAX_REQUEST_BYTES, MAX_HEADER_BYTES);
             refuse(ErrorCode.LIMIT_EXCEEDED, message, onResponse);
         } else {
-            requireNonNull(forwarder).forward(request, grant, timeoutNanos, onResponse);
+            requireNonNull(forwarder).forward(request, grant, timeoutNanos, () -> false, onResponse);
         }
     }
 
     @Override
-    public void readDelta(CatalogRequest request, long timeoutNanos, Consumer<CatalogResponse> onResponse) {
-        requireNonNull(forwarder).forward(request, null, timeoutNanos, onResponse);
+    public void readDelta(
+            CatalogRequest request,
+            long timeoutNanos,
+            BooleanSupplier isAbandoned,
+            Consumer<CatalogResponse> onResponse) {
+        requireNonNull(forwarder).forward(request, null, timeoutNanos, isAbandoned, onResponse);
     }
 
     @Override

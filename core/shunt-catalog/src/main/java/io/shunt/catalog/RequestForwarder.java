@@ -23,6 +23,7 @@ import io.shunt.protocol.wire.TokenGrant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,7 @@ final class RequestForwarder {
             CatalogRequest request,
             @Nullable TokenGrant grant,
             long timeoutNanos,
+            BooleanSupplier isAbandoned,
             Consumer<CatalogResponse> onResponse) {
         // Reads and writes are counted separately, so that no burst of reads can refuse a change.
         List<Call> calls = callById.values().stream()
@@ -86,7 +88,7 @@ final class RequestForwarder {
             loop.execute(() -> onResponse.accept(createFailure(ErrorCode.OVERLOADED, message)));
             return;
         }
-        Call call = new Call(request, onResponse, timeoutNanos);
+        Call call = new Call(request, onResponse, timeoutNanos, isAbandoned);
         callById.put(call.id, call);
 
         call.recordProgress();
@@ -111,6 +113,7 @@ final class RequestForwarder {
         private final CatalogRequest request;
         private final Consumer<CatalogResponse> onResponse;
         private final long deadlineNanos;
+        private final BooleanSupplier isAbandoned;
         private final ForwardedRequest.Builder forwarded = ForwardedRequest.newBuilder();
         private String replicaId = preferredReplicaId;
         private int remainingPollCount = 1;
@@ -127,7 +130,12 @@ final class RequestForwarder {
         /** The pin round or the poll timer that the call waits for. */
         private Cancellable step = () -> {};
 
-        Call(CatalogRequest request, Consumer<CatalogResponse> onResponse, long timeoutNanos) {
+        Call(
+                CatalogRequest request,
+                Consumer<CatalogResponse> onResponse,
+                long timeoutNanos,
+                BooleanSupplier isAbandoned) {
+            this.isAbandoned = isAbandoned;
             this.request = request;
             this.onResponse = onResponse;
             deadlineNanos = loop.nanoTime() + timeoutNanos;
@@ -160,6 +168,10 @@ final class RequestForwarder {
         }
 
         void poll() {
+            if (isAbandoned.getAsBoolean()) {
+                fail();
+                return;
+            }
             if (remainingPollCount == 0) {
                 selectReplica(getNextReplicaId());
                 preferredReplicaId = replicaId;

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 
 class RequestForwardingTest {
     private final TestCluster cluster = new TestCluster(3, 1);
+    private boolean areReadsAbandoned;
 
     @Test
     void secondLargeImportWaitsAtTheLeaderOrIsRefusedByTheSameCoordinator() {
@@ -138,6 +139,19 @@ class RequestForwardingTest {
     }
 
     @Test
+    void endsTheReadsOfAbandonedQueriesBeforeTheirDeadline() {
+        cluster.upsert("first");
+        cluster.evaluationNanos = Duration.ofSeconds(1).toNanos();
+        List<CatalogResponse> responses = startDeltaReads("coordinator-0", 20, Duration.ofSeconds(60));
+        cluster.scheduler.runFor(Duration.ofMillis(50));
+
+        areReadsAbandoned = true;
+        cluster.scheduler.runFor(Duration.ofMillis(100));
+
+        assertThat(responses).hasSize(20);
+    }
+
+    @Test
     void reportsOverloadWhenTheRunningReplicasHaveNoCapacityForARead() {
         TestCluster single = new TestCluster(1, 0);
         single.upsert("first");
@@ -189,8 +203,9 @@ class RequestForwardingTest {
         List<CatalogResponse> responses = new ArrayList<>();
         for (int index = 0; index < readCount; index++) {
             cluster.getLoop(coordinatorId)
-                    .execute(() ->
-                            cluster.clientById.get(coordinatorId).readDelta(read, timeout.toNanos(), responses::add));
+                    .execute(() -> cluster.clientById
+                            .get(coordinatorId)
+                            .readDelta(read, timeout.toNanos(), () -> areReadsAbandoned, responses::add));
         }
         return responses;
     }

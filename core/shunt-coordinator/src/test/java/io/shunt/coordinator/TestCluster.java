@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
+import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
 import io.shunt.protocol.Cancellable;
@@ -258,7 +259,7 @@ final class TestCluster {
                 pinner,
                 new DeltaService(
                         loop,
-                        this::readDelta,
+                        (request, timeoutNanos, _, onResponse) -> readDelta(request, timeoutNanos, onResponse),
                         new TimerProcessor(scheduler, coordinatorNode.getLoop()),
                         new SharedDeltas(),
                         2 * scoreCostNanos),

@@ -73,7 +73,7 @@ public final class DeltaService {
                         .setMaxBytes(maxBytes))
                 .setPayload(proposal)
                 .build();
-        source.readDelta(request, timeoutNanos, response -> {
+        source.readDelta(request, timeoutNanos, pipeline::isClosed, response -> {
             if (response.hasFailure()) {
                 onFailure.accept(response.getFailure());
             } else if (!pipeline.isClosed()) {
