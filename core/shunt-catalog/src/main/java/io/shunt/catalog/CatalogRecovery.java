@@ -25,11 +25,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a catalog that may have lost state from serving, until it has committed what the other nodes recorded of that
  * state. This applies to an empty catalog, which cannot tell its first start from the loss of every disk, and to a
- * replica whose disk the operator has declared trusted. It also stops a catalog whose recovery missed a node that knows more. See journal/catalog-recovery.md.
+ * log from a disk that the operator has declared trusted. It also stops a catalog whose recovery missed a node that knows
+ * more. See journal/catalog-recovery.md.
  */
 final class CatalogRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogRecovery.class);
     private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+    /** An ordinary election adds 1 to the term, and the override the milliseconds since the previous override. */
+    private static final long MIN_OVERRIDE_TERM_INCREASE = 10_000;
 
     private final NodeContext context;
     private final ReplicatedLog log;
@@ -72,6 +76,12 @@ final class CatalogRecovery {
         return isFinished && conflictingIds.isEmpty();
     }
 
+    /** Returns whether the log may come from a trusted disk, this replica's or a peer's, and so lack entries. */
+    boolean isLogOverridden() {
+        return log.isDiskTrusted()
+                || log.getAppliedTerm() - stateMachine.getState().surveyedTerm() >= MIN_OVERRIDE_TERM_INCREASE;
+    }
+
     static String describeConflict(Collection<String> nodeIds) {
         return "the catalog was recovered without %s, which recorded a later or unrelated history; repeat the recovery with all nodes running"
                 .formatted(nodeIds);
@@ -96,7 +106,7 @@ final class CatalogRecovery {
         }
         CatalogState state = stateMachine.getState();
         boolean isEmpty = state.topology().getEpoch() == 0;
-        if (!isEmpty && !log.isDiskTrusted()) {
+        if (!isEmpty && !isLogOverridden()) {
             isFinished = true;
             if (survey != null) {
                 survey.cancel();
@@ -107,7 +117,7 @@ final class CatalogRecovery {
             survey = new WitnessSurvey(
                     context,
                     isEmpty || knownTopology.getEpoch() > 0 ? knownTopology : state.topology(),
-                    log.isDiskTrusted(),
+                    !isEmpty || log.isDiskTrusted(),
                     onChanged);
         }
         WitnessRecord summary = survey == null ? null : survey.findSummary();
@@ -122,7 +132,11 @@ final class CatalogRecovery {
                 commit(state, CatalogState.createCommand().setTopology(topology));
             }
         } else if (!hasLostState(state, summary) && !hasSupersededAddress(state.topology())) {
-            isFinished = true;
+            if (isLeader() && state.surveyedTerm() < log.getAppliedTerm()) {
+                commit(state, CatalogState.createCommand());
+            } else {
+                isFinished = true;
+            }
         } else if (isLeader()) {
             recover(state, summary);
         } else {
@@ -253,6 +267,7 @@ final class CatalogRecovery {
         log.append(
                 command.setBaseEpoch(state.topology().getEpoch())
                         .setBaseState(state.getId())
+                        .setSurveyedTerm(log.getAppliedTerm())
                         .build()
                         .toByteString(),
                 _ -> endCommit());

@@ -133,7 +133,7 @@ public final class CatalogReplica implements Component {
             case FORWARDED_REQUEST -> requestServer.onRequest(sender, message.getForwardedRequest());
             case FETCH_VERSION -> {
                 // The recovery may yet discard the last version on a trusted disk.
-                if (isCurrent || !log.isDiskTrusted()) {
+                if (isCurrent || !replica.recovery().isLogOverridden()) {
                     versionServer.onFetch(sender, message.getFetchVersion());
                 }
             }

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param restoring whether the versions are the first pages of a backup, which must not be served
  * @param recentChanges the newest requested changes of the topology
  * @param rejectedCommandCount the commands whose base state was no ancestor of this one
+ * @param surveyedTerm the log's term at the last comparison with the other nodes' records
  */
 record CatalogState(
         History history,
@@ -39,7 +40,8 @@ record CatalogState(
         ClusterState topology,
         ByteString topologyHash,
         RecentTopologyChanges recentChanges,
-        long rejectedCommandCount) {
+        long rejectedCommandCount,
+        long surveyedTerm) {
     /**
      * Format 2 adds gaps between versions and between epochs, and format 3 a command's base state and discarded versions. Data in an
      * earlier format is valid in each later one.
@@ -91,6 +93,7 @@ record CatalogState(
                 ClusterState.getDefaultInstance(),
                 Sha256.hash(ByteString.EMPTY),
                 new RecentTopologyChanges(List.of()),
+                0,
                 0);
     }
 
@@ -228,7 +231,8 @@ record CatalogState(
                     topology,
                     topologyHash,
                     recentChanges,
-                    rejectedCommandCount + 1);
+                    rejectedCommandCount + 1,
+                    surveyedTerm);
         }
         if (command.hasBaseHeadVersion() && command.getBaseHeadVersion() != headVersion) {
             return this;
@@ -255,7 +259,8 @@ record CatalogState(
                 topology,
                 topologyHash,
                 recentChanges,
-                rejectedCommandCount);
+                rejectedCommandCount,
+                surveyedTerm);
     }
 
     private CatalogState extend(CatalogCommand command) {
@@ -279,6 +284,7 @@ record CatalogState(
                 command.hasTopology() ? command.getTopology() : topology,
                 command.hasTopology() ? identifyTopology(command.getTopology()).getTopologyHash() : topologyHash,
                 command.hasTopologyChange() ? recentChanges.append(command.getTopologyChange()) : recentChanges,
-                rejectedCommandCount);
+                rejectedCommandCount,
+                Math.max(surveyedTerm, command.getSurveyedTerm()));
     }
 }

@@ -70,6 +70,7 @@ final class CatalogStateMachine implements ReplicatedLog.StateMachine {
                 .setActiveVersion(snapshot.activeVersion())
                 .setRestoring(snapshot.restoring())
                 .setRejectedCommandCount(snapshot.rejectedCommandCount())
+                .setSurveyedTerm(snapshot.surveyedTerm())
                 .addAllRecentTopologyChanges(snapshot.recentChanges().records())
                 .build()
                 .toByteString();
@@ -118,7 +119,8 @@ final class CatalogStateMachine implements ReplicatedLog.StateMachine {
                 header.getTopology(),
                 CatalogState.identifyTopology(header.getTopology()).getTopologyHash(),
                 new RecentTopologyChanges(header.getRecentTopologyChangesList()),
-                header.getRejectedCommandCount()));
+                header.getRejectedCommandCount(),
+                header.getSurveyedTerm()));
     }
 
     private void publish(CatalogState newState) {

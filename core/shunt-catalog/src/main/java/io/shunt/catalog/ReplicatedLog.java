@@ -33,6 +33,11 @@ public interface ReplicatedLog extends Component {
         return false;
     }
 
+    /** Returns the term of the last applied entry. An election under the override raises it to the wall time in milliseconds. */
+    default long getAppliedTerm() {
+        return 0;
+    }
+
     /** Tries to hand the leadership to another replica, and then runs {@code onFinished} on the loop. */
     default void transferLeadership(Runnable onFinished) {
         onFinished.run();

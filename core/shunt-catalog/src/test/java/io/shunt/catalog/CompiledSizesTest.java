@@ -123,6 +123,7 @@ class CompiledSizesTest {
                 state.topology(),
                 state.topologyHash(),
                 state.recentChanges(),
+                0,
                 0);
     }
 }

@@ -35,6 +35,7 @@ final class ScriptedLog implements ReplicatedLog {
         final Map<String, ScriptedLog> logById = new TreeMap<>();
         String leaderId = "catalog-0";
         List<String> trustedIds = List.of();
+        long term;
 
         /** If set, it receives the leader's commands, which are then not committed. */
         Consumer<ByteString> onUncommitted;
@@ -105,6 +106,11 @@ final class ScriptedLog implements ReplicatedLog {
     @Override
     public void halt(String reason) {
         haltReason = reason;
+    }
+
+    @Override
+    public long getAppliedTerm() {
+        return shared.term;
     }
 
     @Override

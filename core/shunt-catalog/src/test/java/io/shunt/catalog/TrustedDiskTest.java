@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The replicas restart with the operator's override, on a log that the catalog had left. Other nodes keep running. */
 class TrustedDiskTest {
+    private static final long OVERRIDE_TERM = 1_800_000_000_000L;
     private static final List<String> REPLICA_IDS = List.of("catalog-0", "catalog-1", "catalog-2");
 
     private final TestCluster cluster = new TestCluster(3, 1);
@@ -132,6 +133,35 @@ class TrustedDiskTest {
         cluster.scheduler.runFor(Duration.ofSeconds(1));
 
         assertThat(cluster.log.commands).isEqualTo(disk);
+    }
+
+    /** The trusted replica has passed its log on, and has stopped or lost its override since. */
+    @Test
+    void replicasWithoutTheOverrideServeItsLogOnlyAfterARecovery() {
+        cluster.upsert("ivory");
+        List<ByteString> disk = List.copyOf(cluster.log.commands);
+        cluster.upsert("coral");
+        List.of("intake-0", "coordinator-0", "coordinator-1")
+                .forEach(id -> cluster.nodeById.get(id).crash());
+        cluster.log.term = OVERRIDE_TERM;
+
+        restartReplicas(disk, List.of());
+        cluster.start("coordinator-0");
+
+        assertThat(cluster.pin("coordinator-0").ruleVersion()).isEqualTo(1_003);
+    }
+
+    @Test
+    void laterStartsNeedNoSurvey() {
+        cluster.upsert("ivory");
+        cluster.log.term = OVERRIDE_TERM;
+        restartReplicas(List.copyOf(cluster.log.commands), REPLICA_IDS);
+        cluster.log.term++;
+        cluster.network.drop((_, _, envelope) -> envelope.getWitness().hasSurveyReply());
+
+        restartReplicas(List.copyOf(cluster.log.commands), List.of());
+
+        assertThat(cluster.upsert("jade")).isEqualTo(2);
     }
 
     @Test

@@ -97,6 +97,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     @Override
+    public long getAppliedTerm() {
+        return session == null ? 0 : session.getAppliedTerm();
+    }
+
+    @Override
     public boolean isDiskTrusted() {
         return trustDisk;
     }

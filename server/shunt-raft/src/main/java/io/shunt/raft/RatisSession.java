@@ -137,6 +137,11 @@ final class RatisSession {
         return applied == null ? null : LogPositions.create(applied.getTerm(), applied.getTerm(), applied.getIndex());
     }
 
+    long getAppliedTerm() {
+        TermIndex applied = stateMachine.getLastAppliedTermIndex();
+        return applied == null ? 0 : applied.getTerm();
+    }
+
     long getCatalogIndex() {
         return stateMachine.getCatalogIndex();
     }
