@@ -7,6 +7,7 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.HeldScorers;
 import io.shunt.protocol.wire.NodeReport;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
@@ -70,6 +71,15 @@ class ScorerVersionsTest {
                         .getFirst()
                         .score(null))
                 .isEqualTo(900);
+    }
+
+    @Test
+    void emptyDiskDoesNotScoreEditedSettingsUnderTheLegacyDigest() throws IOException {
+        List<?> scorers = startWorker(SPLIT_SETTINGS).findScorers(HexFormat.fromHexDigitsToLong(LEGACY_DIGEST));
+
+        KnownIssue.expectFailure(
+                "scorers under the legacy digest",
+                () -> assertThat(scorers).as("scorers under the legacy digest").isNull());
     }
 
     @Test
