@@ -222,7 +222,11 @@ final class GroupReplica implements Merge.Owner {
 
     /** Calls {@code onPage} once, with null if the page cannot be read. */
     void readPage(RowQuery query, SliceSource.@Nullable RowVisitor visitor, Consumer<@Nullable RowPage> onPage) {
-        readInIncarnation(query, onRead -> reader.read(group.getId(), query, visitor, onRead), onPage);
+        readInIncarnation(query, onRead -> reader.read(group.getId(), addStationNames(query), visitor, onRead), onPage);
+    }
+
+    private RowQuery addStationNames(RowQuery query) {
+        return query.toBuilder().addAllStationNames(group.getStationsList()).build();
     }
 
     /** A cursor is valid only in the incarnation that issued it, because it points into that incarnation's cache or segments. */
@@ -462,12 +466,13 @@ final class GroupReplica implements Merge.Owner {
                 .setSuspect(!isReady() && (suspect || hasLostRows()));
         if (request.hasRowQuery()) {
             RowQuery query = request.getRowQuery();
-            readInIncarnation(query, onRead -> reader.readForMerge(group.getId(), query, onRead), page -> {
-                if (page != null) {
-                    reply.setRowPage(page);
-                }
-                sendReply(peerIndex, reply);
-            });
+            readInIncarnation(
+                    query, onRead -> reader.readForMerge(group.getId(), addStationNames(query), onRead), page -> {
+                        if (page != null) {
+                            reply.setRowPage(page);
+                        }
+                        sendReply(peerIndex, reply);
+                    });
             return;
         }
         if (store.isLoaded() && request.hasDigestQuery()) {

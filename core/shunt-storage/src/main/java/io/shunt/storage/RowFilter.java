@@ -3,6 +3,7 @@ package io.shunt.storage;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.wire.RowQuery;
+import io.shunt.protocol.wire.ScanRecord;
 import java.util.Arrays;
 
 /** The predicate of a {@link RowQuery}. Immutable, so any thread may use it. */
@@ -14,6 +15,8 @@ final class RowFilter {
     private final long partitionIndex;
     private final int[] stationIndexes;
     private final long[] seconds;
+    /** The bytes with which the payloads of each station start. */
+    private final byte[][] payloadPrefixes;
 
     /** Also excludes the rows before {@code firstSecond}, which earlier pages have covered. */
     RowFilter(int groupId, RowQuery query, long firstSecond) {
@@ -27,6 +30,13 @@ final class RowFilter {
         Arrays.sort(stationIndexes);
         this.seconds = new long[query.getSecondsCount()];
         Arrays.setAll(seconds, query::getSeconds);
+        this.payloadPrefixes = new byte[query.getStationNamesCount()][];
+        Arrays.setAll(
+                payloadPrefixes,
+                index -> ScanRecord.newBuilder()
+                        .setStation(query.getStationNames(index))
+                        .build()
+                        .toByteArray());
     }
 
     /** Returns whether any second from {@code minSecond} to {@code maxSecond} is selected. */
@@ -50,6 +60,19 @@ final class RowFilter {
                 && (Rows.getKeyLow(rows, offset) & partitionMask) == partitionIndex
                 && (seconds.length == 0 || Arrays.binarySearch(seconds, Rows.toEpochSecond(epochNanos)) >= 0)
                 && (stationIndexes.length == 0
-                        || Arrays.binarySearch(stationIndexes, Rows.getStationIndex(rows, offset)) >= 0);
+                        || Arrays.binarySearch(stationIndexes, Rows.getStationIndex(rows, offset)) >= 0)
+                && (payloadPrefixes.length == 0 || hasOwnStationIndex(rows, offset));
+    }
+
+    /** Rows that another definition of the group stored stay on the disk after their loss is accepted. */
+    private boolean hasOwnStationIndex(byte[] rows, int offset) {
+        int stationIndex = Rows.getStationIndex(rows, offset);
+        if (stationIndex >= payloadPrefixes.length) {
+            return false;
+        }
+        byte[] prefix = payloadPrefixes[stationIndex];
+        int start = offset + Rows.HEADER_BYTES;
+        int end = Math.min(start + prefix.length, offset + Rows.getLength(rows, offset));
+        return Arrays.equals(rows, start, end, prefix, 0, prefix.length);
     }
 }

@@ -310,15 +310,20 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 slice, store.index.getBuckets(slice.getRange().getGroupId()), maxRowCount);
     }
 
-    /** Returns whether this node has recovered its replica of a group. */
+    /** Returns whether this node's replica of a group both answers reads and acknowledges writes. */
     public boolean isGroupReady(int groupId) {
+        GroupReplica replica = replicaByGroupId.get(groupId);
+        return replica != null && replica.isReady() && replica.canAcknowledge();
+    }
+
+    private boolean isGroupRecovered(int groupId) {
         GroupReplica replica = replicaByGroupId.get(groupId);
         return replica != null && replica.isReady();
     }
 
     private void onReplicaReady() {
         if (streamRecoveringReplicas().findAny().isEmpty()) {
-            store.markRepaired(this::isGroupReady);
+            store.markRepaired(this::isGroupRecovered);
         }
     }
 

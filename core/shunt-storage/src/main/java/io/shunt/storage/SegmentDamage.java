@@ -50,6 +50,9 @@ final class SegmentDamage {
         if (unreadableIds.remove(segment.id)) {
             damagedIds.remove(segment.id);
         }
+        if (state.manifest.recordRegainedRows(segment, state.getWatermarkSecond())) {
+            state.markDirty();
+        }
         boolean isTail = segment.id == tail.segmentId();
         if (isTail) {
             segment.committedLength = Math.max(segment.committedLength, tail.committedLength());

@@ -80,6 +80,21 @@ final class SegmentManifest {
         intactBytesByRepairedId.merge(id, intactBytes, Math::min);
     }
 
+    /**
+     * Returns whether {@code segment} has regained rows that were given up, and records them. Merges rely on them from now on,
+     * so their next loss is new damage.
+     */
+    boolean recordRegainedRows(Segment segment, long watermarkSecond) {
+        boolean hasRegainedRows = removedIds.get(segment.id)
+                ? segment.maxEpochSecond >= watermarkSecond
+                : segment.intactBytes > intactBytesByRepairedId.getOrDefault(segment.id, Integer.MAX_VALUE);
+        if (hasRegainedRows) {
+            removedIds.clear(segment.id);
+            intactBytesByRepairedId.put(segment.id, segment.intactBytes);
+        }
+        return hasRegainedRows;
+    }
+
     void markRemoved(int id) {
         removedIds.set(id);
     }

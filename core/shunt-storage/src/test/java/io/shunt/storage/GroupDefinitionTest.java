@@ -102,6 +102,26 @@ class GroupDefinitionTest {
         assertThat(List.of(1, 2, 3)).allMatch(index -> cluster.readStatus(index) == COMPLETE);
     }
 
+    @Test
+    void neitherListsNorCopiesRowsOfAnotherStationAfterTheirLossIsAccepted() throws IOException {
+        List<RowKey> keys = cluster.store(List.of(cluster.createScan(2, cluster.getTime())));
+        cluster.store(cluster.createScans(1));
+        cluster.runFor(Duration.ofSeconds(1));
+        ClusterState.Builder guess = cluster.topology.getState().toBuilder();
+        guess.getGroupsBuilder(0).setStations(0, "intake-1").setStations(1, "intake-0");
+        for (TestCluster.Intake intake : cluster.getIntakes()) {
+            intake.disk.write("accept-loss", 0, new byte[0]);
+        }
+
+        cluster.restartWithTopology(guess, 0, 1, 2, 3);
+        cluster.waitUntilAllReady();
+        cluster.restart(1, new MemoryDisk());
+        cluster.waitUntilAllReady();
+
+        assertThat(cluster.readKeys(0)).containsExactlyElementsOf(keys);
+        assertThat(cluster.readKeys(1)).containsExactlyElementsOf(keys);
+    }
+
     private List<RowKey> storeInAddedStation() {
         cluster.addStation(4, 0, 1, 2);
         cluster.waitUntilAllReady();

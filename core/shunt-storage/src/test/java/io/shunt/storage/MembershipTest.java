@@ -148,6 +148,17 @@ class MembershipTest {
         assertThat(write.outcome).isEqualTo("CONFIRMED");
     }
 
+    @Test
+    void startsNoGroupThatCannotStoreWithoutItsStation() {
+        cluster.addStoppedStation(4, 0, 1);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.topology.isGroupEmpty(1)).isTrue();
+        cluster.waitUntil(cluster.restart(0, new MemoryDisk())::isReady);
+        cluster.start(4, new MemoryDisk());
+        cluster.waitUntilAllReady();
+    }
+
     /** Replaces intake-0 and leaves it running. The coordinator and the predecessor keep the old topology. */
     private Intake replaceFirstNode() {
         Intake predecessor = cluster.get(0);

@@ -12,6 +12,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadErrorTest {
     private static final String FIRST_SEGMENT = Segment.formatFileName(1);
@@ -73,6 +74,29 @@ class ReadErrorTest {
         intake.disk.write("accept-loss", 0, new byte[0]);
         cluster.waitUntilAllReady();
         assertThat(cluster.readKeys(0)).isEmpty();
+    }
+
+    /** The second merge finds the rows in the first segment again, and copies nothing. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noticesNewDamageToASegmentThatHasRegainedItsRows(boolean wasMissing) throws IOException {
+        startCluster(4, 3);
+        cluster.runFor(Duration.ofSeconds(8));
+        cluster.store(cluster.createScans(1));
+        cluster.runFor(Duration.ofSeconds(1));
+        MemoryDisk disk = cluster.get(0).disk;
+        byte[] content = disk.read(FIRST_SEGMENT, 0, disk.getLength(FIRST_SEGMENT));
+        if (wasMissing) {
+            disk.delete(FIRST_SEGMENT);
+        }
+        for (int segmentId : new int[] {1, 3, 1}) {
+            cluster.restart(0, disk).unreadableFilePattern = Segment.formatFileName(segmentId);
+            cluster.waitUntilAllReady();
+            cluster.runFor(Duration.ofSeconds(1));
+            disk.write(FIRST_SEGMENT, 0, content);
+
+            assertThat(cluster.get(0).getMetric("storage_corruptions_total")).isEqualTo(1);
+        }
     }
 
     private void startCluster(int replicaCount, int writeQuorum) {
