@@ -10,6 +10,9 @@
 [the group starts](empty-disks-vouch.md). A coordinator confirms no write to a group that is empty in its topology. A coordinator has only
 topologies that a majority of the catalog has, so every later sweep pins one without the mark. A recovered catalog clears all marks, because it may have lost the epoch of a start.
 
+In the first version, a group of three started while its station was still down, as a second tester (a model) found. It could neither store nor survive a restart.
+A replica now counts toward the start only once it can acknowledge writes (`MembershipTest.startsNoGroupThatCannotStoreWithoutItsStation`).
+
 | Alternative | Why not |
 | --- | --- |
 | One answering peer suffices | An old disk and a peer that missed the writes would form a read quorum |

@@ -18,6 +18,9 @@ journal or state copy never became ready. A zeroed or truncated `node.id` preven
 
 Deleting an unreadable journal at once was rejected. It may hold the only copy of a commit, so a passing error on a single replica, or on W at once, would have become a real loss.
 
+A second tester (a model) then found that a segment stayed marked as repaired after its read error had passed. Later merges relied on its rows, and its next damage
+was ignored, so a sweep answered 200 with 0 of 100 scans. A load that finds more rows than the manifest records now raises the record before any merge.
+
 **Tests.** `ReadErrorTest` and `DataDirectoryTest`.
 
 **Cost.** A node acknowledges no write while it waits for its journal.

@@ -14,6 +14,7 @@ had its outcome discarded, so a caller could not tell whether they were stored.
 - A screen's write reports `OUTSIDE_RETENTION` only after its other scans are confirmed. A store can ask for the same handling, so that a client can resend a screen's scans without judging their times.
 - A screen of over 1,000 scans holds its write until its verdicts are complete, or half its time has passed, so it can still get 413.
 - A screen that exceeds a limit after its write has left gets `OUTCOME_UNKNOWN`, with the limit in the message.
+- So does a screen whose result does not fit into a Java client's heap, which a second tester (a model) found through a gateway (`ClientHeapTest`).
 
 A round trip that validates before storing would delay every write. Holding every screen's write would put the disk after the join for each parcel. At first all such screens
 got `OUTCOME_UNKNOWN`, which tells a caller to repeat a request that can only succeed if it is split.

@@ -17,8 +17,11 @@ The node stays ready until the catalog has a rule version, so that `cluster up` 
 
 Storing each group's definition in the state files was rejected: the disks of both earlier releases lack it, and they are the case that was reported.
 
+A second tester (a model) found that after `accept-loss` one station's sweep listed another's rows, and that merges copied them. Reads and merges now
+compare the start of each row's payload with the station that its index stands for. That cost was not measured.
+
 **Limit.** If every node with such rows is down, the others cannot know.
 
-**Tests.** `GroupDefinitionTest.refusesReadsUntilTheCatalogPlacesAStationWhereItsRowsAre`.
+**Tests.** `GroupDefinitionTest`.
 
 **Cost.** One decoded string for each station in each block, which was not measured.

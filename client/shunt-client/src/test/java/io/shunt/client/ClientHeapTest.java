@@ -76,4 +76,14 @@ class ClientHeapTest {
         assertThat(futures.getFirst().resultNow().storeOutcome()).isNotDone();
         assertThat(futures.getLast().resultNow().storeOutcome().exceptionNow()).hasMessageContaining("is full");
     }
+
+    @Test
+    void doesNotRefuseAScreenWhoseResultCannotFitBecauseItsScansMayBeStored() {
+        cluster.setHandler(exchange -> exchange.answerInPages(50, PAGE_BYTES, 1));
+        var screen = cluster.screen(0);
+        cluster.runFor(100);
+
+        assertThat(getErrorCode(screen)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(screen.exceptionNow()).hasMessageContaining("a quarter of the client's heap");
+    }
 }
