@@ -24,6 +24,14 @@ normalization, and a name with many hyphenated legal forms has a variant for eac
 - **448 MiB for a version.** By calculation it would refuse 60 MiB of names like `Abc, Def`, which 0.2.0 served. For 576 MiB to fit, a store's text is now in chunks: one `StringBuilder` needs three times its content while it doubles.
 - **Compiling a `where` on the coordinator** to check its size. That would be work on its event loop for each sweep.
 
+## On real processes
+
+With default heaps on two to four shared cores, no node exited under: 60 MB of inverted names, of origin lists or of short keywords; 15 MB of U+FDFA; 400,000 rules;
+replacements, small bans, 12 overlapping recalls and a worker's restart on each of those; or bursts of 200 sweeps with large and oversized filters beside 30 recalls.
+A rule past the new limit that 0.2.0 had stored loaded after the upgrade, and took a small ban.
+
+A separate JVM that merged two indexes at the very limit did exhaust 2 GiB, while the tree's array grew. The builder now allocates that array once, and the three layouts that were tried fit.
+
 ## Tests
 
 `CompiledSizesTest`, `IndexSizeTest`, `LargeFilterTest`, `PageFilterTest.evictsByCompiledSize` and `WorkerTest.countsAWhereByItsParsedSizeAndLeavesRoomForScreens`.

@@ -19,3 +19,6 @@ rules, and no batch starts after the query has ended.
 `RebaseTest.rebasesInSeveralBatches`. In the tester's case the recall took 1.4 s and the slowest screen 58 ms (one run, on four shared cores).
 
 **Cost.** One hand-off between threads for each batch.
+
+**Open.** A coordinator handles all matches of one row in one step. A scan that matched 200,000 rules delayed another screen by 0.9 s, and 50 such
+scans by up to 2.6 s. A fix must split a row across task outputs and result pages, and was not tried. `JoinSliceTest.boundsTheMatchesOfOneOutput` is its expected failure.

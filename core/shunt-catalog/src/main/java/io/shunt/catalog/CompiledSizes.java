@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 final class CompiledSizes {
     static final long MAX_RULE_BYTES = 128 << 20;
 
+    /** Refuses a contrived change long before it fills a version, because other changes wait while it compiles. */
+    private static final long MAX_EXPANSION = 30;
+
     /** A worker holds the active version while it builds the next, which takes about twice the size of the result. */
     static final long MAX_VERSION_BYTES = 576 << 20;
 
@@ -30,6 +33,7 @@ final class CompiledSizes {
     private final Set<String> removedIds = new HashSet<>();
     private long removedEncodedBytes;
     private long upsertedBytes;
+    private long upsertedEncodedBytes;
 
     CompiledSizes(RuleTable base, CompiledRules upserts) {
         this.base = base;
@@ -37,12 +41,17 @@ final class CompiledSizes {
     }
 
     /** Throws {@link ShuntException} if {@code rule} is invalid or past a limit. */
-    void addRule(Rule rule) {
+    void addRule(Rule rule, int encodedBytes) {
         long ruleBytes = upserts.add(rule, MAX_RULE_BYTES);
         if (ruleBytes > MAX_RULE_BYTES) {
             throw createError("rule id='%s'".formatted(rule.id()), MAX_RULE_BYTES);
         }
         upsertedBytes += ruleBytes;
+        upsertedEncodedBytes += encodedBytes;
+        long maxChangeBytes = Math.max(MAX_RULE_BYTES, MAX_EXPANSION * upsertedEncodedBytes);
+        if (upsertedBytes > maxChangeBytes) {
+            throw createError("the changed rules up to id='%s'".formatted(rule.id()), maxChangeBytes);
+        }
         if (upsertedBytes > MAX_VERSION_BYTES + RESERVE_BYTES) {
             throw createError("the rules", MAX_VERSION_BYTES);
         }
@@ -74,15 +83,15 @@ final class CompiledSizes {
     }
 
     /** An earlier release may have stored a base that is past the reserve too. */
-    static boolean mayExceedLimit(long baseBytes, long versionBytes) {
+    private static boolean mayExceedLimit(long baseBytes, long versionBytes) {
         long reserveEnd = MAX_VERSION_BYTES + RESERVE_BYTES;
         return versionBytes - baseBytes <= MAX_SMALL_GROWTH_BYTES
                 && (versionBytes <= reserveEnd || baseBytes > reserveEnd);
     }
 
     private long measureRules(Stream<String> ids) {
-        return ids.mapToLong(
-                        id -> CompiledRules.measureRule(CatalogCodec.decodeRule(base.findRule(id)), MAX_RULE_BYTES))
+        return ids.mapToLong(id -> CompiledRules.measureRule(
+                        CatalogCodec.decodeRule(base.findRule(id)), MAX_VERSION_BYTES + RESERVE_BYTES))
                 .sum();
     }
 

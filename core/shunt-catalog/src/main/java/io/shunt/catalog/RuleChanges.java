@@ -137,7 +137,7 @@ final class RuleChanges {
         if (!previous.isEmpty() && canonical.equals(previous)) {
             return;
         }
-        sizes.addRule(rule);
+        sizes.addRule(rule, canonical.size());
         if (!previous.isEmpty()) {
             sizes.removeRule(rule.id(), previous);
         }

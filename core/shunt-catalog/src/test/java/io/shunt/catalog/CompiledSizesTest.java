@@ -52,6 +52,15 @@ class CompiledSizesTest {
     }
 
     @Test
+    void refusesAChangeEarlyIfItExpandsFarMoreThanOrdinaryRules() {
+        var sizes = new CompiledSizes(new RuleTable(), new CompiledRules(List.of(), 2));
+        sizes.addRule(createRule("a", 800, 165), 400_000);
+
+        assertThatThrownBy(() -> sizes.addRule(createRule("b", 800, 165), 400_000))
+                .hasMessageContaining("the changed rules up to id='b'");
+    }
+
+    @Test
     void acceptsOnlyASmallChangeIntoAFullCatalog() {
         appendVersion(createVersion(createRule("first", 6_000, 0), List.of()), 0);
         appendVersion(createVersion(createRule("list", 5_000, 0), List.of()), MAX_VERSION_BYTES);
