@@ -13,7 +13,7 @@ normalization, and a name with many hyphenated legal forms has a variant for eac
 | A worker's versions | Even a small change can copy the index. Before a build, the worker drops superseded indexes until the held ones take a third of its heap, and waits if none may go yet |
 | An intake node's caches | `PageFilter` counts compiled bytes, and also holds the deltas. A `where_id` names an encoding, not a predicate. A `where` past 8 MiB fails its sweep with `LIMIT_EXCEEDED` |
 | An intake node's queue | A task counts its parsed `where`, and large ones get half of the queue. Cancelled slices leave the queue |
-| A coordinator's deltas | It reserves 21 times the encoding, compiles within that, and doubles the reservation if that is too little. The compilation ends with its query. A delta that is large when compiled is not sent to the replicas. The parts of one recall in one process share it |
+| A coordinator's deltas | It compiles within a reservation, and if that is too little, extrapolates from the forms that fit and starts again. The compilation ends with its query. A delta that is large when compiled is not sent to the replicas. The parts of one recall in one process share it |
 | A coordinator's requests | A sweep reserves its parsed `where` and its proposal |
 
 ## Options rejected
@@ -22,6 +22,7 @@ normalization, and a name with many hyphenated legal forms has a variant for eac
 - **A limit on each rule's ratio of compiled to encoded size.** It needs no state, but a short ordinary name with `&`, a comma and a legal form has a ratio that no whole catalog may have.
 - **Measuring the base version on each new leader.** An urgent ban after an election would wait for the whole catalog to compile.
 - **448 MiB for a version.** By calculation it would refuse 60 MiB of names like `Abc, Def`, which 0.2.0 served. For 576 MiB to fit, a store's text is now in chunks: one `StringBuilder` needs three times its content while it doubles.
+- **Reserving 21 times every delta.** It was tried. On a busy machine, a preview of 20,000 rules then got `OVERLOADED` with 936 MiB reserved and no other client.
 - **Compiling a `where` on the coordinator** to check its size. That would be work on its event loop for each sweep.
 
 ## On real processes
@@ -40,5 +41,5 @@ A separate JVM that merged two indexes at the very limit did exhaust 2 GiB, whil
 
 - `StoredVersion` has a new optional field, and `ScanPage` a new status. The first change after the upgrade compiles the whole catalog once. Every change also compiles the rules that it replaces.
 - With a very large catalog, a change can wait 3 s for a worker to drop the superseded version, and queries pinned to that version lose it earlier.
-- A coordinator compiles one delta of over about 36 MiB at a time, and refuses further recalls across it with `OVERLOADED`.
+- A coordinator compiles only one to three very large deltas at a time, and refuses further recalls across them with `OVERLOADED`.
 - A stored version that exhausted the heap of 0.2.0 by its text alone still does. A rollback replaces it.

@@ -83,6 +83,21 @@ class LargeFilterTest {
     }
 
     @Test
+    void reservesALargeDeltaByItsMeasuredExpansion() {
+        for (int index = 0; index < 16_000; index++) {
+            addForm(
+                    "r" + index,
+                    Conditions.builder()
+                            .keyword("x".repeat(500), "y".repeat(300))
+                            .build(),
+                    2);
+        }
+        storeScans(40, 4);
+
+        assertListsHeavyRows(cluster.await(submitRecall()), 40);
+    }
+
+    @Test
     void compilesADeltaOnceForAllPartsOfAQuery() {
         addLargeForms();
         storeScans(40, 4);

@@ -2,7 +2,9 @@ package io.shunt.rules;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Expands the items of {@code party} and {@code keyword} to the phrases that a scan's text is searched for. */
 final class Phrases {
@@ -11,6 +13,11 @@ final class Phrases {
 
     /** A phrase adds at least this to a rule's compiled size, besides its text. */
     private static final int PHRASE_OVERHEAD_BYTES = 24;
+
+    private static final int MAX_COMPARED_PHRASE_COUNT = 16;
+
+    /** The current item's phrases after the first {@link #MAX_COMPARED_PHRASE_COUNT}. */
+    private final Set<String> furtherPhrases = new HashSet<>();
 
     private List<String> phrases = List.of();
 
@@ -51,6 +58,7 @@ final class Phrases {
                 break;
             }
             itemStart = phrases.size();
+            furtherPhrases.clear();
             addPart(field, item);
             for (String part : ItemParts.splitItem(field, item)) {
                 addPart(field, part);
@@ -60,13 +68,19 @@ final class Phrases {
         return phrases.isEmpty() ? List.of(NormalizedText.UNMATCHABLE_PHRASE) : phrases;
     }
 
-    private void addVariant(String phrase) {
-        for (int index = itemStart; index < phrases.size(); index++) {
+    /** A set is slower for the few phrases of an ordinary item, and a list for the thousands of a contrived one. */
+    private boolean isNewVariant(String phrase) {
+        int listEnd = itemStart + MAX_COMPARED_PHRASE_COUNT;
+        for (int index = itemStart; index < Math.min(listEnd, phrases.size()); index++) {
             if (phrases.get(index).equals(phrase)) {
-                return;
+                return false;
             }
         }
-        if (!isTooLarge()) {
+        return phrases.size() < listEnd || furtherPhrases.add(phrase);
+    }
+
+    private void addVariant(String phrase) {
+        if (!isTooLarge() && isNewVariant(phrase)) {
             phrases.add(phrase);
             remainingBytes -= PHRASE_OVERHEAD_BYTES + (long) Character.BYTES * phrase.length();
         }

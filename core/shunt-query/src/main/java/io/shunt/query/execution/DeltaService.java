@@ -30,6 +30,9 @@ public final class DeltaService {
 
     private static final long MIN_COMPILED_BYTES = 128 << 10;
 
+    /** The first attempt at a larger delta only measures how much it expands. */
+    private static final long MAX_FIRST_COMPILED_BYTES = 24 << 20;
+
     private final EventLoop loop;
     private final DeltaSource source;
     private final Processor processor;
@@ -78,8 +81,11 @@ public final class DeltaService {
                 onFailure.accept(response.getFailure());
             } else if (!pipeline.isClosed()) {
                 new Compilation(pipeline, response.getPayload(), fromVersion, target, onLoaded, onFailure)
-                        .start(MIN_COMPILED_BYTES
-                                + USUAL_EXPANSION * response.getPayload().size());
+                        .start(Math.min(
+                                MAX_FIRST_COMPILED_BYTES,
+                                MIN_COMPILED_BYTES
+                                        + USUAL_EXPANSION
+                                                * response.getPayload().size()));
             }
         });
     }
@@ -134,6 +140,10 @@ public final class DeltaService {
         private final Snapshot target;
         private final Consumer<Delta> onLoaded;
         private final Consumer<Failure> onFailure;
+        private int formCount;
+
+        /** The forms that an attempt had started when it ran out of memory. */
+        private long startedFormCount;
 
         Compilation(
                 RowPipeline pipeline,
@@ -158,7 +168,7 @@ public final class DeltaService {
                         () -> Optional.ofNullable(compileDelta(maxCompiledBytes)),
                         delta -> {
                             if (tryReserve(delta.map(Delta::reservedBytes).orElse(0L) - reservedBytes)) {
-                                delta.ifPresentOrElse(onLoaded, () -> start(2 * maxCompiledBytes));
+                                delta.ifPresentOrElse(onLoaded, () -> start(estimateCompiledBytes(maxCompiledBytes)));
                             }
                         },
                         failure -> {
@@ -167,6 +177,13 @@ public final class DeltaService {
                             }
                         });
             }
+        }
+
+        /** Extrapolates from the forms that took {@code exceededBytes}, but not far past the usual size. */
+        private long estimateCompiledBytes(long exceededBytes) {
+            long usualBytes = USUAL_EXPANSION * encoding.size();
+            long estimatedBytes = Math.max(exceededBytes * formCount / startedFormCount * 9 / 8, exceededBytes * 3 / 2);
+            return Math.min(estimatedBytes, exceededBytes < usualBytes ? usualBytes : 2 * exceededBytes);
         }
 
         /** Returns false if the pipeline has closed, or after reporting a refusal. */
@@ -194,7 +211,10 @@ public final class DeltaService {
                         ErrorCode.CATALOG_UNAVAILABLE,
                         "a catalog replica has another history of rule_version=" + target.ruleVersion());
             }
+            formCount = delta.getFormsCount();
+            startedFormCount = 0;
             DeltaIndex index = DeltaIndex.compile(delta, target.scorerNames(), maxCompiledBytes, () -> {
+                startedFormCount++;
                 if (pipeline.isClosed()) {
                     throw new ShuntException(ErrorCode.DEADLINE_EXCEEDED, "the query has ended");
                 }
