@@ -11,6 +11,9 @@ restarted majority that asked the witnesses about the wrong catalog.
 
 Reading the id from the log's first command was rejected, because that entry may never have been committed. Telling the minority to empty its disk was rejected, because it may be the current one.
 
-**Tests.** `RatisLogIT.diskOfAnEarlierCatalogTakesNoPart` and `CatalogRecoveryTest.startingReplicaForgetsTheTopologyOfAPeerOnAnEarlierCatalogsDisk`.
+**All replicas on such disks.** A second tester showed that they agree with each other, so they served version 1 after 1002, and the witnesses replaced their records. A recovered topology now lists the
+catalogs that it supersedes. A witness refuses their topology and stops their replicas, and the override takes over its record. Recoveries under 0.2.0 left no such list.
+
+**Tests.** `CatalogRecoveryTest.disksFromBeforeARestoreServeOnlyAfterAnOverrideThatKeepsRevocations`, `RatisLogIT.diskOfAnEarlierCatalogTakesNoPart` and `CatalogRecoveryTest.startingReplicaForgetsTheTopologyOfAPeerOnAnEarlierCatalogsDisk`.
 
 **Cost.** 10 bytes in each Raft message. The operator must empty that disk.

@@ -83,7 +83,7 @@ final class CatalogRecovery {
     }
 
     static String describeConflict(Collection<String> nodeIds) {
-        return "the catalog was recovered without %s, which recorded a later or unrelated history; repeat the recovery with all nodes running"
+        return "the catalog was recovered without %s, which recorded a later or unrelated history; repeat the recovery with all nodes running, or override old catalog disks with --trust-catalog-disk"
                 .formatted(nodeIds);
     }
 
@@ -162,7 +162,9 @@ final class CatalogRecovery {
 
     /** A conflict outlasts its node, and ends only when that node has no such record any more. */
     private void checkConflict(String nodeId, WitnessRecord record, ClusterState topology) {
-        if (!record.getHasConflict() || !Lineages.omitsRecord(topology, nodeId, record)) {
+        boolean hasConflict = Lineages.supersedes(record.getTopology(), topology)
+                || (record.getHasConflict() && Lineages.omitsRecord(topology, nodeId, record));
+        if (!hasConflict) {
             if (conflictingIds.remove(nodeId)) {
                 onChanged.run();
             }
@@ -251,6 +253,12 @@ final class CatalogRecovery {
         topology.getLineageBuilder()
                 .addAllUnsurveyedNodeIds(summary.getUnsurveyedNodeIdsList())
                 .setAwaitsRestore(newest.getLineage().getAwaitsRestore());
+        if (newest.getCatalogId() != state.topology().getCatalogId()) {
+            // Replicas ignore the messages of another catalog, so a log keeps its id.
+            topology.setCatalogId(state.topology().getCatalogId())
+                    .getLineageBuilder()
+                    .addSupersededCatalogIds(newest.getCatalogId());
+        }
         CatalogCommand.Builder command =
                 CatalogState.createCommand().setTopology(topology).setFirstDiscardedVersion(discardedVersion);
         if (remaining.getPublishedVersion() > 0) {

@@ -63,9 +63,10 @@ public final class CatalogWitness implements Component {
         durableRecord = record;
     }
 
-    /** Returns whether {@code topology} was recovered without this node, and lacks something that the node has recorded. */
+    /** Returns whether {@code topology} is superseded, or was recovered without this node and lacks some of its record. */
     public boolean conflictsWith(Topology topology) {
-        return Lineages.omitsRecord(topology.getState(), context.nodeId(), record);
+        return Lineages.omitsRecord(topology.getState(), context.nodeId(), record)
+                || Lineages.supersedes(record.getTopology(), topology.getState());
     }
 
     @Override
@@ -81,7 +82,8 @@ public final class CatalogWitness implements Component {
                     .setTopology(state)
                     .setHighestVersion(record.getHighestVersion())
                     .build();
-        } else if (state.getEpoch() > record.getTopology().getEpoch()) {
+        } else if (state.getEpoch() > record.getTopology().getEpoch()
+                || (record.getHasConflict() && state.equals(record.getTopology()))) {
             record = record.toBuilder().setTopology(state).clearHasConflict().build();
         }
         flushRecord();
@@ -163,6 +165,12 @@ public final class CatalogWitness implements Component {
             reply.setIsGranted(applyRequest(request))
                     .setPosition(record.getPosition())
                     .setEpoch(record.getTopology().getEpoch());
+        } else if (record.getTopology()
+                .getLineage()
+                .getSupersededCatalogIdsList()
+                .contains(request.getCatalogId())) {
+            // A starting replica asks before it serves.
+            sendRecord(replica);
         }
         pendingReplies.add(() -> replica.send(Envelope.newBuilder()
                 .setWitness(WitnessMessage.newBuilder().setReply(reply))

@@ -45,6 +45,7 @@ final class FirstTopology {
                 TopologyChanges.placeNewStations(topology);
             }
             Lineages.continueLineage(topology, recorded, summary.getHighestVersion());
+            topology.getLineageBuilder().addSupersededCatalogIds(recorded.getCatalogId());
         }
         if (isHistoryUnknown && trustsClusterFile) {
             topology.clearTokens()

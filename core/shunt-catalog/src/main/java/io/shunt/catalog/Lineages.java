@@ -35,6 +35,7 @@ final class Lineages {
                         .setOriginalCatalogId(getOriginalCatalogId(lostTopology))
                         .setHighestVersion(version)
                         .setHighestEpoch(lostTopology.getEpoch())
+                        .addAllSupersededCatalogIds(current.getSupersededCatalogIdsList())
                         .addAllEarlierHighestEpochs(lost.getEarlierHighestEpochsList())
                         .addAllEarlierHighestEpochs(
                                 lost.getHighestEpoch() == 0 ? List.of() : List.of(lost.getHighestEpoch()))
@@ -61,6 +62,13 @@ final class Lineages {
         return hasLaterEpoch
                 || record.getHighestVersion() > lineage.getVersionFloor()
                 || getOriginalCatalogId(recorded) != getOriginalCatalogId(topology);
+    }
+
+    /** Returns whether {@code recorded} is of a catalog that has replaced that of {@code topology}. */
+    static boolean supersedes(ClusterState recorded, ClusterState topology) {
+        return recorded.getEpoch() > topology.getEpoch()
+                && recorded.getCatalogId() != topology.getCatalogId()
+                && recorded.getLineage().getSupersededCatalogIdsList().contains(topology.getCatalogId());
     }
 
     static VersionInfo.Builder createNextVersionInfo(long headVersion, ClusterState topology) {

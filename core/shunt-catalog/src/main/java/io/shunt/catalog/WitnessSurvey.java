@@ -100,7 +100,12 @@ final class WitnessSurvey {
         if (!record.hasTopology()) {
             emptyIds.add(nodeId);
             summary.setHasUnrecordedHistory(summary.getHasUnrecordedHistory() || record.getHasUnrecordedHistory());
-        } else if (catalogId == 0 || catalogId == record.getTopology().getCatalogId()) {
+        } else if (catalogId == 0
+                || catalogId == record.getTopology().getCatalogId()
+                || record.getTopology()
+                        .getLineage()
+                        .getSupersededCatalogIdsList()
+                        .contains(catalogId)) {
             addRecord(record);
         }
         if (unansweredIds.isEmpty()) {

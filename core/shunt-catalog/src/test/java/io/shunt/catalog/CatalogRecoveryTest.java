@@ -158,6 +158,25 @@ class CatalogRecoveryTest {
     }
 
     @Test
+    void disksFromBeforeARestoreServeOnlyAfterAnOverrideThatKeepsRevocations() {
+        List<ByteString> earlierDisk = List.copyOf(cluster.log.commands.subList(0, backupCommandCount));
+        loseCatalog(List.of());
+        call(createRestore(RestoreOptions.newBuilder()));
+        cluster.nodeById.values().forEach(SimulatedNode::crash);
+        cluster.log.commands.clear();
+        cluster.log.commands.addAll(earlierDisk);
+
+        cluster.clusterFile.getMembersList().forEach(member -> cluster.start(member.getId()));
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        assertThat(cluster.replicaById.values()).allMatch(replica -> replica.getUnreadyReason() != null);
+
+        cluster.log.trustedIds = REPLICA_IDS;
+        REPLICA_IDS.forEach(cluster::restart);
+        assertHasLostTopology();
+        assertThat(cluster.pin("coordinator-0").ruleVersion()).isGreaterThan(RECOVERED_VERSION);
+    }
+
+    @Test
     void changeBeforeTheRestoreDoesNotBecomeTheWholeCatalog() {
         loseCatalog(List.of());
 
