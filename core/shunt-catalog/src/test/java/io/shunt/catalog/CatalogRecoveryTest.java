@@ -25,6 +25,7 @@ import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.protocol.wire.WitnessRecord;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -174,6 +175,17 @@ class CatalogRecoveryTest {
         REPLICA_IDS.forEach(cluster::restart);
         assertHasLostTopology();
         assertThat(cluster.pin("coordinator-0").ruleVersion()).isGreaterThan(RECOVERED_VERSION);
+    }
+
+    @Test
+    void revocationSurvivesTheLossOfEveryDisk() {
+        cluster.witnessStoreById.clear();
+        loseCatalog(List.of());
+        List<TokenGrant> grants = pinTopology().getTokensList();
+
+        KnownIssue.expectFailure(
+                "tokens before the restore",
+                () -> assertThat(grants).as("tokens before the restore").doesNotContain(FILE_GRANT));
     }
 
     @Test

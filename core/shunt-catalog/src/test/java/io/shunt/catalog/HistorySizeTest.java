@@ -14,6 +14,7 @@ import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetBackupPage;
 import io.shunt.protocol.wire.RestoreOptions;
+import io.shunt.testkit.KnownIssue;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,18 @@ class HistorySizeTest {
         List<CatalogRequest> restore = createRestore(cluster);
         restore.forEach(createCluster(SMALL_HEAP_BYTES)::callSuccessfully);
         createCluster(SMALL_HEAP_BYTES / 2).assertRefused(restore.getFirst(), ErrorCode.LIMIT_EXCEEDED, "heap");
+    }
+
+    @Test
+    void smallChangeAlwaysFits() {
+        TestCluster cluster = createCluster(SMALL_HEAP_BYTES / 64);
+        List<String> codes = IntStream.range(0, 50)
+                .mapToObj(index -> cluster.call(TestCluster.createUpsert("urgent" + index))
+                        .getFailure()
+                        .getCode())
+                .toList();
+
+        KnownIssue.expectFailure("LIMIT_EXCEEDED", () -> assertThat(codes).containsOnly(""));
     }
 
     @Test
