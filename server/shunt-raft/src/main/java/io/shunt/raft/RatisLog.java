@@ -6,11 +6,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.CatalogMessages;
 import io.shunt.catalog.ReplicatedLog;
+import io.shunt.catalog.SingleReplicaCheck;
 import io.shunt.catalog.WitnessQuorum;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.RaftMessage;
 import java.io.IOException;
@@ -40,6 +42,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private RatisSession.@Nullable Environment environment;
     private volatile @Nullable RatisSession session;
     private volatile boolean isClosed;
+    private ClusterState knownTopology = ClusterState.getDefaultInstance();
+    private @Nullable SingleReplicaCheck singleReplicaCheck;
 
     /** Why the previous session ended, until the current one has caught up. */
     private @Nullable String failure;
@@ -88,6 +92,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         }
         environment.channel().setTopology(topology);
         witnesses.onTopology(topology);
+        knownTopology = topology.getState();
     }
 
     @Override
@@ -145,6 +150,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         witnesses.onMessage(sender, envelope, delayNanos);
+        if (singleReplicaCheck != null && envelope.getWitness().hasSurveyReply()) {
+            singleReplicaCheck.onRecord(sender.getId(), envelope.getWitness().getSurveyReply());
+        }
         RaftMessage message =
                 requireNonNull(environment).channel().receive(sender, CatalogMessages.unwrap(sender, envelope));
         if (message != null) {
@@ -162,6 +170,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     public @Nullable String getUnreadyReason() {
         if (haltReason != null) {
             return haltReason;
+        }
+        if (singleReplicaCheck != null && !singleReplicaCheck.isFinished()) {
+            return "this disk may be old, and checking it needs the nodes outside the catalog";
         }
         String reason = session == null ? "starting" : session.getUnreadyReason();
         if (reason != null
@@ -202,6 +213,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private void onSessionStatusChanged() {
         if (requireNonNull(session).getUnreadyReason() == null) {
             failure = null;
+            if (singleReplicaCheck == null
+                    && !trustDisk
+                    && requireNonNull(environment).replicaIds().size() == 1) {
+                singleReplicaCheck = new SingleReplicaCheck(
+                        context, knownTopology, requireNonNull(catalog).getHeadVersion(), onStatusChanged, this::halt);
+            }
         }
         onStatusChanged.run();
     }

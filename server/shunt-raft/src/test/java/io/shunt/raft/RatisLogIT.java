@@ -59,6 +59,29 @@ class RatisLogIT {
     }
 
     @Test
+    void singleReplicaOnAnOldDiskServesOnlyAfterTheOverride() throws IOException {
+        startCatalog(1);
+        catalog.stop(0);
+        catalog.saveDisk(0);
+        catalog.start(0);
+        catalog.waitUntilWitnessed(catalog.addRules("second", 1));
+        catalog.stop(0);
+        catalog.restoreSavedDisk(0);
+
+        catalog.start(0);
+
+        assertUnavailable();
+        catalog.waitUntil(() -> catalog.getNode(0).getUnreadyReason().contains("only disk is old"));
+        catalog.stop(0);
+        catalog.start(0, true);
+        long version = catalog.addRules("third", 1);
+        assertThat(version).isGreaterThan(2);
+        catalog.stop(0);
+        catalog.start(0);
+        assertRules(version, 2);
+    }
+
+    @Test
     void anotherReplicaLeadsAfterTheLeaderStepsDown() throws IOException {
         startCatalog(3);
         int leaderIndex = catalog.findLeader();
