@@ -31,6 +31,11 @@
     </dependency>
     <dependency>
       <groupId>io.shunt</groupId>
+      <artifactId>shunt-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
       <artifactId>shunt-transport</artifactId>
       <scope>test</scope>
     </dependency>

@@ -215,7 +215,7 @@ final class RaftChannel implements AutoCloseable {
                 },
                 () -> {
                     downloadCount.decrementAndGet();
-                    reply.cancel(false);
+                    reply.complete(RaftMessage.newBuilder());
                 });
     }
 

@@ -4,6 +4,7 @@ import static io.shunt.raft.ScriptedGroup.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.raft.ScriptedGroup.ScriptedPeer;
+import io.shunt.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -186,12 +187,23 @@ class RaftRulesIT {
 
     @Test
     void followerOnASlowLinkRequestsEachChunkOnceAndReportsProgress() {
-        oldLeader.hasSlowLink = true;
+        oldLeader.chunkDelayMillis = 200;
 
         oldLeader.replicate(1, null, 0, createEntry(1, 0, "x".repeat(400_000)));
 
         assertThat(oldLeader.chunkRequests).doesNotHaveDuplicates();
         assertThat(oldLeader.progressReportCount).hasPositiveValue();
+    }
+
+    @Test
+    void followerReceivesAnAppendAtAQuarterMegabitPerSecond() {
+        oldLeader.chunkDelayMillis = 2_000;
+
+        boolean isAcknowledged = oldLeader.append(1, null, -1, createEntry(1, 0, "x".repeat(64_000)));
+
+        KnownIssue.expectFailure(
+                "acknowledged",
+                () -> assertThat(isAcknowledged).as("acknowledged").isTrue());
     }
 
     @Test

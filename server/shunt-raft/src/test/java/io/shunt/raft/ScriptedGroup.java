@@ -204,8 +204,8 @@ final class ScriptedGroup implements AutoCloseable {
         /** Receives the replica's requests on the peer's event loop. */
         volatile Consumer<RaftMessage> onRequest = _ -> {};
 
-        /** If set, the replica downloads this peer's requests, and each chunk takes 200 ms. */
-        volatile boolean hasSlowLink;
+        /** If positive, the replica downloads this peer's requests in chunks. */
+        volatile long chunkDelayMillis;
 
         final List<ChunkRequest> chunkRequests = new CopyOnWriteArrayList<>();
         final AtomicLong progressReportCount = new AtomicLong();
@@ -342,7 +342,7 @@ final class ScriptedGroup implements AutoCloseable {
             Blob blob = Blob.newBuilder()
                     .setId(lastCallId.incrementAndGet())
                     .setSize(content.size())
-                    .setInlineContent(hasSlowLink ? ByteString.EMPTY : content)
+                    .setInlineContent(chunkDelayMillis > 0 ? ByteString.EMPTY : content)
                     .build();
             contentByBlobId.put(blob.getId(), content);
             return call(kindSetter.apply(RaftMessage.newBuilder(), blob)).getReply();
@@ -357,7 +357,9 @@ final class ScriptedGroup implements AutoCloseable {
                     .setOffset(request.getOffset())
                     .setData(content.substring(
                             request.getOffset(), Math.min(content.size(), request.getOffset() + (64 << 10))));
-            peerNode.context.loop().schedule(MILLISECONDS.toNanos(200), () -> CatalogMessages.send(replica, message));
+            peerNode.context
+                    .loop()
+                    .schedule(MILLISECONDS.toNanos(chunkDelayMillis), () -> CatalogMessages.send(replica, message));
         }
 
         private RaftMessage call(RaftMessage.Builder request) {
