@@ -96,6 +96,13 @@ final class RejoinGuard {
         LogPosition highest = logEndByPeer.values().stream()
                 .reduce(Objects.requireNonNullElse(witnessPosition, highestWitnessReply), LogPositions::merge);
         boolean hasAllPeers = logEndByPeer.size() == peerIds.size();
+        int logCount = getPeerIdsWithLog().size() + (ownLogEnd.getEntryIndex() >= 0 ? 1 : 0);
+        if (hasAllPeers && logCount > 0 && 2 * logCount <= peerIds.size()) {
+            // The lost majority may have deposed a leader that still runs. A new election asks the witnesses.
+            highest = highest.toBuilder()
+                    .setCurrentTerm(highest.getCurrentTerm() + 1)
+                    .build();
+        }
         if (witnessPosition == null) {
             floor = hasAllPeers && (hasCheckTimedOut || !needsWitnesses()) ? highest : null;
         } else if (hasAllPeers && !hasCheckTimedOut) {

@@ -72,6 +72,15 @@ class RejoinGuardTest {
     }
 
     @Test
+    void majorityOfEmptyDisksFollowsOnlyANewlyElectedLeader() {
+        List.of("A", "B").forEach(peerId -> guard.onLogEnd(peerId, LogPositions.LOWEST));
+        List.of("C", "L").forEach(peerId -> guard.onLogEnd(peerId, LogPositions.create(1, 1, 6)));
+
+        assertThat(guard.acceptsLeader(1)).isFalse();
+        assertThat(guard.acceptsCandidate(createVoteRequest(3, 1, 6))).isTrue();
+    }
+
+    @Test
     void longerLogOfAnEarlierTermDoesNotContainTheMarker() {
         guard.onMarker(LogPositions.create(3, 3, 9));
 
