@@ -6,7 +6,8 @@
 
 **Fix.** Such an entry is a resource under its file name. Its copy keeps the name, and the digest covers it. Refusing the entry was rejected, because 0.2.0 told users to list model files.
 
-A copy that 0.2.0 made has no name, so it behaves as before until the next `shunt scorers activate`. A scorer that reads a path is still outside the digest.
+A copy that 0.2.0 made has no name, so it behaves as before until the next `shunt scorers activate`. The first fix kept the name when a worker on an
+empty disk copied its scorers under that digest, and another tester (a model) got two scores in one sweep. That copy now has no names either (`ScorerVersionsTest`). A scorer that reads a path is still outside the digest.
 
 **Test.** `FileScorerArchiveTest.listedDataFileIsAResourceOfItsCopyAndItsNameIsInTheDigest`.
 

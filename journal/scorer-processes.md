@@ -25,6 +25,8 @@ Only the last was built.
   a task that waited for a process to start would close its worker's window for other queries.
 - `Runtime.exit` logs on the calling thread before it begins. The child fails that call from the log filter, and an `OutOfMemoryError` is caught. The process
   then serves until its successor is ready. `Runtime.halt` and native crashes cost a start each.
+- The child first inherited only `-Xmx`. Its old generation was then smaller than the worker's, and a tester (a model) showed that a model of 86 MiB no longer loaded on
+  intake nodes. It now has the same limit on its young generation, and the scorer of `ScorersIT` holds 90 MiB.
 
 ## Measured
 

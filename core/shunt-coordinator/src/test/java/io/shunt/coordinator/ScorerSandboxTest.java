@@ -157,6 +157,16 @@ class ScorerSandboxTest {
     }
 
     @Test
+    void runsAnIsolatedRowAlthoughTheScorerRejectsTheMadeUpRow() {
+        var coldCluster = new TestCluster(1, "adaptive", Map.of());
+        coldCluster.workers.values().forEach(worker -> new SimulatedSandbox(worker).rejectsMadeUpRow = true);
+
+        Response response = coldCluster.await(coldCluster.screen(createScans(SimulatedSandbox.CRASHES, 1), 5_000));
+
+        assertThat(response.getFailure().getMessage()).endsWith("crashed");
+    }
+
+    @Test
     void idleWorkerNoticesThatItsScorerHasRecovered() {
         cluster.workers
                 .values()

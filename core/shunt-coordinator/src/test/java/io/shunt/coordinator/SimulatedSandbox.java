@@ -30,6 +30,7 @@ final class SimulatedSandbox implements ScorerSandbox {
     final SimulatedProcess shared = new SimulatedProcess();
     long startDurationNanos = MILLISECONDS.toNanos(50);
     int replacementCount;
+    boolean rejectsMadeUpRow;
 
     private final TestCluster.TestWorker worker;
     private final SimulatedProcess isolated = new SimulatedProcess();
@@ -80,6 +81,9 @@ final class SimulatedSandbox implements ScorerSandbox {
             long nowNanos = getNowNanos();
             if (nowNanos < readyAtNanos) {
                 throw new ScoreException(ScoreFailure.Cause.UNAVAILABLE, "restarting");
+            }
+            if (rejectsMadeUpRow && scan.parcel().equals("CONTROL")) {
+                throw new NumberFormatException();
             }
             switch (Objects.toString(scan.description())) {
                 case CRASHES -> {

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,24 +47,25 @@ public final class FileScorerArchive implements ScorerArchive {
             LOG.warn("Replacing the unreadable copy of the scorers in {}: {}", getDirectory(digest), e.toString());
         }
         // An intact copy needs no write, so a worker starts on a full disk. The digest omits the costs of stand-ins.
-        List<ScorerConfig> copies = renameClassPaths(scorers, baseDirectory);
+        List<ScorerConfig> copies = renameClassPaths(scorers, baseDirectory, /* isLegacy= */ false);
         return archived.isPresent() && archived.get().scorers().equals(copies)
                 ? archived.get()
-                : copyVersion(scorers, baseDirectory, Version::digest);
+                : copyVersion(scorers, baseDirectory, /* isLegacy= */ false);
     }
 
     @Override
     public void addLegacyVersion(Version version) throws IOException {
-        copyVersion(version.scorers(), version.baseDirectory(), Version::legacyDigest);
+        copyVersion(version.scorers(), version.baseDirectory(), /* isLegacy= */ true);
     }
 
-    /** Returns the scorers with the class paths of their copies. */
-    private static List<ScorerConfig> renameClassPaths(List<ScorerConfig> scorers, Path baseDirectory) {
+    /** Returns the scorers with the class paths of their copies. Under a legacy digest, no worker has the names of data files. */
+    private static List<ScorerConfig> renameClassPaths(
+            List<ScorerConfig> scorers, Path baseDirectory, boolean isLegacy) {
         List<ScorerConfig> copies = new ArrayList<>();
         for (ScorerConfig scorer : scorers) {
             List<String> classPath = new ArrayList<>();
             for (String entry : scorer.classPath()) {
-                String resourceName = ScorerDigests.findResourceName(baseDirectory.resolve(entry));
+                String resourceName = isLegacy ? null : ScorerDigests.findResourceName(baseDirectory.resolve(entry));
                 classPath.add(
                         copies.size() + "-" + classPath.size() + (resourceName == null ? "" : "/" + resourceName));
             }
@@ -74,12 +74,11 @@ public final class FileScorerArchive implements ScorerArchive {
         return copies;
     }
 
-    private Version copyVersion(List<ScorerConfig> scorers, Path baseDirectory, ToLongFunction<Version> getDigest)
-            throws IOException {
+    private Version copyVersion(List<ScorerConfig> scorers, Path baseDirectory, boolean isLegacy) throws IOException {
         Path stagingDirectory = directory.resolve("staging");
         DirectoryTrees.delete(stagingDirectory);
         DurableFiles.createDirectories(stagingDirectory);
-        List<ScorerConfig> copies = renameClassPaths(scorers, baseDirectory);
+        List<ScorerConfig> copies = renameClassPaths(scorers, baseDirectory, isLegacy);
         for (int scorerIndex = 0; scorerIndex < scorers.size(); scorerIndex++) {
             List<String> classPath = scorers.get(scorerIndex).classPath();
             for (int entryIndex = 0; entryIndex < classPath.size(); entryIndex++) {
@@ -95,7 +94,7 @@ public final class FileScorerArchive implements ScorerArchive {
             DurableFiles.sync(path);
         }
         Version staged = ScorerDigests.describeVersion(copies, stagingDirectory);
-        Path versionDirectory = getDirectory(getDigest.applyAsLong(staged));
+        Path versionDirectory = getDirectory(isLegacy ? staged.legacyDigest() : staged.digest());
         DirectoryTrees.delete(versionDirectory);
         Files.move(stagingDirectory, versionDirectory, StandardCopyOption.ATOMIC_MOVE);
         DurableFiles.sync(directory);

@@ -155,16 +155,17 @@ final class ScorerVersions implements Component, ScorerSource {
 
     private Optional<LoadedScorers> loadArchivedScorers(long digest) throws IOException {
         Optional<ScorerArchive.Version> version = archive.findVersion(digest);
+        if (version.isEmpty() && digest == configuredVersion.legacyDigest()) {
+            archive.addLegacyVersion(configuredVersion);
+            version = archive.findVersion(digest);
+        }
         if (version.isPresent()) {
             return Optional.of(
                     version.get().digest() == configuredVersion.digest()
                             ? configuredScorers
                             : loader.loadScorers(version.get()));
         }
-        if (digest == configuredVersion.legacyDigest()) {
-            archive.addLegacyVersion(configuredVersion);
-            return Optional.of(configuredScorers);
-        }
+
         return Optional.empty();
     }
 

@@ -35,6 +35,7 @@ class ScorerVersionsTest {
     private Path directory;
 
     private int loadCount;
+    private ScorerArchive.Version lastLoadedVersion;
     private VirtualScheduler scheduler;
 
     @Test
@@ -83,6 +84,17 @@ class ScorerVersionsTest {
     }
 
     @Test
+    void dataFileIsNoResourceUnderTheLegacyDigestOnAnEmptyDisk() throws IOException {
+        Files.writeString(directory.resolve("model.txt"), "code");
+        List<ScorerConfig> scorers =
+                List.of(createScorers(JOINED_SETTINGS).getFirst().withClassPath(List.of("model.txt")));
+
+        assertThat(computeActiveScore(startWorker(scorers))).isEqualTo(100);
+
+        assertThat(lastLoadedVersion.scorers().getFirst().classPath()).containsExactly("0-0");
+    }
+
+    @Test
     void keepsOtherCopiesWhileTheFirstTopologyMayBeStale() throws IOException {
         var archive = new FileScorerArchive(directory.resolve("scorers"));
         long otherDigest =
@@ -96,13 +108,17 @@ class ScorerVersionsTest {
     }
 
     private ScorerVersions startWorker(Map<String, String> settings) throws IOException {
+        return startWorker(createScorers(settings));
+    }
+
+    private ScorerVersions startWorker(List<ScorerConfig> scorers) throws IOException {
         scheduler = new VirtualScheduler(1);
         SimulatedNode node = new SimulatedNetwork(scheduler).addNode("rule-0");
         var archive = new FileScorerArchive(directory.resolve("scorers"));
         var versions = new ScorerVersions(
                 node.getContext(),
                 archive,
-                archive.addVersion(createScorers(settings), directory),
+                archive.addVersion(scorers, directory),
                 this::loadScorers,
                 new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000));
         versions.onTopology(new Topology(ClusterState.newBuilder()
@@ -115,6 +131,7 @@ class ScorerVersionsTest {
 
     private ScorerVersions.LoadedScorers loadScorers(ScorerArchive.Version version) {
         loadCount++;
+        lastLoadedVersion = version;
         return new ScorerVersions.LoadedScorers(
                 version,
                 List.of(_ ->

@@ -54,6 +54,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ScorersIT {
     private static final String SOURCE = """
             public class Model implements io.shunt.api.Scorer {
+                // The first scorer of a process takes over two thirds of an intake node's heap.
+                private final byte[] weights = new byte[System.setProperty("loaded", "") == null ? 90 << 20 : 0];
+
                 @Override
                 public int score(io.shunt.api.Scan scan) {
                     if (scan.parcel().equals("throws")) {

@@ -96,6 +96,7 @@ final class IsolatedExecutor {
     private final class Call {
         private final ScoreJob job;
         private final boolean isControl;
+        private final boolean isMadeUp;
         private final ScoreRun run;
         private final long startNanos = loop.nanoTime();
         private final boolean isFirstOfProcess = isProcessNew;
@@ -105,6 +106,7 @@ final class IsolatedExecutor {
         Call(ScoreJob job, boolean isControl) {
             this.job = job;
             this.isControl = isControl;
+            isMadeUp = isControl && controlPayloads.apply(job.stage).equals(StageProfile.INITIAL_CONTROL_PAYLOAD);
             run = new ScoreRun(
                     processor,
                     new StageProfile(job.stage, sandbox.getIsolatedScorers()),
@@ -150,6 +152,10 @@ final class IsolatedExecutor {
             call = null;
             isProcessNew = false;
             ScoreFailure failure = run.findFailure(0);
+            if (isMadeUp && failure != null && failure.getCause() == ScoreFailure.Cause.THREW) {
+                // A scorer may reject the made-up row, and its answer shows that the process works.
+                failure = null;
+            }
             if (failure == null && isControl) {
                 controlNanos = run.getWallNanos();
             } else if (failure == null) {

@@ -32,6 +32,8 @@ final class OverdueCall {
     private final List<ScoreJob.Row> waitingRows = new ArrayList<>();
     private Cancellable expiryTimer = () -> {};
     private long deadlineNanos;
+    private boolean isAbandoned;
+    private boolean isExempt;
 
     OverdueCall(EventLoop loop, Key key, ScoreFailure failure, Processor.IsolatedThread thread) {
         this.loop = loop;
@@ -47,13 +49,21 @@ final class OverdueCall {
         waitingRows.add(row);
         if (row.job().deadlineNanos > deadlineNanos) {
             deadlineNanos = row.job().deadlineNanos;
+            isAbandoned = false;
             thread.setThrottled(false);
             expiryTimer.cancel();
             expiryTimer = loop.schedule(deadlineNanos - nowNanos, () -> {
                 waitingRows.clear();
-                thread.setThrottled(true);
+                isAbandoned = true;
+                thread.setThrottled(!isExempt);
             });
         }
+    }
+
+    /** An exempt call is not throttled, because other calls may be waiting for a lock that it holds. */
+    void setExempt(boolean exempt) {
+        isExempt = exempt;
+        thread.setThrottled(isAbandoned && !exempt);
     }
 
     List<ScoreJob.Row> getWaitingRows() {

@@ -309,6 +309,10 @@ public final class ScorerExecutor {
                 });
     }
 
+    private void exemptOverdueCalls(boolean isExempt) {
+        overdueCallByKey.values().forEach(call -> call.setExempt(isExempt));
+    }
+
     private boolean hasSandbox(ScoreStage stage) {
         return source.findSandbox(stage.scorerDigest()) != null;
     }
@@ -543,10 +547,12 @@ public final class ScorerExecutor {
         @Override
         void onOverdue(ScoreRun.RunningCall call) {
             profile.isStalled = true;
+            exemptOverdueCalls(hasSandbox(profile.stage));
             recordFault(profile, call.failure());
             listeners.forEach(listener -> listener.accept(ControlOutcome.UNAVAILABLE));
             stallTimer = loop.schedule(health.takeStallTimeoutNanos(), () -> {
                 thread.setThrottled(true);
+                exemptOverdueCalls(false);
                 replaceProcess(profile.stage);
             });
         }
@@ -570,6 +576,7 @@ public final class ScorerExecutor {
                 return;
             }
             profile.isStalled = false;
+            exemptOverdueCalls(false);
             stallTimer.cancel();
             if (failure == null) {
                 // Another control row shows whether all calls are this slow now.

@@ -20,7 +20,7 @@ final class StageProfile {
     private static final int OVERDUE_MEAN_MULTIPLE = 4;
     private static final int WINDOW_RUN_COUNT = 16;
 
-    private static final ByteString INITIAL_CONTROL_PAYLOAD =
+    static final ByteString INITIAL_CONTROL_PAYLOAD =
             ScanCodec.encode(Scan.builder("intake-0", "0", Instant.EPOCH, "CONTROL")
                     .scanner("control")
                     .shipper("Control")

@@ -1,5 +1,6 @@
 package io.shunt.node.sandbox;
 
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -40,6 +41,11 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
     private static final long MIN_START_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
     private static final int MAX_BACKOFF_EXPONENT = 5;
 
+    /** A throttled call may be loading a model, which a replacement would lose. */
+    private static final long ABANDONED_CALL_TIMEOUT_NANOS = HOURS.toNanos(1);
+
+    private static final int CROWDED_CALL_COUNT = 16;
+
     /** Each call that exits leaves a thread behind. */
     private static final int MAX_ISOLATED_FATAL_CALL_COUNT = 256;
 
@@ -50,8 +56,11 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
     private final Thread supervisor =
             Thread.ofPlatform().name("scorer-supervisor").daemon().unstarted(this::superviseProcesses);
 
-    /** Limits a start, and the life of an abandoned call. */
+    /** Limits a start. */
     private final long timeoutNanos;
+
+    /** Limits the life of {@link #CROWDED_CALL_COUNT} abandoned calls. It doubles, since they may wait for one that loads a model. */
+    private long crowdedTimeoutNanos;
 
     /** The previous shared process, while a query waits for one of its calls. */
     private @Nullable ScorerProcess draining;
@@ -102,6 +111,7 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
             throw e;
         }
         timeoutNanos = Math.max(MIN_TIMEOUT_NANOS, 10 * (System.nanoTime() - startNanos));
+        crowdedTimeoutNanos = timeoutNanos;
         shared.current = process;
         supervisor.start();
     }
@@ -158,7 +168,14 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
 
     private void superviseShared() {
         ScorerProcess process = Objects.requireNonNull(shared.current);
-        if (process.updateAbandonedCalls() > timeoutNanos || process.getFatalCallCount() > 0) {
+        long abandonedNanos = process.updateAbandonedCalls();
+        if (shared.isCurrent()
+                && abandonedNanos > crowdedTimeoutNanos
+                && process.countAbandonedCalls() >= CROWDED_CALL_COUNT) {
+            crowdedTimeoutNanos = Math.min(2 * crowdedTimeoutNanos, ABANDONED_CALL_TIMEOUT_NANOS);
+            shared.obsolete = process;
+        }
+        if (abandonedNanos > ABANDONED_CALL_TIMEOUT_NANOS || process.getFatalCallCount() > 0) {
             shared.obsolete = process;
         }
         if (shared.finishStart()) {

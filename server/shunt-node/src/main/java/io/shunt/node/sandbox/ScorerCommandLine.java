@@ -13,7 +13,7 @@ final class ScorerCommandLine {
      * and tools recognize a node's process by {@code -Dshunt.data}.
      */
     private static final Pattern INHERITED_FLAG = Pattern.compile(
-            "-D(?!shunt\\.|com\\.sun\\.management\\.)|--|-Xmx|-Xss|-ea|-XX:[+-]?(ActiveProcessorCount|MaxDirectMemorySize"
+            "-D(?!shunt\\.|com\\.sun\\.management\\.)|--|-Xmx|-Xmn|-Xss|-ea|-XX:[+-]?(ActiveProcessorCount|MaxDirectMemorySize"
                     + "|TieredStopAtLevel|AOTCache=|UseCompactObjectHeaders|UnlockDiagnosticVMOptions|ArchiveRelocationMode)");
 
     private ScorerCommandLine() {}
@@ -28,6 +28,8 @@ final class ScorerCommandLine {
                 "-XX:ErrorFile=" + crashReportFile));
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(flag -> INHERITED_FLAG.matcher(flag).lookingAt())
+                // The old generation must be able to grow as far as the worker's, from a small initial heap.
+                .map(flag -> flag.replaceFirst("^-Xmn", "-XX:MaxNewSize="))
                 .forEach(command::add);
         command.addAll(List.of(
                 "-cp", System.getProperty("java.class.path"), ScorerMain.class.getName(), socketPath.toString()));

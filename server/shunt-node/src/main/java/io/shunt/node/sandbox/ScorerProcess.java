@@ -174,6 +174,10 @@ final class ScorerProcess {
         return fatalCallCount.get();
     }
 
+    long countAbandonedCalls() {
+        return calls.stream().filter(call -> call.isAbandoned).count();
+    }
+
     boolean hasAwaitedCall() {
         return calls.stream().anyMatch(call -> !call.caller.isThrottled);
     }
