@@ -22,7 +22,7 @@ normalization, and a name with many hyphenated legal forms has a variant for eac
 - **A limit on each rule's ratio of compiled to encoded size.** It needs no state, but a short ordinary name with `&`, a comma and a legal form has a ratio that no whole catalog may have.
 - **Measuring the base version on each new leader.** An urgent ban after an election would wait for the whole catalog to compile.
 - **448 MiB for a version.** By calculation it would refuse 60 MiB of names like `Abc, Def`, which 0.2.0 served. For 576 MiB to fit, a store's text is now in chunks: one `StringBuilder` needs three times its content while it doubles.
-- **Reserving 21 times every delta.** It was tried. On a busy machine, a preview of 20,000 rules then got `OVERLOADED` with 936 MiB reserved and no other client.
+- **Reserving 21 times every delta.** It was tried. On a busy machine, a preview of 20,000 rules then got `OVERLOADED` with 936 MiB reserved and no other client. Most of that was [abandoned parts](early-cancellation.md), but it also left room for only one large delta.
 - **Compiling a `where` on the coordinator** to check its size. That would be work on its event loop for each sweep.
 
 ## On real processes

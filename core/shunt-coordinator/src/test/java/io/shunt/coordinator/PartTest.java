@@ -190,6 +190,16 @@ class PartTest {
         assertThat(getBufferedBytes()).isZero();
     }
 
+    @Test
+    void startsNoPartThatItsCancellationOvertook() {
+        firstRoot.sendMessage(ClientMessage.newBuilder().setCancelRequestId(1));
+        secondRoot.sendMessage(ClientMessage.newBuilder().setCancelRequestId(1));
+        secondRoot.requestPart(createRequest());
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+
+        assertThat(getBufferedBytes()).isZero();
+    }
+
     private double getBufferedBytes() {
         return cluster.coordinatorNode.getContext().metrics().takeSnapshot().get("buffered_row_bytes");
     }

@@ -26,6 +26,9 @@ public final class QueryTracker {
     /** A cancellation can overtake its request, because a large frame is parsed in the background. */
     private final SequencedSet<ClientRequest.Key> earlyCancellations = new LinkedHashSet<>();
 
+    /** A root also cancels each finished part, which must not displace the cancellations of clients. */
+    private final SequencedSet<ClientRequest.Key> earlyPartCancellations = new LinkedHashSet<>();
+
     private final NodeContext context;
     private final SchedulerConfig config;
     private final List<QueryObserver> observers;
@@ -95,7 +98,7 @@ public final class QueryTracker {
         if (queryByKey.size() >= MAX_RUNNING_QUERY_COUNT) {
             throw new ShuntException(ErrorCode.OVERLOADED, "cause=coordinator: running_queries=" + queryByKey.size());
         }
-        if (!earlyCancellations.contains(query.request.key())
+        if (!getEarlyCancellations(query.request.key()).contains(query.request.key())
                 && queryByKey.putIfAbsent(query.request.key(), query) == null) {
             ticks.addQuery(query);
             query.runStart();
@@ -116,11 +119,14 @@ public final class QueryTracker {
         QueryExecution query = queryByKey.get(key);
         if (query != null) {
             query.cancel(delayNanos);
-        } else if (key.client().getTokenHash() != null
-                && earlyCancellations.add(key)
-                && earlyCancellations.size() > MAX_EARLY_CANCELLATION_COUNT) {
-            earlyCancellations.removeFirst();
+        } else if (getEarlyCancellations(key).add(key)
+                && getEarlyCancellations(key).size() > MAX_EARLY_CANCELLATION_COUNT) {
+            getEarlyCancellations(key).removeFirst();
         }
+    }
+
+    private SequencedSet<ClientRequest.Key> getEarlyCancellations(ClientRequest.Key key) {
+        return key.client().getTokenHash() != null ? earlyCancellations : earlyPartCancellations;
     }
 
     public void cancelQueriesOf(Peer client) {
