@@ -19,6 +19,7 @@ Only the last was built.
 ## Design
 
 - A call is a round trip on a Unix socket, and its reply carries the CPU time, so the scheduler's measurements stay as they were. Stand-ins stay in the worker.
+  A tester (a model) found that a long `java.io.tmpdir` exceeded the limit on a socket's path, so such a worker uses `/tmp`.
 - A failure of the shared process proves nothing about the rows in it. They are `SUSPECTED`, and run again in an isolated process, one at a time and directly after a row
   that was scored. Only a failure there, on two workers, counts against a row.
 - A query with two suspected rows runs all its other rows in isolation, and so does one with 16 that earlier queries found. They travel as single requests:

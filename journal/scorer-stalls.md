@@ -20,6 +20,6 @@ Another tester (a model) found two faults in this fix:
 Two leads had their causes here too. A worker stayed `not_scoring` after its scorer had recovered, because no row reached it (L21); it now repeats the control row every second.
 Its log quoted the scorer's exception, and so perhaps a scan field (L11); it now has only the class and the top frame.
 
-**Test.** `ScorerSandboxTest`, and in `ScorersIT` the row that holds a lock and `brokenWorkersLogNoScanFieldAndRecoverWhileIdle`.
+**Test.** `ScorerSandboxTest`, `ProcessSandboxTest`, and in `ScorersIT` the row that holds a lock and `brokenWorkersLogNoScanFieldAndRecoverWhileIdle`.
 
 **Cost.** Coordinators avoid a worker for 100 ms after two successive calls were overdue on it, also if it was merely starved of CPU time.

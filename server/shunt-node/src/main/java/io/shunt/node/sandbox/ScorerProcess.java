@@ -1,5 +1,6 @@
 package io.shunt.node.sandbox;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -31,9 +32,10 @@ import org.slf4j.LoggerFactory;
 /** A worker's handle of one {@link ScorerMain}. Thread-safe. */
 final class ScorerProcess {
     private static final Logger LOG = LoggerFactory.getLogger(ScorerProcess.class);
+    private static final int MAX_SOCKET_PATH_BYTES = 100;
     private static final long CONNECT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    private final Path socketPath = Path.of(System.getProperty("java.io.tmpdir"), "shunt-" + UUID.randomUUID());
+    private final Path socketPath = chooseSocketPath();
     private final Process process;
     private final Deque<Connection> idleConnections = new ConcurrentLinkedDeque<>();
     private final Set<Call> calls = ConcurrentHashMap.newKeySet();
@@ -59,6 +61,12 @@ final class ScorerProcess {
 
     ScorerProcess(Path crashReportFile) throws IOException {
         process = ScorerCommandLine.createBuilder(socketPath, crashReportFile).start();
+    }
+
+    private static Path chooseSocketPath() {
+        String name = "shunt-" + UUID.randomUUID();
+        Path path = Path.of(System.getProperty("java.io.tmpdir"), name);
+        return path.toString().getBytes(UTF_8).length <= MAX_SOCKET_PATH_BYTES ? path : Path.of("/tmp", name);
     }
 
     /** Blocks until the process has created {@code scorers}, whose class paths are absolute, or has ended. */

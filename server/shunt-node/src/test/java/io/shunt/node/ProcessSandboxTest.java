@@ -1,0 +1,89 @@
+package io.shunt.node;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.Scan;
+import io.shunt.api.Scorer;
+import io.shunt.node.config.ScorerConfig;
+import io.shunt.node.sandbox.ProcessSandbox;
+import io.shunt.node.sandbox.SandboxProcessor;
+import io.shunt.testkit.SimulatedNetwork;
+import io.shunt.testkit.TimerProcessor;
+import io.shunt.testkit.VirtualScheduler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+
+@Isolated
+class ProcessSandboxTest {
+    @TempDir
+    private Path directory;
+
+    /** Blocks for as many seconds as the parcel says. */
+    public static final class SlowScorer implements Scorer {
+        @Override
+        public int score(Scan scan) {
+            return new CompletableFuture<Integer>()
+                    .completeOnTimeout(7, Long.parseLong(scan.parcel()), SECONDS)
+                    .join();
+        }
+    }
+
+    @Test
+    void letsOneAbandonedCallFinish() throws IOException {
+        var scheduler = new VirtualScheduler(1);
+        var processor = new SandboxProcessor(new TimerProcessor(
+                scheduler, new SimulatedNetwork(scheduler).addNode("rule-0").getLoop()));
+        var score = new AtomicInteger();
+        try (ProcessSandbox sandbox = openSandbox()) {
+            processor
+                    .runIsolated(
+                            _ -> {
+                                score.set(computeScore(sandbox, "12"));
+                                return false;
+                            },
+                            () -> {})
+                    .setThrottled(true);
+            scheduler.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(score).hasValue(7);
+    }
+
+    @Test
+    void startsIfTheTemporaryDirectoryIsTooLongForASocketPath() throws IOException {
+        String previous = System.setProperty(
+                "java.io.tmpdir",
+                Files.createDirectory(directory.resolve("d".repeat(100))).toString());
+        try (ProcessSandbox sandbox = openSandbox()) {
+            assertThat(computeScore(sandbox, "0")).isEqualTo(7);
+        } finally {
+            System.setProperty("java.io.tmpdir", previous);
+        }
+    }
+
+    private ProcessSandbox openSandbox() throws IOException {
+        var config = ScorerConfig.createForClass("risk", SlowScorer.class.getName(), List.of(), Map.of());
+        return new ProcessSandbox(
+                ScorerDigests.describeVersion(List.of(config), directory),
+                null,
+                scorer -> scorer,
+                directory.resolve("crash.log"));
+    }
+
+    private static int computeScore(ProcessSandbox sandbox, String parcel) {
+        return sandbox.getSharedScorers()
+                .getFirst()
+                .score(Scan.builder("intake-0", "1", Instant.EPOCH, parcel).build());
+    }
+}
