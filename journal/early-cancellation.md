@@ -11,3 +11,6 @@
 **The same mistake in parts.** The request for a part of a large preview is a large frame too. On a busy machine, each abandoned copy of a part kept its
 delta of 229 MiB, until the preview's later windows got `OVERLOADED`. A loop now remembers the cancellations of roots too, in a set of their own.
 `PartTest.startsNoPartThatItsCancellationOvertook` shows it.
+
+**Open.** Abandoned copies still accumulated on real processes after that fix. The likely second cause is that a probe overtakes the request too, and the root
+never cancels a part that it counts as lost. `SweepRootTest.cancelsAPartThatAProbeDidNotList` is the expected failure. The fix left to try is to cancel every task in `ExchangeSource.release`.

@@ -24,6 +24,7 @@ import io.shunt.protocol.wire.ResultPage;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.RowVerdict;
 import io.shunt.protocol.wire.WorkerLoad;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -341,6 +342,22 @@ class SweepRootTest {
         assertThat(cluster.findResponse(requestId)).isEmpty();
         parts.subList(parts.size() - 3, parts.size()).forEach(Part::sendResult);
         assertThat(awaitWholeResult().getRuleVersion()).isEqualTo(9);
+    }
+
+    /** A probe can overtake a large request, so a part that counts as lost may start later, and hold its memory until the deadline. */
+    @Test
+    void cancelsAPartThatAProbeDidNotList() {
+        Part unlistedPart = parts.removeFirst();
+        runMillis(700);
+        assertThat(parts).hasSize(3);
+        cluster.send(ClientMessage.newBuilder().setCancelRequestId(requestId));
+        runMillis(10);
+
+        KnownIssue.expectFailure(
+                "cancelled parts",
+                () -> assertThat(cancelledIds)
+                        .as("cancelled parts")
+                        .contains(unlistedPart.request().getId()));
     }
 
     private void assertPromptFailure(ErrorCode expectedCode, List<Part> cancelledParts) {
