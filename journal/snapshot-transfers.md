@@ -11,6 +11,9 @@ replaces anything. A leader waits 100 ms between attempts. If its own snapshot i
 
 **Rejected.** Stopping that leader: its memory may be the only intact copy.
 
+**What failed.** The rewrite at first waited for a new entry to commit. Another tester (a model) showed that this hangs when the receiver completes the majority
+(`RatisLogIT.leaderReplacesItsDamagedSnapshotForTheReplicaThatCompletesItsMajority`).
+
 **Tests.** In `FileRecoveryIT`: `discardsTheLogThatAnInstalledSnapshotReplaces`, `keepsThePreviousSnapshotAfterAKillBetweenTheRenamesOfAnInstallation`,
 `corruptSnapshotWithAMatchingDigestReplacesNothing` and `keepsOnlyTheLastOfSeveralInterruptedTransfers`. Also `RatisLogIT.leaderReplacesItsDamagedSnapshotForAReplicaThatNeedsIt`.
 

@@ -10,6 +10,9 @@ if it has led for 2 s and has no append in progress.
 **Rejected.** Stepping down when the witnesses are silent rotates leaders for as long as the other nodes are down, and misses the single link. Proxying through a follower would copy
 each import twice, and leave an isolated leader without the workers' reports.
 
+**What failed.** The report at first reached only the next replica in order. Another tester (a model) stalled that replica's disk, and every change failed. The follower is now chosen at random.
+Only a run on real processes with a stalled fsync has checked that.
+
 **Test.** `RatisLogIT.changeSucceedsWhileTheLeaderReachesItsPeersButNotTheCoordinator`.
 
 **Cost.** Two fields in the wire protocol. Coordinators that each lack another replica can move the leadership every 2 s, while they send changes.

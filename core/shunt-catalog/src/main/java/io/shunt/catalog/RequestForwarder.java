@@ -218,7 +218,9 @@ final class RequestForwarder {
         private void updateSilentLeader(String senderId, String namedLeaderId) {
             if (senderId.equals(silentLeaderId)) {
                 silentLeaderId = "";
-            } else if (!namedLeaderId.isEmpty() && !namedLeaderId.equals(silentLeaderId)) {
+            } else if (!namedLeaderId.isEmpty()
+                    && !namedLeaderId.equals(senderId)
+                    && !namedLeaderId.equals(silentLeaderId)) {
                 silentLeaderId = namedLeaderId;
                 leaderSilentSinceNanos = loop.nanoTime();
             }
@@ -287,7 +289,11 @@ final class RequestForwarder {
         }
 
         private String getNextReplicaId() {
-            return replicaIds.get((replicaIds.indexOf(replicaId) + 1) % replicaIds.size());
+            // Each follower redirects to the unreachable leader again, and the next one may be unable to take over.
+            int offset = forwarded.getUnreachableLeaderId().equals(replicaId)
+                    ? loop.random().nextInt(1, replicaIds.size())
+                    : 1;
+            return replicaIds.get((replicaIds.indexOf(replicaId) + offset) % replicaIds.size());
         }
 
         private void fail() {

@@ -342,19 +342,27 @@ final class RatisSession {
         }
     }
 
-    /** A new snapshot of the state in memory supersedes every file. Ratis takes one only after a new entry. */
+    /** A new snapshot of the state in memory supersedes every file. It waits for no commit, which may need its receiver. */
     private void rewriteSnapshot(String cause) {
-        if (isRewritingSnapshot || !isLeader()) {
+        if (isRewritingSnapshot || getRunningServer() == null) {
             return;
         }
         LOG.error("writing a new catalog snapshot; check the disk: {}", cause);
         isRewritingSnapshot = true;
-        append(
-                ByteString.EMPTY,
-                _ -> Thread.startVirtualThread(() -> {
-                    takeSnapshot();
-                    loop.execute(() -> loop.schedule(REWRITE_INTERVAL_NANOS, () -> isRewritingSnapshot = false));
-                }));
+        // If this attempt does not suffice, the next one has a new index.
+        append(ByteString.EMPTY, _ -> {});
+        Thread.startVirtualThread(() -> {
+            try {
+                stateMachine.rewriteSnapshotIfCurrent();
+            } catch (IOException | RuntimeException e) {
+                LOG.warn(
+                        "cannot rewrite the snapshot in {}",
+                        environment.directory().getRoot(),
+                        e);
+            }
+            takeSnapshot();
+            loop.execute(() -> loop.schedule(REWRITE_INTERVAL_NANOS, () -> isRewritingSnapshot = false));
+        });
     }
 
     /** It blocks. */

@@ -155,7 +155,7 @@ final class RatisStateMachine extends BaseStateMachine {
         listener.onApplied();
     }
 
-    private void loadSnapshot(@Nullable SingleFileSnapshotInfo snapshot) throws IOException {
+    private synchronized void loadSnapshot(@Nullable SingleFileSnapshotInfo snapshot) throws IOException {
         if (snapshot != null) {
             if (snapshot.getIndex() > catalogIndex) {
                 catalog.restoreSnapshot(
@@ -185,7 +185,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
     /** The reply is the entry's term, or empty if the fragment does not continue the incomplete command. */
     @Override
-    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
         if (entry.getTerm() != partialCommandTerm) {
             partialCommand = null;
@@ -226,7 +226,7 @@ final class RatisStateMachine extends BaseStateMachine {
     }
 
     @Override
-    public long takeSnapshot() throws IOException {
+    public synchronized long takeSnapshot() throws IOException {
         TermIndex position = getLastAppliedTermIndex();
         if (partialCommand != null || position.getIndex() < catalogIndex) {
             bytesSinceSnapshot = snapshotIntervalBytes;
@@ -239,6 +239,14 @@ final class RatisStateMachine extends BaseStateMachine {
         directory.syncSnapshotDirectories();
         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(fileInfo, position));
         return position.getIndex();
+    }
+
+    /** Ratis takes no snapshot unless an entry was applied after the latest one. Any thread may call it. */
+    synchronized void rewriteSnapshotIfCurrent() throws IOException {
+        SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+        if (snapshot != null && snapshot.getTermIndex().equals(getLastAppliedTermIndex())) {
+            var _ = takeSnapshot();
+        }
     }
 
     void verifyLatestSnapshot() {

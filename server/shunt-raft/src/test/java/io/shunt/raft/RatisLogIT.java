@@ -364,19 +364,7 @@ class RatisLogIT {
         catalog.stop(erased);
         catalog.eraseDisk(erased);
         for (int index : List.of((erased + 1) % 3, (erased + 2) % 3)) {
-            Path directory = catalog.getDirectory(index)
-                    .resolve(RatisDirectory.GROUP_ID.getUuid().toString());
-            catalog.waitUntil(
-                    () -> directory.resolve("current").toFile().list((_, name) -> name.startsWith("log_0-")).length == 0
-                            && directory.resolve("sm").toFile().list((_, name) -> name.endsWith(".md5")).length > 0);
-            for (File snapshot :
-                    directory.resolve("sm").toFile().listFiles((_, name) -> name.matches("snapshot[.][0-9_]+"))) {
-                if (isDeleted) {
-                    Files.delete(snapshot.toPath());
-                } else {
-                    Files.write(snapshot.toPath(), new byte[] {1}, StandardOpenOption.WRITE);
-                }
-            }
+            damageSnapshots(index, isDeleted);
         }
 
         catalog.start(erased);
@@ -457,6 +445,22 @@ class RatisLogIT {
         catalog.stop(started);
         catalog.start(started);
         assertRules(version, 2);
+    }
+
+    @Test
+    void leaderReplacesItsDamagedSnapshotForTheReplicaThatCompletesItsMajority() throws IOException {
+        startCatalog(3);
+        catalog.waitUntilWitnessed(1);
+        int lagging = (catalog.findLeader() + 1) % 3;
+        catalog.stop(lagging);
+        catalog.addRules("import", 30_000);
+        int leader = catalog.findLeader();
+        damageSnapshots(leader, false);
+        catalog.stop(3 - leader - lagging);
+
+        catalog.start(lagging);
+
+        assertThat(catalog.addRules("third", 1)).isEqualTo(3);
     }
 
     @Test
@@ -607,6 +611,22 @@ class RatisLogIT {
             }
         }
         return links;
+    }
+
+    private void damageSnapshots(int index, boolean isDeleted) throws IOException {
+        Path directory = catalog.getDirectory(index)
+                .resolve(RatisDirectory.GROUP_ID.getUuid().toString());
+        catalog.waitUntil(
+                () -> directory.resolve("current").toFile().list((_, name) -> name.startsWith("log_0-")).length == 0
+                        && directory.resolve("sm").toFile().list((_, name) -> name.endsWith(".md5")).length > 0);
+        for (File snapshot :
+                directory.resolve("sm").toFile().listFiles((_, name) -> name.matches("snapshot[.][0-9_]+"))) {
+            if (isDeleted) {
+                Files.delete(snapshot.toPath());
+            } else {
+                Files.write(snapshot.toPath(), new byte[] {1}, StandardOpenOption.WRITE);
+            }
+        }
     }
 
     private void waitUntilFailed(int replicaIndex) {
