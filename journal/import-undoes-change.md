@@ -13,7 +13,7 @@ if the script's token had changed the rule's note since. And after "Start a new 
 **Fix.** That, and a base below the history or above the active version is older than all of it. The history is now read past its first page. After ten versions, consecutive
 versions of the caller, or of others, are compared as one, so a colleague's old change does not make a script's own versions count as foreign.
 
-A second tester (a model) found that a script got no warning for undoing its own token's item if it also edited the rule's note. Fields are now compared one by one.
+A second tester (a model) found that a script got no warning for undoing its own token's item if it also edited the rule's note. A third found the same if it added another name. Every undone list item now gets the warning.
 
 **Cost.** A script needs `--overwrite` to change rules that another token published in version 1, or to import another cluster's export whose version is above the active one.
 An import reads up to 50 versions instead of 11; older ones count as one change, which can only refuse too much.

@@ -83,12 +83,13 @@ record ImportConflict(List<String> ruleIds, String source, boolean isOwn) {
             undoneValues.removeIf(value -> !unattributedValues.remove(value));
             boolean isSameToken = range.stream().allMatch(isByCaller);
             if (isSameToken && isUnattended) {
-                // A further edit of the caller's own file is routine, unlike a field's return to its earlier content.
+                // A further edit of the caller's own file is routine, unlike undoing a list item or restoring a value.
                 Set<Value> editedFields =
                         findChangedValues(RuleDiff.compute(before, file.rules()), importedIds).stream()
                                 .map(Value::clearText)
                                 .collect(Collectors.toSet());
-                undoneValues.removeIf(value -> editedFields.contains(value.clearText()));
+                undoneValues.removeIf(value ->
+                        value.field().getType() != RuleField.Type.LIST && editedFields.contains(value.clearText()));
                 ruleIds.clear();
             }
             undoneValues.forEach(value -> ruleIds.add(value.ruleId()));

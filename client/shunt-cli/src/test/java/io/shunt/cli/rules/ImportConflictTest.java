@@ -70,7 +70,8 @@ class ImportConflictTest {
         publishVersion(2, "script", "A", "B");
         publishVersion(3, "script", "A", "B", "C");
 
-        assertThat(findConflicts(null, true, "A")).singleElement().matches(ImportConflict::isOwn);
+        assertThat(findConflicts(null, true, "A")).isNotEmpty().allMatch(ImportConflict::isOwn);
+        assertThat(findConflicts(null, true, "A", "B", "D")).singleElement().matches(ImportConflict::isOwn);
     }
 
     @Test
