@@ -21,6 +21,9 @@ None came back changed. Two dates with a weekday were converted, and the import 
 A second tester (a model) then found Turkish and Hungarian booleans, `5 Ft`, `Fehler:502` and an error value inside a list. They were added, with the weekdays. The words
 cover about twenty languages; another language's are not escaped.
 
+Leaving ids such as `r100` alone then exposed the keyword `R22`, which South African settings read as money, as a third tester (a model) found. A name or keyword
+with a capitalized symbol of up to two letters beside a number is now escaped.
+
 **Cost.** A keyword cell with a slash between words, or a text that looks like a date, now needs its escape, also in an export of 0.2.0.
 
 **Tests.** `RuleFileTest`: 43 new cases failed before the fix.

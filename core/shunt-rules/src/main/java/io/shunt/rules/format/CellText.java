@@ -47,13 +47,21 @@ final class CellText {
         boolean isFormula = field.getType() != RuleField.Type.INTEGER
                 && !text.isEmpty()
                 && FORMULA_PREFIXES.indexOf(text.charAt(0)) >= 0;
-        String cell = isFormula || isEscaped(text) || SpreadsheetValues.mayConvert(text) ? "'" + text : text;
+        boolean isAmount =
+                (field == RuleField.KEYWORD || field == RuleField.PARTY) && SpreadsheetValues.isLocalAmount(text);
+        String cell =
+                isFormula || isAmount || isEscaped(text) || SpreadsheetValues.mayConvert(text) ? "'" + text : text;
         return SpreadsheetValues.hasTruncatedLength(cell) ? cell + "|" : cell;
     }
 
     private static boolean isEscaped(String text) {
-        return text.startsWith("'")
-                && (ESCAPED.matcher(text).lookingAt() || SpreadsheetValues.mayConvert(text.replaceFirst("'+", "")));
+        if (!text.startsWith("'")) {
+            return false;
+        }
+        String value = text.replaceFirst("'+", "");
+        return ESCAPED.matcher(text).lookingAt()
+                || SpreadsheetValues.mayConvert(value)
+                || SpreadsheetValues.isLocalAmount(value);
     }
 
     /** Throws {@link io.shunt.api.ShuntException} if {@code cell} is not escaped, and a spreadsheet may have written it. */

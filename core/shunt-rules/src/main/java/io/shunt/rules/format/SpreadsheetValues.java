@@ -27,9 +27,13 @@ final class SpreadsheetValues {
             "[ap]m|de|kr|fr|ft|lei|rp|tl|zł|kč|руб|грн|г|usd|eur|gbp|chf|jpy|cny|sek|nok|dkk|pln|czk|huf|ron|rub|uah|try|brl|idr|inr|mxn|cad|aud|"
                     + "[年月日時时分秒円元令和平成昭午前後년월일]+");
 
+    private static final Pattern LOCAL_AMOUNT =
+            Pattern.compile("SYMBOL[ .-]*\\d[\\d .,]*|\\d[\\d .,]*SYMBOL".replace("SYMBOL", "\\p{Lu}\\p{L}?\\p{Sc}?"));
+
     private static final Pattern BOOLEAN = Pattern.compile(
             "(?iu)true|false|wahr|falsch|vrai|faux|verdadei?ro|vero|falso|(on)?waar|sant|falskt|prawda|fałsz|истина|ложь"
-                    + "|doğru|yanlış|igaz|hamis|(ne)?pravda|(epä)?tosi|sand|falsk|u?sann|adevărat|fals|benar|salah");
+                    + "|doğru|yanlış|igaz|hamis|(ne)?pravda|(epä)?tosi|sand|falsk|u?sann|adevărat|fals|benar|salah"
+                    + "|істина|хибність|(не)?вярно|tõene|väär");
 
     /** Every language has its own error names, such as {@code #NV} and {@code #¡REF!}. */
     private static final Pattern ERROR = Pattern.compile(
@@ -96,6 +100,11 @@ final class SpreadsheetValues {
             case HS_PREFIX -> DOTTED_DATE.matcher(cell).matches();
             default -> false;
         };
+    }
+
+    /** Returns whether some country's settings may read {@code cell} as money, as South Africa's do {@code R22}. */
+    static boolean isLocalAmount(String cell) {
+        return LOCAL_AMOUNT.matcher(cell).matches();
     }
 
     static boolean isError(String text) {

@@ -212,6 +212,13 @@ class RuleFileTest {
         assertThat(parse(exportCsv(rules))).isEqualTo(rules);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"R22", "R-22", "RM50", "5 KM", "HK$5", "ІСТИНА"})
+    void escapesAKeywordThatIsAValueInSomeCountry(String text) {
+        assertThat(CellText.format(RuleField.KEYWORD, List.of(text))).isEqualTo("'" + text);
+        assertThat(CellText.parseText("'" + text)).isEqualTo(text);
+    }
+
     @Test
     void splitsItemsAtAFullWidthBar() {
         assertThat(parse(createCsv("keyword", "象牙｜犀角")).getFirst().conditions().keyword())
