@@ -47,3 +47,10 @@ Another independent tester (a model) found that the first version matched too mu
 | `Dov Import/Export` blocked every Export, and `(UK/Ireland)` every Ireland | Those words are no names, and a slash in parentheses does not cut |
 | `HS 09.01.21` matched chapter 01, and `8544.49.93.00.00` chapter 93 | A length in a label touches its letters. No heading ends in `00` |
 | `Quorvane S.A./Velmatek S.A.` and `85.07 93.06` cleared | A legal form ends a name. A dotted run after another is a code |
+
+## Two faults of these fixes
+
+Independent testers (models) found that `8708-931500` matched the prefix `93`, and that a leading `OÜ` was a legal form only in upper case and NFC. The first had been
+hidden by changing the workload's spelling of ten digits, which is now restored. Both have cases in `SpellingsTest`. One author changed the engine and the checker for them.
+
+Still open, as expected failures: `Anna Ek` matches every Anna, and `Quorvane Metals Ltd/UK` every name with UK. Both flag too much, and clear nothing.

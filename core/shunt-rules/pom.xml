@@ -56,5 +56,10 @@
       <artifactId>shunt-checker</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.shunt</groupId>
+      <artifactId>shunt-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

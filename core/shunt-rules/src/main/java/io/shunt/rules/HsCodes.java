@@ -146,10 +146,10 @@ final class HsCodes {
                 followsPeriod(group) ? 0 : countDigits(group, findNextGroup(group, end, next -> !followsPeriod(next)));
         if (getLength(group) > 2) {
             boolean completesFirstCode = group == start + 1
-                    && followsPeriod(group)
+                    && (followsPeriod(group) || !isOverlong)
                     && getLength(start) <= CODE_LENGTH
                     && getLength(group) == SUBHEADING_LENGTH;
-            return (isOverlong && !completesFirstCode) || dottedLength + getLength(group) % 2 > CODE_LENGTH;
+            return !completesFirstCode && (isOverlong || dottedLength + getLength(group) % 2 > CODE_LENGTH);
         }
         boolean startsPairs = group + 2 < end && getLength(group + 1) == 2 && getLength(group + 2) == 2;
         boolean followsDottedRun = group > start + 1 && followsPeriod(group - 1);

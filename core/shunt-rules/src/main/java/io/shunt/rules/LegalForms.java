@@ -65,10 +65,11 @@ public final class LegalForms {
     /** No letter of an abbreviation precedes this character. */
     private static final char FIRST_HANGUL_JAMO = '\u1100';
 
-    private static final Pattern ABBREVIATION = Pattern.compile("(?:^|[(（])\\h*(?:%s|%s)\\h*(?:[)）]|\\z)|^OÜ(?!\\p{L})"
-            .formatted(
-                    String.join("|", ABBREVIATIONS),
-                    Normalizer2.getNFDInstance().normalize(String.join("|", ABBREVIATIONS))));
+    private static final Pattern ABBREVIATION =
+            Pattern.compile("(?:^|[(（])\\h*(?:%s|%s)\\h*(?:[)）]|\\z)|^\\h*[Oo](?:[Üü]|[Uu]\\u0308)(?!\\p{L})"
+                    .formatted(
+                            String.join("|", ABBREVIATIONS),
+                            Normalizer2.getNFDInstance().normalize(String.join("|", ABBREVIATIONS))));
 
     static final LegalForms COMMON = new LegalForms(FORMS.stream(), FORMS.stream());
     static final LegalForms ALL = new LegalForms(
@@ -124,7 +125,7 @@ public final class LegalForms {
     /** Returns {@code item} with a hyphen instead of each abbreviation such as {@code (株)}, and of a leading {@code OÜ}. */
     static String removeAbbreviations(String item) {
         for (int index = 0; index < item.length(); index++) {
-            if (item.charAt(index) >= FIRST_HANGUL_JAMO || item.charAt(index) == 'Ü') {
+            if (item.charAt(index) >= FIRST_HANGUL_JAMO || "Üü\u0308".indexOf(item.charAt(index)) >= 0) {
                 return ABBREVIATION.matcher(item).replaceAll("-");
             }
         }

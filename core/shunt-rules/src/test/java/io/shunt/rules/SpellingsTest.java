@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.ibm.icu.text.UnicodeSet;
 import io.shunt.api.Conditions;
 import io.shunt.protocol.ScanCodec;
+import io.shunt.testkit.KnownIssue;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -75,6 +76,9 @@ class SpellingsTest {
             Daniel Teo | Daniel Smith | false
             Ou Li | Li Wang | false
             OÜ Velmatek | Velmatek | true
+            oü velmatek | Velmatek OÜ | true
+            OU\u0308 Velmatek | Velmatek OÜ | true
+            Quorvane AS / OÜ Velmatek | Velmatek OÜ | true
             Velmatek Kabushiki Kaisha | Velmatek K.K. | true
             Fund II | Fund | false
             MS General Trading | Dov General Trading | false
@@ -85,6 +89,14 @@ class SpellingsTest {
             """)
     void matchesParty(String party, String name, boolean expected) {
         assertThat(matchesParty(party, name)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Anna Ek, Anna Smith", "Quorvane Metals Ltd/UK, Norte UK Ltd"})
+    void knownIssueMatchesAnUnrelatedName(String party, String name) {
+        KnownIssue.expectFailure(
+                "matches",
+                () -> assertThat(matchesParty(party, name)).as("matches").isFalse());
     }
 
     @ParameterizedTest
@@ -190,6 +202,7 @@ class SpellingsTest {
             01 | HS 09.01.21 | false
             06 | HS 10 06 30 | false
             93 | 854449930000 | false
+            93 | 8708-931500 | false
             93 | 8544.49.93.00.00 | false
             930600 | 9306 | false
             30 | HS9306.30.10 | false

@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 /** Expands a {@code party} or {@code keyword} item into the spellings that docs/matching.md defines. */
 final class ItemSpellings {
     private static final Pattern BAR = Pattern.compile("[|｜]");
-    private static final Pattern ABBREVIATION = Pattern.compile(
-            "(?:^|[(（])\\h*" + WordLists.toRegex(WordLists.ABBREVIATIONS) + "\\h*(?:[)）]|\\z)|^OÜ(?!\\p{L})");
+    private static final Pattern ABBREVIATION = Pattern.compile("(?:^|[(（])\\h*"
+            + WordLists.toRegex(WordLists.ABBREVIATIONS) + "\\h*(?:[)）]|\\z)|^\\h*[Oo](?:[Üü]|[Uu]\\u0308)(?!\\p{L})");
     private static final UnicodeSet SLASHES = new UnicodeSet("[/／]").freeze();
     private static final UnicodeSet IDEOGRAPHS = new UnicodeSet("[:Ideographic:]").freeze();
     private static final UnicodeSet CASED_LETTERS = new UnicodeSet("[[:Lu:][:Ll:][:Lt:]]").freeze();

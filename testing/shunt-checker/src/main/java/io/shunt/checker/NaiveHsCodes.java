@@ -109,7 +109,7 @@ final class NaiveHsCodes {
         if (group.getLength() >= 3) {
             boolean continuesHeading = index == 1
                     && group.getLength() == 6
-                    && group.continuesDottedRun()
+                    && (group.continuesDottedRun() || !isOverlong)
                     && groups.getFirst().getLength() <= 4;
             return !continuesHeading && (isOverlong || startedRunLength >= (group.getLength() == 3 ? 4 : 5));
         }

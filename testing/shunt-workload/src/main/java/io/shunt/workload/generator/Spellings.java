@@ -25,10 +25,7 @@ final class Spellings {
     /** Writes a code of at least 6 digits. Most values of {@code style} leave it as it is. */
     static String formatHsCode(String digits, int style) {
         return switch (style % 64) {
-            case 21 ->
-                new StringBuilder(digits)
-                        .insert(Math.max(4, digits.length() - 4), '-')
-                        .toString();
+            case 21 -> digits.substring(0, 4) + "-" + digits.substring(4);
             case 42 -> "HS " + digits;
             case 62 ->
                 digits.chars()
