@@ -1,0 +1,18 @@
+# What the fixes after 0.2.0 cost
+
+`shunt bench --workload workloads/engine-overhead.json` ran alternately on 69ad1dd8 and 81d2a9ab, three times each, on one otherwise idle machine with 32 AMD EPYC cores.
+No run had a miss or a violation.
+
+| Figure | 69ad1dd8 | 81d2a9ab |
+| --- | --- | --- |
+| CPU seconds of all nodes | 53.4, 49.7, 49.2 | 57.2, 58.3, 52.5 |
+| Of those, rule workers | 8.9, 8.5, 8.6 | 10.5, 10.6, 9.3 |
+| Screens' p99, ms | 26.5, 26.4, 26.1 | 27.8, 27.0, 26.2 |
+| Sweeps' p99, ms | 47.0, 37.4, 35.0 | 43.5, 41.6, 36.1 |
+| Median acknowledgement of a rule change, ms | 36, 33, 36 | 46, 49, 36 |
+| Duration of the whole command, s | 122, 103, 103 | 147, 136, 129 |
+
+The machine's CPU time for the whole command doubled. The likely cause is the checker's larger matcher, which kept 26 cores busy in one sample; it was not profiled.
+
+This workload uses stand-ins, so it omits the cost of [scorer processes](scorer-processes.md). `rack-stampede`, `overload` and `near-capacity` were not measured.
+Each fix's own file has its cost in availability and formats.
