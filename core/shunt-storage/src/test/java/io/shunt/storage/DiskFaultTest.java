@@ -37,11 +37,35 @@ class DiskFaultTest {
         var single = new TestCluster(1, 1, 1);
         single.waitUntilAllReady();
         Set<RowKey> keys = new HashSet<>(single.store(single.createScans(5)));
+        var journal = new Journal(single.get(0).disk);
+        int entryCount = journal.readEntries().size();
         single.get(0).syncFails = true;
         assertThat(single.write(single.createScans(5))).isEqualTo("OUTCOME_UNKNOWN");
+        assertThat(journal.readEntries()).hasSize(entryCount + 2);
         single.get(0).disk.losePower(new SplittableRandom(1));
+        assertThat(journal.readEntries()).hasSize(entryCount + 1);
         // Tears the second copy of the commit's journal entry too.
         single.get(0).disk.write("journal", 3 * Disk.PAGE_BYTES + 100, new byte[100]);
+        assertThat(journal.readEntries()).hasSize(entryCount);
+
+        Intake intake = single.restart(0, single.get(0).disk);
+        single.waitUntilAllReady();
+        keys.addAll(single.store(single.createScans(5)));
+
+        assertThat(single.readKeys(0)).isEqualTo(keys);
+        assertThat(intake.getMetric("storage_corruptions_total")).isZero();
+    }
+
+    @Test
+    void restoresATornLastCommitFromItsSecondJournalCopy() {
+        var single = new TestCluster(1, 1, 1);
+        single.waitUntilAllReady();
+        Set<RowKey> keys = new HashSet<>(single.store(single.createScans(5)));
+        single.get(0).syncFails = true;
+        List<EncodedScan> unconfirmedScans = single.createScans(5);
+        assertThat(single.write(unconfirmedScans)).isEqualTo("OUTCOME_UNKNOWN");
+        keys.addAll(TestCluster.getKeys(unconfirmedScans));
+        single.get(0).disk.losePower(new SplittableRandom(1));
 
         Intake intake = single.restart(0, single.get(0).disk);
         single.waitUntilAllReady();

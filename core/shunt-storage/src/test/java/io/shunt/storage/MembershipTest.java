@@ -75,7 +75,28 @@ class MembershipTest {
 
         intake.replica.onTopology(newTopology);
         cluster.waitUntil(() -> intake.replica.isGroupReady(1));
+        cluster.waitUntilAllReady();
 
+        assertThat(cluster.readKeys(0, range)).isEqualTo(keys);
+    }
+
+    @Test
+    void isUnreadyUntilItHasMergedAStartedGroupThatItsOldDiskLacks() {
+        MemoryDisk oldDisk = cluster.get(0).disk.copy();
+        Topology oldTopology = cluster.topology;
+        cluster.addStation(4, 0, 1, 2);
+        ScanRange range =
+                cluster.createRange(1, cluster.getTime(), cluster.getTime().plusSeconds(60));
+        List<RowKey> keys = cluster.store(List.of(cluster.createScan(4, cluster.getTime())));
+        Topology startedTopology = cluster.topology;
+        cluster.topology = oldTopology;
+        Intake intake = cluster.restart(0, oldDisk);
+        cluster.waitUntilAllReady();
+
+        intake.replica.onTopology(startedTopology);
+
+        assertThat(intake.isReady()).isFalse();
+        cluster.waitUntilAllReady();
         assertThat(cluster.readKeys(0, range)).isEqualTo(keys);
     }
 

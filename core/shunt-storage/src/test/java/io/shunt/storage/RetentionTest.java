@@ -214,8 +214,14 @@ class RetentionTest {
                 .setRetentionMillis(1_000)
                 .build());
         List.of(0, 1, 2, 3).forEach(index -> cluster.restart(index, cluster.get(index).disk));
+        // No node is ready with epoch=0, so the window starts once every store has loaded its rows.
+        cluster.waitUntil(() ->
+                cluster.getIntakes().stream().allMatch(intake -> intake.getMetric("storage_rows") == keys.size()));
         cluster.runFor(Duration.ofSeconds(10));
 
+        assertThat(cluster.getIntakes())
+                .extracting(intake -> intake.getMetric("storage_rows"))
+                .containsOnly((long) keys.size());
         cluster.publishTopology(catalogTopology.getState().toBuilder());
         cluster.waitUntilAllReady();
 
