@@ -9,6 +9,7 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.testkit.KnownIssue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,23 @@ class ReplicaPlacementTest {
         groups = ReplicaPlacement.addGroups(createIntakeNodes(3, 2), groups);
 
         assertThat(groups).extracting(ReplicaGroup::getWriteQuorum).containsExactly(1, 2);
+    }
+
+    @Test
+    void firstStationHasFourReplicasAfterGrowthFromOneIntakeNodeToFour() {
+        List<ReplicaGroup> groups = ReplicaPlacement.createGroups(createIntakeNodes(1, 4));
+        for (int nodeCount = 2; nodeCount <= 4; nodeCount++) {
+            groups = ReplicaPlacement.addGroups(createIntakeNodes(nodeCount, 4), groups);
+        }
+
+        List<String> replicas = groups.stream()
+                .filter(group -> group.getStationsList().contains("intake-0"))
+                .flatMap(group -> group.getReplicasList().stream())
+                .distinct()
+                .toList();
+
+        KnownIssue.expectFailure(
+                "Expected size: 4 but was: 1", () -> assertThat(replicas).hasSize(4));
     }
 
     private static List<Member> createIntakeNodes(int nodeCount, int rackCount) {
