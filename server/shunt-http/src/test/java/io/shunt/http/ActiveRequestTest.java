@@ -18,6 +18,7 @@ import io.shunt.client.ShuntClient;
 import io.shunt.protocol.Metrics;
 import io.shunt.protocol.OutcomeRecorder;
 import io.shunt.protocol.wire.TokenRole;
+import io.shunt.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -100,6 +101,48 @@ class ActiveRequestTest {
         }
     }
 
+    @Test
+    void refusesALargeScreenByItsDeadlineWithAFullUploadBudgetAndNoMajority() throws IOException {
+        try (var server = new TestServer(TestServer.LIMITS, null)) {
+            var hasMajority = new CompletableFuture<Boolean>();
+            // maxBufferedBytes=30000 admits one of the two bodies.
+            var router = new Router(
+                    new FixedMajorityBackend(server.getBackend(), hasMajority),
+                    QueryRoutes.createRoutes(),
+                    HttpLimits.createForHeap(180_000),
+                    bulkTasks::add);
+            EmbeddedChannel admitted = sendLargeScreen(router, 30_000);
+            EmbeddedChannel refused = sendLargeScreen(router, 150);
+
+            // HttpConnection compares a due timer with System.nanoTime, so the test reads the timer's delay instead.
+            long timerDelayNanos = refused.runScheduledPendingTasks();
+            hasMajority.complete(false);
+            refused.runPendingTasks();
+            assertThat(refused.<HttpResponse>readOutbound().status().code()).isEqualTo(503);
+            assertThat(timerDelayNanos).isNotNegative();
+            refused.finishAndReleaseAll();
+            admitted.finishAndReleaseAll();
+
+            // The limit is deadline_ms=150 plus ActiveRequest.TIMEOUT_MARGIN_NANOS.
+            KnownIssue.expectFailure(
+                    "refusal timer delay",
+                    () -> assertThat(timerDelayNanos)
+                            .as("refusal timer delay")
+                            .isLessThanOrEqualTo(MILLISECONDS.toNanos(160)));
+        }
+    }
+
+    /** Returns the request's channel, whose clock is frozen. */
+    private static EmbeddedChannel sendLargeScreen(Router router, int deadlineMillis) {
+        EmbeddedChannel channel = connect(router, new LoadShedder(Runnable::run, () -> 0));
+        channel.freezeTime();
+        String body = "{\"deadline_ms\": %d, \"scans\": []}".formatted(deadlineMillis) + " ".repeat(20_000);
+        var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/screen");
+        head.headers().set("Authorization", "Bearer " + TestServer.TOKEN).setInt("Content-Length", body.length());
+        channel.writeInbound(head, new DefaultLastHttpContent(Unpooled.copiedBuffer(body, UTF_8)));
+        return channel;
+    }
+
     /** Returns the status of the response. */
     private int sendToOverloadedServer(TestServer server, String body, boolean hasMajority) {
         var nowNanos = new AtomicLong();
@@ -112,7 +155,9 @@ class ActiveRequestTest {
             nowNanos.addAndGet(MILLISECONDS.toNanos(100));
         }
         EmbeddedChannel channel = connect(
-                new FixedMajorityBackend(server.getBackend(), hasMajority), QueryRoutes.createRoutes(), shedder);
+                new FixedMajorityBackend(server.getBackend(), CompletableFuture.completedFuture(hasMajority)),
+                QueryRoutes.createRoutes(),
+                shedder);
         var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/screen");
         head.headers().set("Authorization", "Bearer " + TestServer.TOKEN);
 
@@ -126,10 +171,10 @@ class ActiveRequestTest {
     }
 
     /** Answers on the calling thread, as an {@link EmbeddedChannel} requires. */
-    private record FixedMajorityBackend(Backend delegate, boolean hasMajority) implements Backend {
+    private record FixedMajorityBackend(Backend delegate, CompletableFuture<Boolean> hasMajority) implements Backend {
         @Override
         public CompletableFuture<Boolean> confirmMajority() {
-            return CompletableFuture.completedFuture(hasMajority);
+            return hasMajority;
         }
 
         @Override
@@ -159,7 +204,10 @@ class ActiveRequestTest {
     }
 
     private EmbeddedChannel connect(Backend backend, List<Route> routes, LoadShedder shedder) {
-        var router = new Router(backend, routes, TestServer.LIMITS, bulkTasks::add);
+        return connect(new Router(backend, routes, TestServer.LIMITS, bulkTasks::add), shedder);
+    }
+
+    private static EmbeddedChannel connect(Router router, LoadShedder shedder) {
         var context = new ServerContext(
                 TestServer.LIMITS,
                 router,

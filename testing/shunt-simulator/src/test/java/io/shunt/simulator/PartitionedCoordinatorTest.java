@@ -3,18 +3,24 @@ package io.shunt.simulator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.api.Action;
+import io.shunt.api.Conditions;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.OnScoreError;
 import io.shunt.api.QueryResult;
 import io.shunt.api.RecallRequest;
+import io.shunt.api.Rule;
+import io.shunt.api.RuleChange;
 import io.shunt.api.SweepRequest;
 import io.shunt.protocol.LoopIds;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.VirtualScheduler;
 import io.shunt.workload.Workload;
 import io.shunt.workload.WorkloadParser;
 import io.shunt.workload.generator.ScanGenerator;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The shard's first coordinator, coordinator-2, reaches the other coordinators but not all workers. */
+/** The shard's first coordinator, coordinator-2, reaches the other coordinators but not all other nodes. */
 class PartitionedCoordinatorTest {
     private static final String WORKLOAD = """
             {"name": "partitioned-coordinator", "seed": 1, "warmup_s": 0, "duration_s": 30,
@@ -74,20 +80,7 @@ class PartitionedCoordinatorTest {
         assertThat(simulation.await(startSweep(TIMEOUT)).rowCount()).isEqualTo(ROW_COUNT);
         assertThat(simulation.await(startSweep(Duration.ofMillis(150))).rowCount())
                 .isEqualTo(ROW_COUNT);
-        assertThat(simulation
-                        .await(client.api()
-                                .recall(new RecallRequest(
-                                        1,
-                                        FROM,
-                                        FROM.plusSeconds(50),
-                                        null,
-                                        TIMEOUT,
-                                        false,
-                                        false,
-                                        OnScoreError.FAIL,
-                                        null)))
-                        .rowCount())
-                .isEqualTo(ROW_COUNT);
+        assertThat(simulation.await(startRecall()).rowCount()).isEqualTo(ROW_COUNT);
     }
 
     @Test
@@ -95,6 +88,30 @@ class PartitionedCoordinatorTest {
         partition(List.of("coordinator-2"), List.of("rule-0"));
 
         assertThat(simulation.await(startSweep(TIMEOUT)).rowCount()).isEqualTo(ROW_COUNT);
+    }
+
+    @Test
+    void recallAvoidsACoordinatorThatCannotReachTheCatalog() {
+        partition(List.of("coordinator-2"), List.of("catalog-0"));
+        simulation.getScheduler().runFor(Duration.ofSeconds(10));
+        var rule = new Rule(
+                "ban", Action.BLOCK, "", Conditions.builder().minScore(0).build());
+        simulation.await(client.api()
+                .changeRules(new RuleChange(List.of(rule), List.of(), true, "", null, null, true), TIMEOUT));
+        assertThat(simulation.await(startSweep(TIMEOUT)).rowCount()).isEqualTo(ROW_COUNT);
+        List<String> receiverIds = new ArrayList<>();
+        simulation.getCluster().getNetwork().observe((_, receiverId, envelope) -> {
+            if (envelope.getClient().hasRequest()) {
+                receiverIds.add(receiverId);
+            }
+        });
+
+        Throwable failure = simulation.await(startRecall().handle((_, exception) -> exception));
+
+        assertThat(receiverIds.getFirst()).as("root coordinator").doesNotStartWith("coordinator-2");
+        KnownIssue.expectFailure(
+                "the changed rules were still being loaded",
+                () -> assertThat(failure).isNull());
     }
 
     @Test
@@ -121,6 +138,12 @@ class PartitionedCoordinatorTest {
                                 .flatMap(id -> Stream.of(id, LoopIds.formatLoopId(id, 1)))
                                 .toList(),
                         workerIds);
+    }
+
+    private CompletableFuture<QueryResult> startRecall() {
+        return client.api()
+                .recall(new RecallRequest(
+                        1, FROM, FROM.plusSeconds(50), null, TIMEOUT, false, false, OnScoreError.FAIL, null));
     }
 
     private CompletableFuture<QueryResult> startSweep(Duration timeout) {
