@@ -3,6 +3,7 @@ package io.shunt.cli.cluster;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.query.StatusCommand;
 import io.shunt.client.ShuntClient;
+import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.FleetStatus;
 import io.shunt.protocol.wire.NodeStatus;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -91,7 +93,7 @@ final class RestartCommand implements Callable<Integer> {
                     "expected --max-unavailable from 0 to 100, --pause of at least 0 and --timeout of at least 1");
         }
         try (ShuntClient client = connection.createClient()) {
-            FleetStatus status = StatusCommand.readStatus(client);
+            FleetStatus status = readCurrentStatus(client);
             Set<String> selectedIds = selectNodes(status);
             RestartPlanner planner = createPlanner(client, status);
             checkNoOutage(planner, selectedIds);
@@ -102,6 +104,31 @@ final class RestartCommand implements Callable<Integer> {
             }
         }
         return 0;
+    }
+
+    /** A coordinator can lack the last drain, or its undoing, for a second. */
+    private FleetStatus readCurrentStatus(ShuntClient client) throws IOException, InterruptedException {
+        long epoch = client.callCatalog(
+                        CatalogRequest.newBuilder().setGetTopology(true).build(), DISCOVERY_TIMEOUT)
+                .join()
+                .getTopology()
+                .getEpoch();
+        return awaitStatus(() -> StatusCommand.readStatus(client), epoch, getTimeout());
+    }
+
+    static FleetStatus awaitStatus(Supplier<FleetStatus> readStatus, long minEpoch, Duration timeout)
+            throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        FleetStatus status = readStatus.get();
+        while (status.getTopologyEpoch() < minEpoch) {
+            if (System.nanoTime() - startNanos >= timeout.toNanos()) {
+                throw new IOException("%s has topology_epoch=%d, expected at least %d"
+                        .formatted(status.getCoordinator(), status.getTopologyEpoch(), minEpoch));
+            }
+            Thread.sleep(POLL_INTERVAL);
+            status = readStatus.get();
+        }
+        return status;
     }
 
     private Set<String> selectNodes(FleetStatus status) {
@@ -130,7 +157,7 @@ final class RestartCommand implements Callable<Integer> {
         long startNanos = System.nanoTime();
         long progressNanos = startNanos;
         while (!pendingIds.isEmpty()) {
-            FleetStatus status = StatusCommand.readStatus(client);
+            FleetStatus status = readCurrentStatus(client);
             pendingIds.retainAll(
                     status.getNodesList().stream().map(NodeStatus::getId).collect(Collectors.toSet()));
             RestartPlanner planner = createPlanner(client, status);
