@@ -6,8 +6,8 @@
 Peers restore it at the next start, but a group of one replica has none.
 
 **Fix.** A node that is the only replica of a group writes each entry twice, in separate pages and with one sync. The reader is unchanged, because replaying an entry twice has no effect.
-If both copies are lost, or the entry on W replicas, [the catalog replicas' memory](rolled-back-disks.md) can still reveal it. Syncing the segment too would have doubled the syncs.
+If both copies are lost, or the entry on W replicas, [the reports on the catalog replicas](rolled-back-disks.md) reveal it, also after a restart of the whole site, and reads are refused. Syncing the segment too would have doubled the syncs.
 
-**Tests.** `DiskFaultTest.keepsTheOnlyReplicasLastCommitWhenItsJournalPageAndItsUnsyncedPageAreLost`.
+**Tests.** `DiskFaultTest.keepsTheOnlyReplicasLastCommitWhenItsJournalPageAndItsUnsyncedPageAreLost` and `LostDisksTest.refusesReadsAfterEveryReplicaLostBothCopiesOfItsLastCommit`.
 
 **Cost.** Such a node writes twice the journal bytes, and so checkpoints twice as often. The time was not measured.

@@ -14,22 +14,43 @@ and the fourth then replaced the evidence by the new value. Within one incarnati
 of its own that its disk never had reveals a loss. Every message carries the whole table. Otherwise the first replica to learn of its loss would
 recover from a second that has not learned of its own, and then vouch for it.
 
-**The same incarnation.** An intake node reports the end of its log to the catalog replicas, which keep it in memory. A commit is reported before it is acknowledged, but
-under load only one a second. At a start, the node answers no read or merge until it has compared its log with their replies, or 250 ms have passed. That also
-covers the rollback of all disks of a group.
+**The same incarnation.** An intake node reports the end of its log to the catalog replicas. A commit is reported before it is acknowledged, but
+under load only one a second. At a start, the node answers no read or merge until it has compared its log with their replies. That also
+covers the rollback of all disks of a group. The first version left five holes:
+
+| Hole | Fix |
+| --- | --- |
+| The catalog replicas kept the reports in memory, so their restart erased them | They store them, outside the replicated log, up to ten times a second |
+| A start waited only 250 ms for the replies, and then vouched for the disk | It waits for a majority, and 250 ms for the rest |
+| A restart before the replies came made the comparison with the wrong process | The end of the log at an unchecked start is stored until the check. Nothing is reported before its removal is durable |
+| A report erased the groups that it omitted, and a group that was learned later was not checked | Reports are merged by group, and the replies are kept |
+| The last second under load was not reported | Each acknowledgement carries the position. A coordinator reports the last one when it loses the node's connection |
 
 ## Left
 
-A rollback within one incarnation still passes if every catalog replica restarts too, or if it loses only the last second under load. To close that, each write needs a durable
-record outside the disks that are rolled back. Without one, the state of every disk is the same as if the write had never been sent.
+A rollback passes if it loses only the last second under load, and the confirming coordinator or the catalog stops at the same moment. No disk or running process then has a trace of the write,
+and the site is in the same state as after a power loss just before it, when P8 demands an answer. So the only fix is a further durable record before each confirmation, which is
+a larger write quorum, and rolling those disks back too defeats it again.
 
-| Alternative | Why not |
+Both forms of a report for each commit were built, and run once in the simulator on `larkspur` (400 intake nodes, no faults, 2 s of warm-up and 4 s measured):
+
+| Reports | Catalog cores, of 5 | Missed screens, of 79,776 | Screens' median, ms | Stores |
+| --- | --- | --- | --- | --- |
+| One a second (kept) | 1.28 | 0 | 24 | Confirmed |
+| Each commit to one catalog replica in turn, without waiting | 3.25 | 15,866 | 41 | Not examined |
+| Each commit is acknowledged only after a catalog majority has stored its report | 5.02 | 0 | 126 | Too late for the checker to require any scan in a sweep |
+
+The second would also make a slow or full catalog disk stop all storing.
+
+| Other alternative | Why not |
 | --- | --- |
-| Commit the reports to the catalog | Its log and its syncs would grow with the time, and the last interval would still be open |
+| Commit the reports to the catalog | Its log would grow with the time, and the last interval would still be open |
+| Ask the coordinators at a start | Every intake node would connect to every coordinator, and could not wait for a dead one |
 | Recognize a copy by its inode or creation time | A block-level snapshot keeps both, and moving a stopped node's directory would count as a loss |
 | Confirm only on all N replicas | One node's restart would stop storing |
 
-**Tests.** In `LostDisksTest`: `refusesReadsOnceAPeerRemembersAnIncarnationThatTheDisksNeverHad` and `refusesReadsAfterAllDisksWereRolledBack`.
-`takesNoPowerLossForARollback` and `suspectsNoDiskThatHasRecoveredWhileAPeerWasDown` guard against false alarms.
+**Tests.** In `LostDisksTest`: `refusesReadsOnceAPeerRemembersAnIncarnationThatTheDisksNeverHad`, the cases named `refusesReadsAfterAllDisks…`, of which the one with a crashed coordinator is
+expected to fail, and `answersNoReadUntilAMajorityOfTheWitnessesHasAnswered`. The cases named `takesNo…` and `suspectsNoDiskThatHasRecoveredWhileAPeerWasDown` guard against false alarms.
 
-**Cost.** About one small message a second from each intake node to each catalog replica, 256 bytes in each repair message of four replicas, and 250 ms at a start while a catalog replica is down.
+**Cost.** About one small message a second from each intake node to each catalog replica, up to 20 syncs a second on each catalog replica, 9 bytes in each acknowledgement, and 256 bytes in each repair
+message of four replicas. A restarted intake node answers no read until it has reached a majority of the catalog replicas.

@@ -29,6 +29,10 @@ final class DurableState {
     private final Runnable onSaved;
     private final Map<Integer, IncarnationHistory> historyByGroupId = new TreeMap<>();
     private final Set<Integer> groupIdsWithLostRows = new HashSet<>();
+    /** The end of the log at the earliest start that has not been compared with the witnesses' reports, or -1. */
+    private long uncheckedStartPosition = -1;
+
+    private boolean isCheckSaved;
     private boolean isRestored;
     private boolean dirty;
     private boolean saving;
@@ -53,6 +57,11 @@ final class DurableState {
                     groupIdsWithLostRows.add(group.getGroupId());
                 }
             }
+        }
+        // If only one copy has the position, the process that wrote it had either no commit yet, or a finished check.
+        if (!isRestored && copies.stream().allMatch(StoreState::hasUncheckedStartPosition)) {
+            copies.forEach(copy ->
+                    uncheckedStartPosition = Math.max(uncheckedStartPosition, copy.getUncheckedStartPosition()));
         }
         isRestored = true;
         markDirty();
@@ -93,6 +102,27 @@ final class DurableState {
         }
     }
 
+    /** Returns the position of {@link #setUncheckedStart}, which lasts across restarts, or -1. */
+    long getUncheckedStartPosition() {
+        return uncheckedStartPosition;
+    }
+
+    void setUncheckedStart(long position) {
+        if (position != uncheckedStartPosition) {
+            uncheckedStartPosition = position;
+            markDirty();
+        }
+    }
+
+    void clearUncheckedStart() {
+        setUncheckedStart(-1);
+    }
+
+    /** Returns false once {@link #clearUncheckedStart} is durable. */
+    boolean mayHaveUncheckedStart() {
+        return !isCheckSaved;
+    }
+
     void markDirty() {
         if (isSaved()) {
             loop.execute(this::save);
@@ -108,13 +138,16 @@ final class DurableState {
                 history.writeTo(builder.addGroupsBuilder().setGroupId(groupId).setLostRows(hasLostRows(groupId))));
         watermark.writeTo(builder);
         manifest.writeTo(builder);
+        if (uncheckedStartPosition >= 0) {
+            builder.setUncheckedStartPosition(uncheckedStartPosition);
+        }
         StoreState state = builder.build();
         writeExecutor.submit(
                 () -> {
                     files.write(state);
                     return state;
                 },
-                _ -> finishSave(),
+                this::finishSave,
                 exception -> {
                     if (failure == null) {
                         LOG.error("Cannot write the state files; retrying", exception);
@@ -124,7 +157,8 @@ final class DurableState {
                 });
     }
 
-    private void finishSave() {
+    private void finishSave(StoreState state) {
+        isCheckSaved = !state.hasUncheckedStartPosition();
         saving = false;
         failure = null;
         if (dirty) {

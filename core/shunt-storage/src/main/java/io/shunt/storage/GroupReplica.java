@@ -59,9 +59,6 @@ final class GroupReplica implements Merge.Owner {
     /** 0 while a replica without state asks whether its peers remember an earlier incarnation. */
     private long incarnation;
 
-    /** The incarnation that the disk had when this replica was first opened, or -1 before that. */
-    private long previousIncarnation = -1;
-
     private boolean announced;
     private boolean ready;
     private boolean suspect;
@@ -105,9 +102,6 @@ final class GroupReplica implements Merge.Owner {
      */
     void open(boolean isStarted, boolean isAdded) {
         history.initialize(group.getReplicasCount(), ownIndex);
-        if (previousIncarnation < 0) {
-            previousIncarnation = getIncarnations().get(ownIndex);
-        }
         boolean hasState = getIncarnations().get(ownIndex) != 0;
         isNewGroup = isAdded && !isStarted && !hasState;
         if (hasState) {
@@ -129,10 +123,9 @@ final class GroupReplica implements Merge.Owner {
      */
     void learnWitnessedIncarnation(long witnessedIncarnation, boolean lacksCommits) {
         history.addIncarnation(ownIndex, witnessedIncarnation);
-        boolean isRolledBack = lacksCommits && witnessedIncarnation != 0 && witnessedIncarnation == previousIncarnation;
+        boolean isRolledBack = lacksCommits && history.isRestoredIncarnation(witnessedIncarnation);
         if (isRolledBack || history.hasForgottenIncarnation(ownIndex)) {
             LOG.warn("This disk is older than what the node last reported for group {}", group.getId());
-            previousIncarnation = 0;
             startIncarnation(/* lostRows= */ true);
         }
     }

@@ -21,12 +21,15 @@ final class IncarnationHistory {
     /** Ascending, and complete from its first value. Empty if the state was written by a release without it. */
     private List<Long> ownIncarnations = new ArrayList<>();
 
+    private long lastRestoredIncarnation;
+
     void merge(GroupState state) {
         addIncarnations(state.getIncarnationsList(), 1);
         addRecentIncarnations(state.getRecentIncarnationsList());
         List<Long> other = state.getOwnIncarnationsList();
         if (ownIncarnations.isEmpty() || (!other.isEmpty() && other.getLast() > ownIncarnations.getLast())) {
             ownIncarnations = new ArrayList<>(other);
+            lastRestoredIncarnation = other.isEmpty() ? 0 : other.getLast();
         }
     }
 
@@ -76,6 +79,11 @@ final class IncarnationHistory {
         if (lostRows) {
             Collections.fill(ownIncarnations, incarnation);
         }
+    }
+
+    /** Returns whether an earlier process had {@code incarnation} on this disk, after the last loss of rows. */
+    boolean isRestoredIncarnation(long incarnation) {
+        return incarnation <= lastRestoredIncarnation && ownIncarnations.contains(incarnation);
     }
 
     /** Returns whether a peer has reported an incarnation of this replica that its disk never had. */

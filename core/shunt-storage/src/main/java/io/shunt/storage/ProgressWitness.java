@@ -1,16 +1,59 @@
 package io.shunt.storage;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.Component;
+import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Peer;
+import io.shunt.protocol.RateLimiter;
 import io.shunt.protocol.wire.DiskProgress;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.GroupProgress;
 import io.shunt.protocol.wire.StorageMessage;
-import java.util.HashMap;
+import io.shunt.protocol.wire.StoreState;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Runs on a catalog replica, and keeps in memory how far each intake node's disk has come, for its {@link RollbackDetector}. */
+/** Runs on a catalog replica, and stores how far each intake node's disk has come, for its {@link RollbackDetector}. */
 public final class ProgressWitness implements Component {
-    private final Map<String, DiskProgress> progressByNodeId = new HashMap<>();
+    private static final Logger LOG = LoggerFactory.getLogger(ProgressWitness.class);
+    /** The sustained interval, which leaves the disk to the catalog's log. */
+    private static final long SAVE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+    private static final int SAVE_BURST_SIZE = 20;
+
+    static final Comparator<GroupProgress> PROGRESS_ORDER =
+            Comparator.comparingLong(GroupProgress::getIncarnation).thenComparingLong(GroupProgress::getLogPosition);
+
+    private final EventLoop loop;
+    private final StateFiles files;
+    private final BackgroundExecutor executor;
+    private final RateLimiter saveLimiter = new RateLimiter(SAVE_INTERVAL_NANOS, SAVE_BURST_SIZE);
+    private final Map<String, Map<Integer, GroupProgress>> progressByNodeId = new TreeMap<>();
+    /** The queries that arrived before the files were read. */
+    private final Map<String, Peer> waitingSenderByNodeId = new TreeMap<>();
+
+    private boolean isLoaded;
+    private boolean isDirty;
+    private boolean isSaving;
+    private boolean isFailing;
+
+    /** Touches {@code disk} only from {@code executor}. */
+    public ProgressWitness(EventLoop loop, Disk disk, BackgroundExecutor executor) {
+        this.loop = loop;
+        this.files = new StateFiles(disk);
+        this.executor = executor;
+    }
+
+    @Override
+    public void start() {
+        executor.submit(files::read, this::finishLoad, exception -> retryAfterFailure(exception, this::start));
+    }
 
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
@@ -19,12 +62,82 @@ public final class ProgressWitness implements Component {
         }
         StorageMessage message = envelope.getStorage();
         if (message.hasProgressReport()) {
-            progressByNodeId.put(sender.getId(), message.getProgressReport());
+            recordProgress(message.getProgressReport().getNodeId(), message.getProgressReport());
+            saveChanges();
+        } else if (message.hasProgressQuery() && isLoaded) {
+            sendProgress(sender);
         } else if (message.hasProgressQuery()) {
-            DiskProgress progress = progressByNodeId.getOrDefault(sender.getId(), DiskProgress.getDefaultInstance());
-            sender.send(Envelope.newBuilder()
-                    .setStorage(StorageMessage.newBuilder().setProgressReply(progress))
-                    .build());
+            waitingSenderByNodeId.put(sender.getId(), sender);
         }
+    }
+
+    /** A group that {@code report} omits keeps its entry, and so does one for which a later report has arrived first. */
+    private void recordProgress(String nodeId, DiskProgress report) {
+        Map<Integer, GroupProgress> progressByGroupId = progressByNodeId.computeIfAbsent(nodeId, _ -> new TreeMap<>());
+        report.getProgressByGroupIdMap().forEach((groupId, progress) -> {
+            GroupProgress known = progressByGroupId.get(groupId);
+            if (known == null || PROGRESS_ORDER.compare(progress, known) > 0) {
+                progressByGroupId.put(groupId, progress);
+                isDirty = true;
+            }
+        });
+    }
+
+    private void finishLoad(List<StoreState> copies) {
+        copies.forEach(copy -> copy.getProgressByNodeIdMap().forEach(this::recordProgress));
+        isLoaded = true;
+        isFailing = false;
+        waitingSenderByNodeId.values().forEach(this::sendProgress);
+        waitingSenderByNodeId.clear();
+        saveChanges();
+    }
+
+    private void sendProgress(Peer intakeNode) {
+        intakeNode.send(Envelope.newBuilder()
+                .setStorage(StorageMessage.newBuilder().setProgressReply(createProgress(intakeNode.getId())))
+                .build());
+    }
+
+    private DiskProgress createProgress(String nodeId) {
+        return DiskProgress.newBuilder()
+                .putAllProgressByGroupId(progressByNodeId.getOrDefault(nodeId, Map.of()))
+                .build();
+    }
+
+    private void saveChanges() {
+        if (isLoaded && isDirty && !isSaving) {
+            save();
+        }
+    }
+
+    private void save() {
+        isSaving = true;
+        if (!saveLimiter.tryAcquire(loop.nanoTime())) {
+            loop.schedule(SAVE_INTERVAL_NANOS, this::save);
+            return;
+        }
+        isDirty = false;
+        StoreState.Builder builder = StoreState.newBuilder().setFormatVersion(StateFiles.FORMAT_VERSION);
+        progressByNodeId.keySet().forEach(nodeId -> builder.putProgressByNodeId(nodeId, createProgress(nodeId)));
+        StoreState state = builder.build();
+        executor.submit(
+                () -> {
+                    files.write(state);
+                    return state;
+                },
+                _ -> {
+                    isFailing = false;
+                    isSaving = false;
+                    saveChanges();
+                },
+                exception -> retryAfterFailure(exception, this::save));
+    }
+
+    private void retryAfterFailure(Exception exception, Runnable action) {
+        if (!isFailing) {
+            LOG.error("Cannot access the progress of the intake nodes in directory scans; retrying", exception);
+        }
+        isFailing = true;
+        loop.schedule(ScanStore.DISK_RETRY_NANOS, action);
     }
 }

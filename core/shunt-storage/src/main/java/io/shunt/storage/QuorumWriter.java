@@ -14,9 +14,12 @@ import io.shunt.protocol.Peer;
 import io.shunt.protocol.ScanWriter;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.DiskProgress;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.StorageMessage;
 import io.shunt.protocol.wire.TimeRange;
 import io.shunt.protocol.wire.WriteAck;
 import java.util.ArrayList;
@@ -198,6 +201,7 @@ public final class QuorumWriter implements Component, ScanWriter {
                     && replicaIndex >= 0
                     && !topology.isGroupEmpty(routed.route().group.getId())
                     && ack.getIncarnationsCount() == routed.route().links.size()) {
+                link.recordAck(routed.route().group.getId(), ack.getIncarnations(replicaIndex), ack.getLogPosition());
                 routed.batch().acknowledge(replicaIndex, ack, nowNanos);
                 if (routed.batch().isDone()) {
                     unconfirmedSinceNanosByGroupId.remove(routed.route().group.getId());
@@ -206,6 +210,20 @@ public final class QuorumWriter implements Component, ScanWriter {
             }
         }
         link.flush(nowNanos, loop.wallTimeMillis());
+    }
+
+    /** A node under load reports only one commit a second, so its last ones are reported here when it may have stopped. */
+    @Override
+    public void onDisconnect(Peer peer) {
+        ReplicaLink link = linkByNodeId.get(peer.getId());
+        DiskProgress progress = link == null ? null : link.takeProgress();
+        if (progress != null) {
+            Envelope report = Envelope.newBuilder()
+                    .setStorage(StorageMessage.newBuilder().setProgressReport(progress))
+                    .build();
+            topology.getMembers(NodeRole.CATALOG)
+                    .forEach(member -> network.getPeer(member.getId()).send(report));
+        }
     }
 
     private @Nullable Failure checkAdmission(List<EncodedScan> scans, TimeRange range) {

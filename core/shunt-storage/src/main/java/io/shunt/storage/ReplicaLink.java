@@ -4,11 +4,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.Peer;
+import io.shunt.protocol.wire.DiskProgress;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.GroupProgress;
 import io.shunt.protocol.wire.StorageMessage;
 import io.shunt.protocol.wire.WriteRequest;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** A writer's queue to one intake node. It limits the retries to a silent node to one probe at a time. */
 final class ReplicaLink {
@@ -19,6 +25,7 @@ final class ReplicaLink {
     private record QueuedBatch(Batch batch, int replicaIndex) {}
 
     private final Peer peer;
+    private final Map<Integer, GroupProgress> progressByGroupId = new TreeMap<>();
     private final Deque<QueuedBatch> queue = new ArrayDeque<>();
     private long lastReplyNanos = -1;
     private long nextProbeNanos;
@@ -35,6 +42,32 @@ final class ReplicaLink {
     void enqueue(Batch batch, int replicaIndex) {
         batch.queuedReplicas |= 1 << replicaIndex;
         queue.addLast(new QueuedBatch(batch, replicaIndex));
+    }
+
+    void recordAck(int groupId, long incarnation, long logPosition) {
+        if (logPosition != 0) {
+            progressByGroupId.merge(
+                    groupId,
+                    GroupProgress.newBuilder()
+                            .setIncarnation(incarnation)
+                            .setLogPosition(logPosition)
+                            .build(),
+                    BinaryOperator.maxBy(ProgressWitness.PROGRESS_ORDER));
+        }
+    }
+
+    /** Returns what the node has acknowledged since the last call, or null. */
+    @Nullable
+    DiskProgress takeProgress() {
+        if (progressByGroupId.isEmpty()) {
+            return null;
+        }
+        DiskProgress progress = DiskProgress.newBuilder()
+                .setNodeId(peer.getId())
+                .putAllProgressByGroupId(progressByGroupId)
+                .build();
+        progressByGroupId.clear();
+        return progress;
     }
 
     void recordReply(long nowNanos) {

@@ -7,12 +7,14 @@ import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.RateLimiter;
 import io.shunt.protocol.wire.DiskProgress;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.GroupProgress;
 import io.shunt.protocol.wire.StorageMessage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the catalog replicas how far this node's log has come, and asks them at a start. No peer can reveal that a disk was
@@ -22,9 +24,10 @@ final class RollbackDetector {
     private static final long REPORT_INTERVAL_NANOS = SECONDS.toNanos(1);
     /** Lets each of a few commits be reported before it is acknowledged. */
     private static final int REPORT_BURST_SIZE = 10;
-    /** An unchanged report is repeated after this many intervals, for a witness that has restarted. */
+    /** An unchanged report is repeated after this many intervals, for a witness that has missed it. */
     private static final int MAX_IDLE_INTERVAL_COUNT = 5;
 
+    /** How long a start waits for the witnesses beyond a majority. */
     private static final long REPLY_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
 
     private final NodeContext context;
@@ -35,7 +38,7 @@ final class RollbackDetector {
     /** Only these get reports, which replace what they know of the previous process. */
     private final List<String> answeredWitnessIds = new ArrayList<>();
 
-    private final List<DiskProgress> uncheckedReplies = new ArrayList<>();
+    private final List<DiskProgress> replies = new ArrayList<>();
     private final List<Runnable> waiters = new ArrayList<>();
     private boolean isStarted;
     private boolean hasTimedOut;
@@ -68,33 +71,59 @@ final class RollbackDetector {
         checkReplies();
     }
 
+    @Nullable
+    String getUnreadyReason() {
+        return waiters.isEmpty()
+                ? null
+                : "waiting for a majority of the catalog replicas to show that this disk is current; silent: "
+                        + String.join(", ", silentWitnessIds);
+    }
+
     void onReply(String witnessId, DiskProgress progress) {
         if (silentWitnessIds.remove(witnessId)) {
             answeredWitnessIds.add(witnessId);
-            uncheckedReplies.add(progress);
+            replies.add(progress);
             checkReplies();
         }
     }
 
+    /** Compares the disk with the replies so far. Called for each replica that has just been opened too. */
+    void checkReplica(GroupReplica replica) {
+        for (DiskProgress reply : isChecked ? replies : List.<DiskProgress>of()) {
+            GroupProgress progress =
+                    reply.getProgressByGroupIdOrDefault(replica.group.getId(), GroupProgress.getDefaultInstance());
+            replica.learnWitnessedIncarnation(
+                    progress.getIncarnation(), progress.getLogPosition() > store.getStartPosition());
+        }
+    }
+
+    /** Returns the end of the last commit, or 0 if the witnesses must not hear of it. */
+    long getReportablePosition() {
+        return canReport() ? store.getCommittedPosition() : 0;
+    }
+
+    /** Reports a commit before it is acknowledged, except under load. The {@link QuorumWriter} makes up for that. */
     void reportProgress() {
-        if (isChecked && reportLimiter.tryAcquire(context.loop().nanoTime())) {
+        if (canReport() && reportLimiter.tryAcquire(context.loop().nanoTime())) {
             reportedProgress = createProgress();
             idleIntervalCount = 0;
             send(answeredWitnessIds, StorageMessage.newBuilder().setProgressReport(reportedProgress));
         }
     }
 
+    /** While the disk has the position of an unchecked start, the next start would take a report for a rollback. */
+    private boolean canReport() {
+        return isChecked && !store.state.mayHaveUncheckedStart();
+    }
+
     private void checkReplies() {
-        isChecked |= isStarted && !waiters.isEmpty() && (hasTimedOut || silentWitnessIds.isEmpty());
+        boolean hasMajority = answeredWitnessIds.size() > silentWitnessIds.size();
+        isChecked |= isStarted && !waiters.isEmpty() && (silentWitnessIds.isEmpty() || (hasTimedOut && hasMajority));
         if (!isChecked || !store.isOpen()) {
             return;
         }
-        for (DiskProgress progress : uncheckedReplies) {
-            boolean lacksCommits = progress.getLogPosition() > store.getStartPosition();
-            replicas.forEach(replica -> replica.learnWitnessedIncarnation(
-                    progress.getIncarnationByGroupIdOrDefault(replica.group.getId(), 0), lacksCommits));
-        }
-        uncheckedReplies.clear();
+        replicas.forEach(this::checkReplica);
+        store.state.clearUncheckedStart();
         while (!waiters.isEmpty()) {
             waiters.removeFirst().run();
         }
@@ -110,10 +139,17 @@ final class RollbackDetector {
 
     /** Omits an incarnation that may not be durable, because the next start would take it for a forgotten one. */
     private DiskProgress createProgress() {
-        DiskProgress.Builder progress = DiskProgress.newBuilder().setLogPosition(store.getCommittedPosition());
-        replicas.stream()
-                .filter(GroupReplica::canAcknowledge)
-                .forEach(replica -> progress.putIncarnationByGroupId(replica.group.getId(), replica.getIncarnation()));
+        DiskProgress.Builder progress = DiskProgress.newBuilder().setNodeId(context.nodeId());
+        for (GroupReplica replica : replicas) {
+            if (replica.canAcknowledge()) {
+                progress.putProgressByGroupId(
+                        replica.group.getId(),
+                        GroupProgress.newBuilder()
+                                .setIncarnation(replica.getIncarnation())
+                                .setLogPosition(store.getCommittedPosition())
+                                .build());
+            }
+        }
         return progress.build();
     }
 

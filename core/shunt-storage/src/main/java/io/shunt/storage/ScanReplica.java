@@ -113,6 +113,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 store,
                 replicaByGroupId,
                 () -> streamRecoveringReplicas().findAny().isPresent(),
+                rollbackDetector::getReportablePosition,
                 metrics);
         metrics.registerGauge(
                 "storage_recovering_groups", () -> streamRecoveringReplicas().count());
@@ -173,6 +174,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
 
     private void openReplica(GroupReplica replica) {
         replica.open(topology.isGroupStarted(replica.group.getId()), topology.isGroupEmpty(replica.group.getId()));
+        rollbackDetector.checkReplica(replica);
     }
 
     @Override
@@ -209,6 +211,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             return "waiting for the topology from a catalog replica";
         }
         return Stream.of(
+                        rollbackDetector.getUnreadyReason(),
                         store.getUnreadyReason(),
                         streamRecoveringReplicas()
                                 .findFirst()

@@ -101,7 +101,7 @@ final class ScanStore implements SegmentWriter.Owner {
     private boolean acceptsLoss;
     private boolean isOnlyReplica;
     private int lastSegmentId;
-    /** The end of the log that this process found, or -1 before it has read the journal. */
+    /** The end of the log that this process or an earlier, unchecked one found, or -1 before the journal is read. */
     private long startPosition = -1;
 
     private long committedPosition;
@@ -396,8 +396,10 @@ final class ScanStore implements SegmentWriter.Owner {
         lastSegmentId = Math.max(tail.segmentId(), state.manifest.getLastRemovedId());
         if (startPosition < 0) {
             boolean isTailPurged = state.manifest.getLastRemovedId() == lastSegmentId;
-            startPosition =
-                    Segment.toPosition(lastSegmentId, isTailPurged ? Integer.MAX_VALUE : tail.committedLength());
+            startPosition = state.getUncheckedStartPosition() >= 0
+                    ? state.getUncheckedStartPosition()
+                    : Segment.toPosition(lastSegmentId, isTailPurged ? Integer.MAX_VALUE : tail.committedLength());
+            state.setUncheckedStart(startPosition);
         }
         state.manifest
                 .findMissingIds(directory.segmentIds(), lastSegmentId)
@@ -473,9 +475,10 @@ final class ScanStore implements SegmentWriter.Owner {
 
     private void finishLoad(IndexDelta delta) {
         Segment segment = delta.segment();
-        if (segment.id == Segment.getId(startPosition)) {
+        if (segment.id == Segment.getId(state.getUncheckedStartPosition()) && !segment.sealed) {
             // The segment can have a commit whose journal entry is damaged.
             startPosition = Math.max(startPosition, Segment.toPosition(segment.id, segment.length));
+            state.setUncheckedStart(startPosition);
         }
         long lagMillis = Math.max(0, segment.lastUptimeMillis - getTimestamp().uptimeMillis());
         uptimeOffsetMillis += lagMillis;

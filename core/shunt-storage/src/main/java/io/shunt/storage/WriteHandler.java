@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** Appends the batches of coordinators to the store, and acknowledges them once they are durable. */
 final class WriteHandler {
@@ -24,6 +25,7 @@ final class WriteHandler {
     private final ScanStore store;
     private final Map<Integer, GroupReplica> replicaByGroupId;
     private final BooleanSupplier isRecovering;
+    private final LongSupplier getReportablePosition;
     private final RowBuffer incomingRows = new RowBuffer();
     /** The acknowledgements of the commit that has just ended. */
     private final Map<Peer, WriteReply.Builder> replyByWriter = new LinkedHashMap<>();
@@ -35,7 +37,9 @@ final class WriteHandler {
             ScanStore store,
             Map<Integer, GroupReplica> replicaByGroupId,
             BooleanSupplier isRecovering,
+            LongSupplier getReportablePosition,
             Metrics metrics) {
+        this.getReportablePosition = getReportablePosition;
         this.store = store;
         this.replicaByGroupId = replicaByGroupId;
         this.isRecovering = isRecovering;
@@ -104,7 +108,9 @@ final class WriteHandler {
             if (replica.canAcknowledge() && replica.getIncarnation() == pending.incarnation()) {
                 replyByWriter
                         .computeIfAbsent(writer, _ -> WriteReply.newBuilder())
-                        .addAcks(pending.ack().addAllIncarnations(replica.getIncarnations()));
+                        .addAcks(pending.ack()
+                                .addAllIncarnations(replica.getIncarnations())
+                                .setLogPosition(getReportablePosition.getAsLong()));
             }
         }
     }

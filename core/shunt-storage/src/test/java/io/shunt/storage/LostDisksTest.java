@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -132,11 +133,115 @@ class LostDisksTest {
 
         rollBackAllDisks(() -> {}, () -> {
             witness.crash();
-            cluster.startWitness();
+            cluster.startWitness(0);
         });
+
+        assertThat(cluster.readStatus(0)).isEqualTo(UNAVAILABLE);
+    }
+
+    @Test
+    void refusesReadsAfterAllDisksLostOnlyTheLastCommitUnderLoad() {
+        List.of(0, 1, 2).forEach(_ -> cluster.addWitness());
+
+        rollBackAllDisks(() -> storeSeparately(50), () -> {}, () -> {
+            cluster.getIntakes().forEach(intake -> intake.node.crash());
+            cluster.runFor(Duration.ofMillis(20));
+        });
+
+        assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+    }
+
+    /** The first witness has missed the write. The nodes restart once before the others answer. */
+    @Test
+    void answersNoReadUntilAMajorityOfTheWitnessesHasAnswered() {
+        List<SimulatedNode> witnesses =
+                Stream.generate(cluster::addWitness).limit(3).toList();
+
+        rollBackAllDisks(witnesses.getFirst()::crash, () -> {
+            witnesses.get(1).crash();
+            witnesses.get(2).crash();
+            cluster.startWitness(0);
+        });
+
+        assertThat(cluster.readStatus(0)).isEqualTo(UNAVAILABLE);
+        assertThat(cluster.get(0).replica.getUnreadyReason()).contains("silent: catalog-1, catalog-2");
+        storeSeparately(3);
+        List.of(0, 1, 2, 3).forEach(index -> cluster.restart(index, cluster.get(index).disk));
+        cluster.startWitness(1);
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.get(0).replica.getUnreadyReason()).contains("this disk is empty or old");
+    }
+
+    @Test
+    void takesNoRestartWithoutWitnessesForARollback() {
+        SimulatedNode witness = cluster.addWitness();
+        cluster.restartAll();
+        storeSeparately(3);
+        cluster.runFor(Duration.ofSeconds(1));
+        witness.crash();
+        for (int startCount = 0; startCount < 3; startCount++) {
+            List.of(0, 1, 2, 3).forEach(index -> cluster.restart(index, cluster.get(index).disk));
+            storeSeparately(3);
+        }
+
+        cluster.startWitness(0);
+        cluster.waitUntilAllReady();
+        storeSeparately(3);
+        cluster.restartAll();
+
+        assertThat(cluster.readKeys(0)).hasSize(15);
+    }
+
+    /** Nothing outside the disks has a record of the last commit. See journal/rolled-back-disks.md. */
+    @Test
+    void refusesReadsAfterAllDisksLostTheLastCommitUnderLoadAndItsCoordinatorCrashed() {
+        cluster.addWitness();
+
+        rollBackAllDisks(() -> storeSeparately(50), () -> {}, () -> cluster.coordinator.crash());
 
         KnownIssue.expectFailure(
                 "COMPLETE", () -> assertThat(cluster.readStatus(0)).isEqualTo(UNAVAILABLE));
+    }
+
+    /** The late witness has heard of the present process from the coordinator. */
+    @Test
+    void takesNoLateReplyForARollback() throws IOException {
+        List.of(0, 1, 2).forEach(_ -> cluster.addWitness());
+        Cancellable partition = cluster.network.partition(List.of("intake-0"), List.of("catalog-2"));
+        cluster.restartAll();
+        storeSeparately(3);
+        long incarnation = readIncarnation();
+        cluster.coordinator
+                .getLoop()
+                .execute(() -> cluster.writer.onDisconnect(
+                        cluster.coordinator.getContext().network().getPeer("intake-0")));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        partition.cancel();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(readIncarnation()).isEqualTo(incarnation);
+    }
+
+    @Test
+    void refusesReadsAfterEveryReplicaLostBothCopiesOfItsLastCommit() throws IOException {
+        SimulatedNode witness = cluster.addWitness();
+        cluster.restartAll();
+        storeSeparately(2);
+        cluster.runFor(Duration.ofSeconds(1));
+        witness.crash();
+        for (int index = 0; index < 4; index++) {
+            MemoryDisk disk = cluster.get(index).disk;
+            Journal.Entry entry = new Journal(disk).readEntries().getLast();
+            disk.write(Journal.FILE_NAME, entry.fileEndOffset() - 8, new byte[8]);
+            disk.write(Segment.formatFileName(1), entry.segmentOffset(), new byte[entry.blocks().length]);
+            cluster.restart(index, disk);
+        }
+
+        cluster.startWitness(0);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
     }
 
     /** Power fails after commits of any size, during a commit, and after the purge of the last segment. */
@@ -165,8 +270,28 @@ class LostDisksTest {
         }
     }
 
+    private long readIncarnation() throws IOException {
+        return new StateFiles(cluster.get(0).disk)
+                .read()
+                .getFirst()
+                .getGroups(0)
+                .getIncarnations(0);
+    }
+
+    private void storeSeparately(int scanCount) {
+        for (int count = 0; count < scanCount; count++) {
+            cluster.store(cluster.createScans(1));
+            cluster.runFor(Duration.ofMillis(5));
+        }
+    }
+
     private void rollBackAllDisks(Runnable beforeWrite, Runnable beforeStart) {
+        rollBackAllDisks(() -> {}, beforeWrite, beforeStart);
+    }
+
+    private void rollBackAllDisks(Runnable beforeSnapshot, Runnable beforeWrite, Runnable beforeStart) {
         cluster.restartAll();
+        beforeSnapshot.run();
         cluster.store(cluster.createScans(1));
         cluster.runFor(Duration.ofMillis(20));
         List<MemoryDisk> oldDisks =

@@ -166,6 +166,7 @@ final class TestCluster {
     long clockOffsetMillis;
 
     private final Map<Integer, Intake> intakeByIndex = new TreeMap<>();
+    private final List<MemoryDisk> witnessDisks = new ArrayList<>();
     private int nextScanId;
     private boolean hasUnstartedGroup;
 
@@ -242,15 +243,19 @@ final class TestCluster {
 
     /** Adds a catalog replica that only witnesses the disks' progress. The intake nodes learn of it at their next start. */
     SimulatedNode addWitness() {
+        String id = "catalog-" + witnessDisks.size();
         topology = new Topology(topology.getState().toBuilder()
-                .addMembers(createMember("catalog-0").toBuilder().setRole(NodeRole.CATALOG))
+                .addMembers(createMember(id).toBuilder().setRole(NodeRole.CATALOG))
                 .build());
-        return startWitness();
+        writer.onTopology(topology);
+        witnessDisks.add(new MemoryDisk());
+        return startWitness(witnessDisks.size() - 1);
     }
 
-    SimulatedNode startWitness() {
-        SimulatedNode witness = network.addNode("catalog-0");
-        witness.start(topology, new ProgressWitness());
+    SimulatedNode startWitness(int index) {
+        SimulatedNode witness = network.addNode("catalog-" + index);
+        var executor = new SimulatedBackgroundExecutor(witness.getLoop(), () -> MILLISECONDS.toNanos(1));
+        witness.start(topology, new ProgressWitness(witness.getLoop(), witnessDisks.get(index), executor));
         return witness;
     }
 

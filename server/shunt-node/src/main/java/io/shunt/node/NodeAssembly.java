@@ -121,7 +121,7 @@ public final class NodeAssembly implements Component {
         ReplicatedLog log = resources.openLog(context);
         var replica = new CatalogReplica(context, log, resources.createExecutor("catalog"), this::onTopology);
         add(new GroupAdoption(context, log, replica::canPropose));
-        add(new ProgressWitness());
+        add(new ProgressWitness(context.loop(), resources.openDisk(), resources.createExecutor("scan-write")));
         add(new ScorerAdoption(log, replica::canPropose));
         drainAction = add(replica)::drain;
         add(new StatusReporter(context, this::getUnreadyReason));

@@ -25,7 +25,7 @@ public interface NodeResources {
     /** Returns the CPU of a worker's stages. */
     Processor createProcessor(double cores);
 
-    /** Returns a new executor. An intake node's executor named {@code scan-write} does every fsync. */
+    /** Returns a new executor. The one named {@code scan-write} does every fsync of {@link #openDisk}. */
     BackgroundExecutor createExecutor(String name);
 
     /** Returns a new executor whose work leaves most of the node's {@code cores} to queries. */
@@ -33,7 +33,7 @@ public interface NodeResources {
         return createExecutor(name);
     }
 
-    /** Returns an intake node's scan store. */
+    /** Returns an intake node's scan store, or a catalog replica's record of how far those have come. */
     Disk openDisk() throws IOException;
 
     /** Returns a catalog replica's log. */
