@@ -13,11 +13,15 @@
 | All groups merged at once, with about 14 MiB each | Two merges of a node read rows at a time. Comparing digests needs no permit |
 | Up to 32 MiB of free chunks were outside the cache's limit | They count against it |
 
-**Left.** The buffer holds about 4 MiB. A full disk that lacks more than that of too many peers refuses reads until a purge frees space. The replicas that have more rows
-still recover, because they can merge from those with fewer. Forwarding reads to the peers would need no buffer, but triples their cost when the peers could answer directly.
-A reserve file was rejected too: no size is enough, and existing full disks have none.
+**Why a node that lacks more refuses reads.** The buffer holds about 4 MiB. A full disk that lacks more than that of too many peers refuses until it has space, and that is the only correct answer of its own:
 
-**Tests.** `DiskFaultTest.answersReadsAfterStartingOnAFullDiskThatLacksRows` and `hasAReadQuorumAfterStartingOnFullDisksOfVeryDifferentSizes`;
+1. After a start, the node cannot tell rows that it missed from rows that it acknowledged and lost with an old disk. A read quorum of it and a peer that missed them relies on it for the latter, so it must list them all.
+2. It can keep them only on disk or in memory, and both are bounded while the missing rows are not. A larger buffer or a reserve file only moves the limit.
+3. So it could only relay the rows of the N − W + 1 peers that it merges from. That is R peers: when they have recovered, they are a read quorum themselves, and the sweep is answered without it.
+
+The replicas that have more rows still recover, because they can merge from those with fewer.
+
+**Tests.** `DiskFaultTest.answersReadsAfterStartingOnAFullDiskThatLacksRows`, `leavesReadsToItsPeersWhileAFullDiskLacksMoreRowsThanItsMemoryHolds` and `hasAReadQuorumAfterStartingOnFullDisksOfVeryDifferentSizes`;
 `MergeLimitsTest.copiesRowsOfOnlyAFewGroupsAtATime` and `countsFreeChunksAgainstTheLimitOfTheCache`.
 
 **Cost.** A node in many groups copies their rows two groups at a time.

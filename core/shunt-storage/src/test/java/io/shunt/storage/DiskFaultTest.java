@@ -11,7 +11,6 @@ import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.wire.StoreState;
 import io.shunt.storage.TestCluster.Intake;
 import io.shunt.storage.TestCluster.Write;
-import io.shunt.testkit.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -295,12 +294,17 @@ class DiskFaultTest {
         assertThat(cluster.get(0).getMetric("storage_rows")).isEqualTo(keys.size());
     }
 
+    /** The disk is old, so an answer from it would omit confirmed rows. See journal/full-disk-prevents-start.md. */
     @Test
-    void answersReadsAfterStartingOnAFullDiskThatLacksMoreRowsThanItsMemoryHolds() {
-        restartOnFullDiskWithout(100_000);
-        var status = cluster.readStatus(0);
+    void leavesReadsToItsPeersWhileAFullDiskLacksMoreRowsThanItsMemoryHolds() {
+        Set<RowKey> keys = restartOnFullDiskWithout(100_000);
 
-        KnownIssue.expectFailure("UNAVAILABLE", () -> assertThat(status).isEqualTo(COMPLETE));
+        assertThat(cluster.readStatus(0)).isEqualTo(UNAVAILABLE);
+        assertThat(cluster.get(0).replica.getUnreadyReason()).contains("No space left on device");
+        assertThat(List.of(1, 2)).allMatch(index -> cluster.readKeys(index).equals(keys));
+        cluster.get(0).disk.setCapacity(Long.MAX_VALUE);
+        cluster.waitUntilAllReady();
+        assertThat(cluster.readKeys(0).equals(keys)).isTrue();
     }
 
     @Test
