@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.wire.ByteRanges;
 import java.io.IOException;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -41,9 +42,9 @@ final class Scrubber {
         Segment segment = (older != null ? older : store.getSegments().lastEntry()).getValue();
         previousSegmentId = segment.id;
         int length = segment.length;
-        int expectedBytes = segment.intactBytes;
+        ByteRanges expectedRanges = segment.listIntactRanges();
         executor.submit(
-                () -> length == 0 ? 0 : verifySegment(segment.id, length, expectedBytes),
+                () -> length == 0 ? 0 : verifySegment(segment.id, length, expectedRanges),
                 verifiedBytes -> {
                     byteCounter.add(verifiedBytes);
                     scheduleNextSegment();
@@ -55,12 +56,13 @@ final class Scrubber {
     }
 
     /** Runs on the executor's thread. */
-    private int verifySegment(int id, int length, int expectedBytes) throws IOException {
+    private int verifySegment(int id, int length, ByteRanges expectedRanges) throws IOException {
         byte[] data = disk.readUncached(Segment.formatFileName(id), length);
-        int intactBytes = IndexDelta.compute(id, 0, data).segment().intactBytes;
-        if (intactBytes < expectedBytes) {
-            throw new IOException("intact_bytes=%d, expected %d".formatted(intactBytes, expectedBytes));
+        Segment segment = IndexDelta.compute(id, 0, data).segment();
+        if (!segment.isIntactIn(expectedRanges)) {
+            throw new IOException("intact_ranges=%s, expected %s"
+                    .formatted(segment.listIntactRanges().getOffsetsList(), expectedRanges.getOffsetsList()));
         }
-        return intactBytes;
+        return segment.intactBytes;
     }
 }

@@ -1,7 +1,9 @@
 package io.shunt.storage;
 
+import io.shunt.protocol.wire.ByteRanges;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -55,6 +57,25 @@ final class Segment {
 
     boolean lacksCommittedBlocks() {
         return length < committedLength || gaps.lowerKey(committedLength) != null;
+    }
+
+    ByteRanges listIntactRanges() {
+        ByteRanges.Builder ranges = ByteRanges.newBuilder().addOffsets(0);
+        gaps.forEach((startOffset, endOffset) -> ranges.addOffsets(startOffset).addOffsets(endOffset));
+        return ranges.addOffsets(length).build();
+    }
+
+    /** Sizes cannot tell that, because one block can become readable again while another is damaged. */
+    boolean isIntactIn(ByteRanges ranges) {
+        for (int index = 0; index < ranges.getOffsetsCount(); index += 2) {
+            int startOffset = ranges.getOffsets(index);
+            int endOffset = ranges.getOffsets(index + 1);
+            Map.Entry<Integer, Integer> gap = gaps.lowerEntry(endOffset);
+            if (endOffset > length || (gap != null && gap.getValue() > startOffset)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     boolean isKnownGap(int startOffset, int endOffset) {

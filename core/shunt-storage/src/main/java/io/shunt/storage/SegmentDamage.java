@@ -94,7 +94,7 @@ final class SegmentDamage {
             if (segment == null) {
                 state.manifest.markRemoved(id);
             } else {
-                state.manifest.markRepaired(id, segment.intactBytes);
+                state.manifest.markRepaired(segment);
             }
             state.markDirty();
         }

@@ -1,5 +1,6 @@
 package io.shunt.storage;
 
+import io.shunt.protocol.wire.ByteRanges;
 import io.shunt.protocol.wire.SegmentRange;
 import io.shunt.protocol.wire.StoreState;
 import java.util.BitSet;
@@ -13,6 +14,7 @@ final class SegmentManifest {
     private final BitSet removedIds = new BitSet();
 
     private final Map<Integer, Integer> intactBytesByRepairedId = new TreeMap<>();
+    private final Map<Integer, ByteRanges> intactRangesByRepairedId = new TreeMap<>();
     /** Earlier segments have format version 1, and so no seal. 0 until a state of the current version exists. */
     private int firstSealedId;
 
@@ -21,7 +23,9 @@ final class SegmentManifest {
 
     void merge(StoreState state) {
         state.getRemovedSegmentsList().forEach(range -> removedIds.set(range.getFromId(), range.getToId()));
-        state.getIntactBytesByRepairedSegmentMap().forEach(this::markRepaired);
+        state.getIntactBytesByRepairedSegmentMap()
+                .forEach((id, intactBytes) -> intactBytesByRepairedId.merge(id, intactBytes, Math::min));
+        intactRangesByRepairedId.putAll(state.getIntactRangesByRepairedSegmentMap());
         firstSealedId = Math.max(firstSealedId, state.getFirstSealedSegmentId());
         markUnchecked(state.getLastUncheckedSegmentId());
     }
@@ -41,7 +45,9 @@ final class SegmentManifest {
             state.addRemovedSegments(SegmentRange.newBuilder().setFromId(fromId).setToId(toId));
         }
         intactBytesByRepairedId.keySet().removeIf(removedIds::get);
+        intactRangesByRepairedId.keySet().removeIf(removedIds::get);
         state.putAllIntactBytesByRepairedSegment(intactBytesByRepairedId)
+                .putAllIntactRangesByRepairedSegment(intactRangesByRepairedId)
                 .setFirstSealedSegmentId(firstSealedId)
                 .setLastUncheckedSegmentId(lastUncheckedId);
     }
@@ -73,11 +79,14 @@ final class SegmentManifest {
     /** Returns whether the rows that a damaged segment lacks have expired, or are in later segments. */
     boolean isRepaired(Segment segment) {
         return removedIds.get(segment.id)
-                || segment.intactBytes >= intactBytesByRepairedId.getOrDefault(segment.id, Integer.MAX_VALUE);
+                || (segment.intactBytes >= intactBytesByRepairedId.getOrDefault(segment.id, Integer.MAX_VALUE)
+                        && segment.isIntactIn(
+                                intactRangesByRepairedId.getOrDefault(segment.id, ByteRanges.getDefaultInstance())));
     }
 
-    void markRepaired(int id, int intactBytes) {
-        intactBytesByRepairedId.merge(id, intactBytes, Math::min);
+    void markRepaired(Segment segment) {
+        intactBytesByRepairedId.put(segment.id, segment.intactBytes);
+        intactRangesByRepairedId.put(segment.id, segment.listIntactRanges());
     }
 
     /**
@@ -87,10 +96,10 @@ final class SegmentManifest {
     boolean recordRegainedRows(Segment segment, long watermarkSecond) {
         boolean hasRegainedRows = removedIds.get(segment.id)
                 ? segment.maxEpochSecond >= watermarkSecond
-                : segment.intactBytes > intactBytesByRepairedId.getOrDefault(segment.id, Integer.MAX_VALUE);
+                : isRepaired(segment) && !segment.listIntactRanges().equals(intactRangesByRepairedId.get(segment.id));
         if (hasRegainedRows) {
             removedIds.clear(segment.id);
-            intactBytesByRepairedId.put(segment.id, segment.intactBytes);
+            markRepaired(segment);
         }
         return hasRegainedRows;
     }

@@ -7,7 +7,9 @@ import io.shunt.api.RowKey;
 import io.shunt.storage.TestCluster.Intake;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +99,34 @@ class ReadErrorTest {
 
             assertThat(cluster.get(0).getMetric("storage_corruptions_total")).isEqualTo(1);
         }
+    }
+
+    /** The blocks have one size. The first becomes readable again, and the second is lost. */
+    @Test
+    void noticesOtherDamageOfTheSameSizeInARepairedSegment() throws IOException {
+        cluster = new TestCluster(1, 1, 1);
+        cluster.waitUntilAllReady();
+        Instant time = cluster.getTime();
+        for (int index = 0; index < 3; index++) {
+            cluster.store(List.of(cluster.createScan(0, time)));
+        }
+        cluster.runFor(Duration.ofSeconds(8));
+        cluster.store(cluster.createScans(1));
+        MemoryDisk disk = cluster.get(0).disk;
+        byte[] content = disk.read(FIRST_SEGMENT, 0, disk.getLength(FIRST_SEGMENT));
+        disk.write(FIRST_SEGMENT, Blocks.HEADER_BYTES, new byte[8]);
+        disk.write("accept-loss", 0, new byte[0]);
+        cluster.restartAll();
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.restartAll();
+        assertThat(cluster.readKeys(0)).hasSize(3);
+
+        disk.write(FIRST_SEGMENT, 0, content);
+        disk.write(FIRST_SEGMENT, Blocks.getLength(content, 0) + Blocks.HEADER_BYTES, new byte[8]);
+        cluster.restart(0, disk);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.readStatus(0)).isEqualTo(UNAVAILABLE);
     }
 
     private void startCluster(int replicaCount, int writeQuorum) {
