@@ -22,14 +22,16 @@ import java.util.Set;
 
 /** Checks a rule change against the newest version, and reduces it to the rules that differ. */
 final class RuleChanges {
-    /** Half of what the default heap holds. Replicas that exhaust it could not even serve a backup. */
-    static final int MAX_VERSION_COUNT = 1_000_000;
-
     private static final int MAX_COMMENT_LENGTH = 2_000;
     private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 256;
 
     /** Excludes a margin for framing, so that every version can be read and backed up in one response. */
     private static final long MAX_CATALOG_BYTES = Limits.MAX_REQUEST_BYTES - (4L << 20);
+
+    /** Small changes may exceed the limits by this much, so that an urgent ban fits into a full catalog. */
+    private static final int RESERVED_RULE_COUNT = 10_000;
+
+    private static final long RESERVED_BYTES = 1 << 20;
 
     private final RuleTable base;
     private final int baseRuleCount;
@@ -77,14 +79,8 @@ final class RuleChanges {
                     ErrorCode.NO_RULE_VERSION,
                     "the catalog has lost its rules, so this change would become the whole catalog; restore a backup or import the rules first, or pass base_version=0");
         }
-        if (state.history().size() >= MAX_VERSION_COUNT) {
-            throw new ShuntException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "the catalog has the limit of %d versions; export the rules and start a new history"
-                            .formatted(MAX_VERSION_COUNT));
-        }
         RuleDelta requested = CatalogCodec.parse(RuleDelta.parser(), request.getPayload());
-        checkRuleCount(requested.getUpsertsCount());
+        checkRuleCount(requested.getUpsertsCount(), Limits.MAX_RULE_COUNT);
         long head = state.headVersion();
         RuleChanges changes = new RuleChanges(state, table, requested.getUpsertsCount());
         requested.getUpsertsList().forEach(changes::upsert);
@@ -168,11 +164,14 @@ final class RuleChanges {
     }
 
     private void checkResult(long baseVersion, ChangeRules options) {
-        checkRuleCount(getRuleCount());
-        if (byteCount > MAX_CATALOG_BYTES) {
+        boolean isSmall = delta.build().getSerializedSize() <= HistoryLimits.MAX_SMALL_DELTA_BYTES;
+        checkRuleCount(
+                getRuleCount(), Math.max(baseRuleCount, Limits.MAX_RULE_COUNT + (isSmall ? RESERVED_RULE_COUNT : 0)));
+        long maxBytes = Math.max(base.getByteCount(), MAX_CATALOG_BYTES + (isSmall ? RESERVED_BYTES : 0));
+        if (byteCount > maxBytes) {
             throw new ShuntException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "the rules would take %d bytes, expected at most %d".formatted(byteCount, MAX_CATALOG_BYTES));
+                    "the rules would take %d bytes, expected at most %d".formatted(byteCount, maxBytes));
         }
         if (options.getAllowMassDelete()) {
             return;
@@ -195,11 +194,10 @@ final class RuleChanges {
         return baseRuleCount + addedCount - delta.getDeletedIdsCount();
     }
 
-    private static void checkRuleCount(int ruleCount) {
-        if (ruleCount > Limits.MAX_RULE_COUNT) {
+    private static void checkRuleCount(int ruleCount, int maxRuleCount) {
+        if (ruleCount > maxRuleCount) {
             throw new ShuntException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "rule_count=%d, expected at most %d".formatted(ruleCount, Limits.MAX_RULE_COUNT));
+                    ErrorCode.LIMIT_EXCEEDED, "rule_count=%d, expected at most %d".formatted(ruleCount, maxRuleCount));
         }
     }
 

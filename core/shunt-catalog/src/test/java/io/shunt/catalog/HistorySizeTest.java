@@ -10,6 +10,7 @@ import io.shunt.api.Limits;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.RuleCodec;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetBackupPage;
@@ -18,8 +19,11 @@ import io.shunt.testkit.KnownIssue;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistorySizeTest {
     private static final long SMALL_HEAP_BYTES = 4 << 20;
@@ -48,6 +52,53 @@ class HistorySizeTest {
         List<CatalogRequest> restore = createRestore(cluster);
         restore.forEach(createCluster(SMALL_HEAP_BYTES)::callSuccessfully);
         createCluster(SMALL_HEAP_BYTES / 2).assertRefused(restore.getFirst(), ErrorCode.LIMIT_EXCEEDED, "heap");
+    }
+
+    @Test
+    void smallEditsLeaveRoomForBans() {
+        TestCluster cluster = createCluster(SMALL_HEAP_BYTES / 4);
+        CatalogResponse response = CatalogResponse.getDefaultInstance();
+        for (int index = 0; !response.hasFailure(); index++) {
+            response = cluster.call(CatalogCodec.encodeChange(
+                    RuleChange.of(List.of(TestCluster.createRule("edited", "word" + index)), List.of())));
+        }
+
+        assertThat(response.getFailure().getMessage()).contains("start a new history");
+        for (int index = 0; index < 15; index++) {
+            cluster.upsert("urgent" + index);
+        }
+    }
+
+    /** Short rules reach the limit of their count, and long ones that of their bytes. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4_000})
+    void smallChangesFitIntoAFullVersion(int noteLength) {
+        TestCluster cluster = new TestCluster(1, 0);
+        Conditions conditions = Conditions.builder().minWeightG(1L).build();
+        String note = "n".repeat(noteLength);
+        IntFunction<Rule> createRule = index -> new Rule("r" + (1_000_000 + index), Action.BLOCK, note, conditions);
+        int ruleCount = Math.min(
+                Limits.MAX_RULE_COUNT,
+                (60 << 20) / RuleCodec.encode(createRule.apply(0)).getSerializedSize());
+        cluster.change(IntStream.range(0, ruleCount).mapToObj(createRule).toList(), List.of());
+        List<Rule> furtherRules = IntStream.range(ruleCount + 1, ruleCount + 400)
+                .mapToObj(createRule)
+                .toList();
+
+        cluster.change(List.of(createRule.apply(ruleCount)), List.of());
+        cluster.upsert("urgent");
+
+        cluster.assertRefused(
+                CatalogCodec.encodeChange(RuleChange.of(furtherRules, List.of())),
+                ErrorCode.LIMIT_EXCEEDED,
+                "expected at most");
+        // A large change that does not grow the version.
+        cluster.change(
+                furtherRules,
+                IntStream.range(0, furtherRules.size())
+                        .mapToObj(createRule)
+                        .map(Rule::id)
+                        .toList());
     }
 
     @Test

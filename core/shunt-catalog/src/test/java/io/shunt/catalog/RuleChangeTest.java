@@ -6,7 +6,6 @@ import static io.shunt.catalog.TestCluster.createRules;
 import static io.shunt.catalog.TestCluster.createUpsert;
 import static io.shunt.catalog.TestCluster.editOptions;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.Action;
@@ -37,6 +36,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,18 +48,37 @@ class RuleChangeTest {
     @Test
     void refusesAChangePastTheLimitOfVersions() {
         CatalogState state = CatalogState.createEmpty();
-        for (int version = 1; version <= RuleChanges.MAX_VERSION_COUNT; version++) {
-            state.history()
-                    .append(StoredVersion.newBuilder()
-                            .setInfo(VersionInfo.newBuilder().setVersion(version))
-                            .build());
-        }
-        CatalogRequest change = createUpsert("ivory");
-        Request request =
-                new Request(ForwardedRequest.newBuilder().setRequest(change).build(), change.getPayload());
+        var evaluator = new RequestEvaluator(
+                new RuleTable(), cluster.getLoop("catalog-0"), HistoryLimits.createForHeap(4L << 30));
+        Function<Integer, RequestEvaluator.Decision> addRules = ruleCount -> {
+            CatalogRequest change =
+                    CatalogCodec.encodeChange(RuleChange.of(TestCluster.createRules("rule", ruleCount), List.of()));
+            return evaluator.evaluate(
+                    state.apply(CatalogState.createCommand()
+                            .setTopology(cluster.clusterFile.clone().setEpoch(1))
+                            .build()),
+                    new Request(
+                            ForwardedRequest.newBuilder()
+                                    .setRequest(change)
+                                    .setTokenHash(TestCluster.ADMIN.getTokenHash())
+                                    .build(),
+                            change.getPayload()));
+        };
 
-        assertThatThrownBy(() -> RuleChanges.createCommand(state, new RuleTable(), request, 0))
-                .hasMessageContaining("limit of 1000000 versions");
+        appendVersions(state.history(), 1_000_000);
+        assertThat(addRules.apply(1_000).toString()).contains("limit of 1000000 versions");
+        assertThat(addRules.apply(1)).isInstanceOf(RequestEvaluator.Decision.Append.class);
+
+        appendVersions(state.history(), 1_010_000);
+        assertThat(addRules.apply(1).toString()).contains("limit of 1010000 versions");
+    }
+
+    private static void appendVersions(CatalogState.History history, int lastVersion) {
+        for (int version = history.size() + 1; version <= lastVersion; version++) {
+            history.append(StoredVersion.newBuilder()
+                    .setInfo(VersionInfo.newBuilder().setVersion(version))
+                    .build());
+        }
     }
 
     @Test
