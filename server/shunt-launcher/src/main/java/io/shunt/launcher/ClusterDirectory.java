@@ -10,6 +10,7 @@ import io.shunt.node.config.TokenConfig;
 import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.Tokens;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.TokenRole;
 import io.shunt.transport.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -110,6 +111,25 @@ public final class ClusterDirectory {
     void replaceToken(String token) throws IOException {
         DurableFiles.replace(file.getAdminTokenFile(), token + "\n");
         saveConfig(getConfig().withTokens(List.of(TokenConfig.createAdmin(token))));
+    }
+
+    /** Returns the file with a new token, if the cluster file would otherwise have no operator. */
+    @Nullable
+    Path removeToken(String name) throws IOException {
+        List<TokenConfig> tokens = new ArrayList<>(getConfig().tokens());
+        if (!tokens.removeIf(token -> token.name().equals(name))) {
+            return null;
+        }
+        Path tokenFile = null;
+        if (tokens.stream().noneMatch(token -> token.roles().contains(TokenRole.OPERATOR))) {
+            // The admin token's file may hold its successor by now.
+            tokenFile = file.getSecretsDirectory().resolve("recovery.token");
+            String token = Tokens.generateToken();
+            DurableFiles.replace(tokenFile, token + "\n");
+            tokens.add(TokenConfig.fromToken("recovery", token, TokenConfig.ADMIN_ROLES));
+        }
+        saveConfig(getConfig().withTokens(tokens));
+        return tokenFile;
     }
 
     private void saveMembers(List<MemberConfig> members) throws IOException {

@@ -256,6 +256,14 @@ public final class LocalCluster implements AutoCloseable {
         });
     }
 
+    /**
+     * Removes a revoked token from the cluster file, whose tokens apply again after the loss of every disk. Returns the file
+     * with the token that replaces it then, if one is needed.
+     */
+    public Optional<Path> removeToken(String name) throws IOException {
+        return FileLocks.callLocked(directory.getLockFile(), () -> Optional.ofNullable(directory.removeToken(name)));
+    }
+
     /** Returns the nodes that are still running after {@code timeout}. */
     private List<String> signalAndWait(Collection<String> nodeIds, Consumer<ProcessHandle> signal, Duration timeout)
             throws IOException, InterruptedException {

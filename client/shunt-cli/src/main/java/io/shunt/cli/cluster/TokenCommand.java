@@ -1,7 +1,10 @@
 package io.shunt.cli.cluster;
 
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ShuntClient;
+import io.shunt.launcher.LocalCluster;
 import io.shunt.node.config.TokenConfig;
 import io.shunt.protocol.Tokens;
 import io.shunt.protocol.wire.CatalogRequest;
@@ -9,10 +12,13 @@ import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -79,8 +85,28 @@ public final class TokenCommand {
     @Command(name = "revoke", description = "Revokes a token, on open connections too.")
     void revokeToken(@Parameters(paramLabel = "NAME") String name, @Mixin ConnectionOptions connection)
             throws IOException {
-        callCatalog(connection, CatalogRequest.newBuilder().setRevokeToken(name));
+        try {
+            callCatalog(connection, CatalogRequest.newBuilder().setRevokeToken(name));
+        } catch (CompletionException e) {
+            // A repeated command would no longer find the token.
+            if (e.getCause() instanceof ShuntException failure && failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+                removeFromClusterFile(name, connection.getDirectory());
+            }
+            throw e;
+        }
         spec.commandLine().getOut().println(name + " is revoked");
+        removeFromClusterFile(name, connection.getDirectory());
+    }
+
+    private void removeFromClusterFile(String name, @Nullable Path directory) throws IOException {
+        if (directory != null) {
+            try (LocalCluster cluster = ClusterCommand.openCluster(directory)) {
+                cluster.removeToken(name)
+                        .ifPresent(file -> spec.commandLine()
+                                .getOut()
+                                .println("After the loss of every disk, use the token in " + file));
+            }
+        }
     }
 
     private static CatalogResponse callCatalog(ConnectionOptions connection, CatalogRequest.Builder request)

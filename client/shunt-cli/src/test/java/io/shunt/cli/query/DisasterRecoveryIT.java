@@ -8,6 +8,7 @@ import io.shunt.http.GatewayBackend;
 import io.shunt.http.HttpServer;
 import io.shunt.launcher.ClusterDirectory;
 import io.shunt.launcher.ProcessFile;
+import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.config.MemberConfig;
@@ -52,14 +53,12 @@ class DisasterRecoveryIT {
 
     private static ApiCaller api;
     private static String backup;
-    private static String fileToken;
     private static int confirmedCount;
 
     @BeforeAll
     static void replaceTokenOfClusterFile() throws IOException {
         scanTime = Instant.now();
         backup = directory.resolve("catalog.backup").toString();
-        fileToken = CLUSTER.getDirectory().readToken();
         revokedApi = ApiCaller.create(CLUSTER, "coordinator-0");
         String token = createToken("second");
         api = revokedApi.withToken(token);
@@ -179,7 +178,11 @@ class DisasterRecoveryIT {
     void restoreWithoutSurvivorsNeedsFloorAndReplacesTokens() throws Exception {
         restartCluster(_ -> true);
         confirmedCount = 0;
-        Files.writeString(CLUSTER.getDirectory().getClusterFile().getAdminTokenFile(), fileToken);
+        revokedApi.get("/v1/status").assertError(401, "UNAUTHENTICATED");
+        ClusterFile file = CLUSTER.getDirectory().getClusterFile();
+        Files.writeString(
+                file.getAdminTokenFile(),
+                Files.readString(file.getSecretsDirectory().resolve("recovery.token")));
         assertThat(CLUSTER.run("catalog", "restore", backup).errors()).contains("--version-floor");
 
         assertThat(CLUSTER.run("catalog", "restore", backup, "--version-floor=3000")
@@ -193,13 +196,15 @@ class DisasterRecoveryIT {
                 4_001);
     }
 
-    /** The members are read again, because {@code node add} has changed the cluster file. */
+    /** The directory is opened again, because commands have changed the cluster file. */
     private static void restartCluster(Predicate<String> losesDisk) throws IOException, InterruptedException {
-        for (MemberConfig member : ClusterDirectory.open(CLUSTER.getDirectory().getRoot())
-                .getConfig()
-                .members()) {
+        ClusterFile file =
+                ClusterDirectory.open(CLUSTER.getDirectory().getRoot()).getClusterFile();
+        for (MemberConfig member : file.config().members()) {
             CLUSTER.getDirectory().putMember(member);
         }
+        // That has saved the former tokens too.
+        Files.writeString(file.path(), ClusterFile.formatYaml(file.config()));
         List<String> nodeIds = CLUSTER.getDirectory().getNodeIds();
         CLUSTER.getProcesses().kill(nodeIds);
         for (String nodeId : nodeIds.stream().filter(losesDisk).toList()) {

@@ -14,7 +14,7 @@ import java.util.List;
  */
 public record TokenConfig(String name, String sha256, List<TokenRole> roles) {
     /** An operator has every permission of a monitor. */
-    private static final List<TokenRole> ADMIN_ROLES =
+    public static final List<TokenRole> ADMIN_ROLES =
             List.of(TokenRole.CONTROLLER, TokenRole.ANALYST, TokenRole.OPERATOR);
 
     public TokenConfig {
