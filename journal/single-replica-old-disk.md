@@ -13,4 +13,4 @@ the start: the other nodes may still be warming up.
 
 **Test.** `RatisLogIT.singleReplicaOnAnOldDiskServesOnlyAfterTheOverride`.
 
-**Cost.** A restarted single replica is not ready until another node runs. Its commits do not wait for the witnesses, so a change that no answering node has recorded still goes unnoticed.
+**Cost.** A restarted single replica is not ready until another node runs. A change that no answering node had recorded still went unnoticed, until [both needed a majority](unrecorded-changes.md).

@@ -62,6 +62,10 @@ final class Activator {
     /** When a worker last reported a newer version. */
     private long advancedAtTick;
 
+    /** The newest version that has passed the {@link WitnessBarrier}. */
+    private long recordedVersion;
+
+    private boolean isRecording;
     private boolean wasFollower;
     private boolean isActivating;
     private boolean isTickScheduled;
@@ -163,8 +167,11 @@ final class Activator {
             pendingByVersion.putIfAbsent(info.getVersion(), new PendingVersion(tickCount, now + timeoutNanos));
         }
         announce(state, now);
+        recordHead(state);
         pendingByVersion.descendingMap().forEach((version, pending) -> {
-            if (!isActivating && (now >= pending.deadlineNanos || hasEnoughHolders(version, pending))) {
+            if (!isActivating
+                    && isRecorded(version)
+                    && (now >= pending.deadlineNanos || hasEnoughHolders(version, pending))) {
                 activate(version);
             }
         });
@@ -176,6 +183,22 @@ final class Activator {
                 update();
             });
         }
+    }
+
+    private void recordHead(CatalogState state) {
+        long head = state.getPublishedVersion();
+        if (!isRecording && !isRecorded(head)) {
+            isRecording = true;
+            var _ = replica.barrier().awaitRecords("", () -> {
+                isRecording = false;
+                recordedVersion = head;
+                update();
+            });
+        }
+    }
+
+    private boolean isRecorded(long version) {
+        return version <= recordedVersion || !replica.barrier().delaysActivation();
     }
 
     /** Opening the connections would otherwise delay a new leader's first change. Workers do not answer this message. */

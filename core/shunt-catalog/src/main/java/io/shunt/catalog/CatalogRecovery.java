@@ -186,7 +186,7 @@ final class CatalogRecovery {
     private static boolean hasLostState(CatalogState state, WitnessRecord summary) {
         long unprovenVersion = findFirstUnprovenVersion(state, summary);
         return hasLostTopology(state.topology(), summary)
-                || lacksMajority(state.topology(), summary)
+                || omitsSilentNode(state.topology(), summary)
                 || (unprovenVersion > 0 && unprovenVersion <= summary.getHighestVersion())
                 || summary.getHighestVersion()
                         > Math.max(
@@ -194,13 +194,9 @@ final class CatalogRecovery {
                                 state.topology().getLineage().getHighestVersion());
     }
 
-    /** A minority cannot prove that nothing was lost, so a recovery must skip numbers and name the silent nodes, once. */
-    private static boolean lacksMajority(ClusterState topology, WitnessRecord summary) {
-        long witnessCount = topology.getMembersList().stream()
-                .filter(member -> member.getRole() != NodeRole.CATALOG)
-                .count();
-        return 2L * summary.getUnsurveyedNodeIdsCount() >= witnessCount
-                && !topology.getLineage().getUnsurveyedNodeIdsList().containsAll(summary.getUnsurveyedNodeIdsList());
+    /** A silent node may be the only one that has recorded a version, so a recovery must skip numbers and name it, once. */
+    private static boolean omitsSilentNode(ClusterState topology, WitnessRecord summary) {
+        return !topology.getLineage().getUnsurveyedNodeIdsList().containsAll(summary.getUnsurveyedNodeIdsList());
     }
 
     /** Nodes record only committed topologies, whereas the last one on a trusted disk may never have been committed. */
@@ -243,10 +239,8 @@ final class CatalogRecovery {
                         .toList())
                 .setEpoch(Math.max(newest.getEpoch(), state.topology().getEpoch()));
         if (summary.getHasConflict()) {
-            RevokedTokens.mergeRevocations(
-                    topology,
-                    Set.copyOf(state.topology().getRevokedTokenIdsList()),
-                    state.topology().getTokensList());
+            RevokedTokens.mergeTokens(
+                    topology, Set.copyOf(state.topology().getRevokedTokenIdsList()), state.topology());
         }
         Lineages.continueLineage(
                 topology, topology.build(), Math.max(summary.getHighestVersion(), state.getPublishedVersion()));

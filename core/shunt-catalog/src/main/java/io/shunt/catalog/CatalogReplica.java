@@ -38,6 +38,7 @@ public final class CatalogReplica implements Component {
     private final VersionServer versionServer;
     private final Activator activator;
     private final SlowLeaderDetector slowLeaderDetector;
+    private final LostStateDetector lostStateDetector;
 
     /** Learns the addresses of replaced replicas while the log cannot reach them. */
     private final TopologySubscription subscription;
@@ -50,6 +51,9 @@ public final class CatalogReplica implements Component {
 
     private int addressHash;
     private boolean isCurrent;
+
+    /** The only disk of a catalog may have lost the activation of its newest version, after the acknowledgement. */
+    private long minPinnedVersion;
 
     private long announcedEpoch;
     private long tableVersion;
@@ -77,7 +81,9 @@ public final class CatalogReplica implements Component {
                 new RuleTable(),
                 new BlobTransfers(context.loop()),
                 new CatalogRecovery(context, log, stateMachine, this::update),
-                new DivergenceDetector(context, log, stateMachine, this::update));
+                new DivergenceDetector(context, log, stateMachine, this::update),
+                new WitnessBarrier(context, log, stateMachine));
+        lostStateDetector = new LostStateDetector(replica);
         requestServer = new RequestServer(replica, maxHeapBytes);
         versionServer = new VersionServer(replica);
         activator = new Activator(replica);
@@ -99,6 +105,8 @@ public final class CatalogReplica implements Component {
             known = Positions.withTopology(known, topology);
         }
         activator.onTopology(topology);
+        lostStateDetector.onTopology(topology);
+        replica.barrier().onTopology(topology);
         subscription.onTopology(topology);
         log.onTopology(topology);
         for (Member member : topology.getMembers(NodeRole.CATALOG)) {
@@ -159,6 +167,8 @@ public final class CatalogReplica implements Component {
                     replica.recovery()
                             .onSurveyReply(sender, envelope.getWitness().getSurveyReply());
                 }
+                lostStateDetector.onMessage(sender, envelope.getWitness());
+                replica.barrier().onMessage(sender, envelope, delayNanos);
                 replica.blobs().onMessage(sender, message);
                 requestServer.getResponseBlobs().onMessage(sender, message);
                 log.onMessage(sender, envelope, delayNanos);
@@ -205,6 +215,10 @@ public final class CatalogReplica implements Component {
 
     private void answerPin(Peer coordinator, PinRequest request) {
         if (!isCurrent) {
+            log.onUnansweredPin();
+            return;
+        }
+        if (known.ruleVersion() < minPinnedVersion) {
             return;
         }
         pinCounter.increment();
@@ -251,10 +265,15 @@ public final class CatalogReplica implements Component {
                         ? position
                         : position.toBuilder().clearTopology().build());
 
+        if (isCurrent && !wasCurrent) {
+            replica.barrier().onCurrent();
+            minPinnedVersion = replica.barrier().delaysActivation() ? state.getPublishedVersion() : 0;
+        }
         if (isCurrent && (!wasCurrent || state.topology().getEpoch() > announcedEpoch)) {
             announcedEpoch = state.topology().getEpoch();
             announceTopology(state.topology());
         }
+        lostStateDetector.update();
         activator.update();
         slowLeaderDetector.update();
         requestServer.update();

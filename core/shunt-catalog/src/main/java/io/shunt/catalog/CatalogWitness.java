@@ -165,6 +165,7 @@ public final class CatalogWitness implements Component {
             reply.setIsGranted(applyRequest(request))
                     .setPosition(record.getPosition())
                     .setEpoch(record.getTopology().getEpoch());
+            record.getActiveVersionsList().forEach(reply::setActiveVersion);
         } else if (record.getTopology()
                 .getLineage()
                 .getSupersededCatalogIdsList()
@@ -183,6 +184,7 @@ public final class CatalogWitness implements Component {
         return switch (request.getKindCase()) {
             case STORE -> storePosition(request.getStore());
             case VOTE -> grantVote(request.getId(), request.getVote());
+            case MIN_EPOCH -> record.getTopology().getEpoch() >= request.getMinEpoch();
             case KIND_NOT_SET -> record.getPosition().getEntryTerm() > 0;
         };
     }

@@ -35,6 +35,10 @@ final class Lineages {
                         .setOriginalCatalogId(getOriginalCatalogId(lostTopology))
                         .setHighestVersion(version)
                         .setHighestEpoch(lostTopology.getEpoch())
+                        .setLastSharedRevocationId(
+                                lost.getUnsurveyedNodeIdsCount() > 0 || lostTopology.getRevokedTokenIdsCount() == 0
+                                        ? lost.getLastSharedRevocationId()
+                                        : lostTopology.getRevokedTokenIds(0))
                         .addAllSupersededCatalogIds(current.getSupersededCatalogIdsList())
                         .addAllEarlierHighestEpochs(lost.getEarlierHighestEpochsList())
                         .addAllEarlierHighestEpochs(

@@ -14,7 +14,8 @@ record ReplicaContext(
         BlobTransfers blobs,
 
         CatalogRecovery recovery,
-        DivergenceDetector divergence) {
+        DivergenceDetector divergence,
+        WitnessBarrier barrier) {
     EventLoop getLoop() {
         return node.loop();
     }

@@ -46,6 +46,9 @@ public interface ReplicatedLog extends Component {
     /** Asks the leader to hand its leadership to this replica. It may ignore the request. */
     default void requestLeadership() {}
 
+    /** Reports that a coordinator waits for this replica, which is not ready. */
+    default void onUnansweredPin() {}
+
     /** Ends this replica's part in the log until the process restarts, so that it passes its state to no other. */
     default void halt(String reason) {}
 

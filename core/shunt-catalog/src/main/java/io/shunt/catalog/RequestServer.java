@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.catalog.RequestEvaluator.Decision;
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Peer;
@@ -76,6 +77,10 @@ final class RequestServer {
 
         long awaitedVersion;
 
+        /** Until it has ended, the response is held too. */
+        @Nullable
+        Cancellable barrierWait;
+
         Call(ForwardedRequest forwarded, Peer coordinator) {
             this.forwarded = forwarded;
             this.coordinator = coordinator;
@@ -141,7 +146,7 @@ final class RequestServer {
             if (call.heldResponse != null && !state.hasVersion(call.awaitedVersion)) {
                 // A recovery has discarded the version, so the coordinator's next poll starts the change again.
                 forget(call);
-            } else if (call.heldResponse != null && call.awaitedVersion <= activeVersion) {
+            } else if (call.heldResponse != null && call.awaitedVersion <= activeVersion && call.barrierWait == null) {
                 finish(call, call.heldResponse);
             } else if (CatalogCodec.isWrite(call.forwarded.getRequest())
                     && !(replica.isLeader() && replica.isCurrent())) {
@@ -235,10 +240,24 @@ final class RequestServer {
                 case Decision.Respond(CatalogResponse response) -> {
                     write.call().heldResponse = response;
                     write.call().awaitedVersion = getAwaitedVersion(response);
+                    if (!response.hasFailure()) {
+                        awaitBarrier(write.call());
+                    }
                     endWrite();
                 }
             }
         });
+    }
+
+    private void awaitBarrier(Call call) {
+        CatalogRequest request = call.forwarded.getRequest();
+        if (isUnfinished(call) && replica.barrier().delaysResponse(request)) {
+            call.barrierWait = replica.barrier()
+                    .awaitRecords(request.getAddMember().getId(), () -> {
+                        call.barrierWait = null;
+                        update();
+                    });
+        }
     }
 
     /** After a conflict, the caller's next read must return the active version. */
@@ -294,6 +313,9 @@ final class RequestServer {
     }
 
     private void forget(Call call) {
+        if (call.barrierWait != null) {
+            call.barrierWait.cancel();
+        }
         unfinishedCallById.remove(call.forwarded.getId(), call);
     }
 

@@ -7,9 +7,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Records revocations in the topology, so that they survive when a recovery must choose between two histories. */
 final class RevokedTokens {
+    private static final Logger LOG = LoggerFactory.getLogger(RevokedTokens.class);
     private static final int MAX_RECORDED_COUNT = 1_000;
 
     private RevokedTokens() {}
@@ -29,14 +32,45 @@ final class RevokedTokens {
                 .addAllRevokedTokenIds(ids);
     }
 
-    /** Applies another history's revocations. Its tokens, {@code otherGrants}, take over if that leaves no operator. */
-    static void mergeRevocations(ClusterState.Builder topology, Set<Long> revokedIds, List<TokenGrant> otherGrants) {
-        Predicate<TokenGrant> isRevoked = grant -> revokedIds.contains(getId(grant));
+    /**
+     * Applies {@code revokedIds}, and adds the tokens of {@code recovered}, whose recovery missed {@code topology}. It omits
+     * those if a revoked token may have created them, unless that leaves no operator.
+     */
+    static void mergeTokens(ClusterState.Builder topology, Set<Long> revokedIds, ClusterState recovered) {
+        Set<Long> missedIds = Set.copyOf(topology.getRevokedTokenIdsList());
+        boolean hadRevokedOperator = Stream.concat(
+                        recovered.getTokensList().stream()
+                                .filter(RevokedTokens::isOperator)
+                                .map(RevokedTokens::getId),
+                        recovered.getRevokedTokenIdsList().stream()
+                                .takeWhile(id -> id != recovered.getLineage().getLastSharedRevocationId()))
+                .anyMatch(missedIds::contains);
+        Predicate<TokenGrant> isRevoked =
+                grant -> revokedIds.contains(getId(grant)) || missedIds.contains(getId(grant));
         revoke(topology, isRevoked);
-        if (topology.getTokensList().stream()
-                .noneMatch(grant -> grant.getRolesList().contains(TokenRole.OPERATOR))) {
-            revoke(topology.clearTokens().addAllTokens(otherGrants), isRevoked);
+        boolean lacksOperator = topology.getTokensList().stream().noneMatch(RevokedTokens::isOperator);
+        for (TokenGrant grant : recovered.getTokensList()) {
+            if (isRevoked.test(grant) || topology.getTokensList().contains(grant)) {
+                continue;
+            }
+            int namesakeIndex = topology.getTokensList().stream()
+                    .map(TokenGrant::getName)
+                    .toList()
+                    .indexOf(grant.getName());
+            if (namesakeIndex < 0 && (lacksOperator || !hadRevokedOperator)) {
+                topology.addTokens(grant);
+            } else if (lacksOperator && isOperator(grant)) {
+                topology.setTokens(namesakeIndex, grant);
+            } else {
+                LOG.warn(
+                        "dropping token name='{}': its name is in use, or a revoked token may have created it",
+                        grant.getName());
+            }
         }
+    }
+
+    private static boolean isOperator(TokenGrant grant) {
+        return grant.getRolesList().contains(TokenRole.OPERATOR);
     }
 
     private static long getId(TokenGrant grant) {

@@ -1,7 +1,6 @@
 package io.shunt.catalog;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.wire.ClusterState;
@@ -13,13 +12,10 @@ import java.util.function.Consumer;
 
 /**
  * Compares the disk of a catalog's only replica, which has no peer to check it, with what the other nodes have recorded.
- * Only the event loop calls it.
+ * It needs a majority of them, as each acknowledged change did. Only the event loop calls it.
  */
 public final class SingleReplicaCheck {
     private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-
-    /** How long it waits for a majority after the first answer. Without any other node, there is no query to serve. */
-    private static final long MAJORITY_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
     private final NodeContext context;
     private final ClusterState topology;
@@ -72,14 +68,6 @@ public final class SingleReplicaCheck {
                                     recorded.getEpoch()));
             isFinished = true;
         } else if (++answerCount > unansweredIds.size()) {
-            finishCheck();
-        } else if (answerCount == 1) {
-            context.loop().schedule(MAJORITY_TIMEOUT_NANOS, this::finishCheck);
-        }
-    }
-
-    private void finishCheck() {
-        if (!isFinished) {
             isFinished = true;
             onPassed.run();
         }

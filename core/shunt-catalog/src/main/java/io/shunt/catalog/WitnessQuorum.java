@@ -97,6 +97,13 @@ public final class WitnessQuorum implements Component {
         return startRound(WitnessRequest.newBuilder().setStore(position), _ -> {}, _ -> onStored.run());
     }
 
+    /** Stores the head version on a majority that has {@code epoch}. The witness {@code excludedId} does not count. */
+    Cancellable storeState(long epoch, String excludedId, Runnable onStored) {
+        Round round = startRound(WitnessRequest.newBuilder().setMinEpoch(epoch), _ -> {}, _ -> onStored.run());
+        round.excludedId = excludedId;
+        return round;
+    }
+
     @Override
     public void onTopology(Topology newTopology) {
         topology = newTopology.getState();
@@ -198,6 +205,7 @@ public final class WitnessQuorum implements Component {
         private final Set<String> grantedIds = new HashSet<>();
         private final Deque<Witness> sendQueue = new ArrayDeque<>();
         private LogPosition highestPosition = LogPositions.LOWEST;
+        private String excludedId = "";
         private int passCount;
         private Cancellable timer = () -> {};
 
@@ -223,9 +231,12 @@ public final class WitnessQuorum implements Component {
         }
 
         void countGrant(String witnessId, LogPosition position) {
+            if (witnessId.equals(excludedId)) {
+                return;
+            }
             grantedIds.add(witnessId);
             highestPosition = LogPositions.merge(highestPosition, position);
-            int halfCount = witnessById.size() / 2;
+            int halfCount = (witnessById.size() - (witnessById.containsKey(excludedId) ? 1 : 0)) / 2;
             if (grantedIds.size() > halfCount
                     && grantedIds.stream().filter(witnessById::containsKey).count() > halfCount) {
                 cancel();

@@ -12,9 +12,12 @@ import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,10 @@ final class WitnessSurvey {
     private final Set<String> emptyIds = new HashSet<>();
     private final Set<VersionId> activeVersions = new LinkedHashSet<>();
     private final Set<Long> revokedTokenIds = new LinkedHashSet<>();
+    private final Map<String, WitnessRecord> recordById = new LinkedHashMap<>();
+
+    /** Most records have the same topology, and share one copy. */
+    private final Map<ClusterState, ClusterState> distinctTopologies = new HashMap<>();
 
     private final WitnessRecord.Builder summary = WitnessRecord.newBuilder();
 
@@ -106,27 +113,49 @@ final class WitnessSurvey {
                         .getLineage()
                         .getSupersededCatalogIdsList()
                         .contains(catalogId)) {
-            addRecord(record);
+            addRecord(nodeId, record);
         }
         if (unansweredIds.isEmpty()) {
             finish();
         }
     }
 
-    /** The history of a node that has refused a recovery precedes that recovery's, whose epochs are higher. */
-    private void addRecord(WitnessRecord record) {
-        ClusterState topology = record.getTopology();
+    private void addRecord(String nodeId, WitnessRecord record) {
         activeVersions.addAll(record.getActiveVersionsList());
-        revokedTokenIds.addAll(topology.getRevokedTokenIdsList());
-        if (!record.getHasConflict() && topology.getEpoch() > newestTopology.getEpoch()) {
+        revokedTokenIds.addAll(record.getTopology().getRevokedTokenIdsList());
+        ClusterState sharedTopology = distinctTopologies.putIfAbsent(record.getTopology(), record.getTopology());
+        if (sharedTopology != null) {
+            recordById.put(
+                    nodeId, record.toBuilder().setTopology(sharedTopology).build());
+            selectTopology(nodeId, record);
+        } else {
+            // A new topology can reveal a conflict of an earlier record.
+            recordById.put(nodeId, record);
+            summary.clearTopology().clearHasConflict();
+            newestTopology = ClusterState.getDefaultInstance();
+            recordById.forEach(this::selectTopology);
+        }
+        addNodes(summary.getTopology())
+                .forEach(member -> context.network().setAddress(member.getId(), member.getAddress()));
+    }
+
+    /**
+     * The history of a node that a recovery missed precedes that recovery's, whose epochs are higher. The node has noticed
+     * that only if it has met the recovered catalog.
+     */
+    private void selectTopology(String nodeId, WitnessRecord record) {
+        ClusterState topology = record.getTopology();
+        boolean hasConflict = record.getHasConflict()
+                || distinctTopologies.keySet().stream()
+                        .anyMatch(other ->
+                                Lineages.omitsRecord(other, nodeId, record) && !Lineages.supersedes(topology, other));
+        if (!hasConflict && topology.getEpoch() > newestTopology.getEpoch()) {
             newestTopology = topology;
         }
-        boolean hasConflict = record.getHasConflict();
         if (hasConflict == summary.getHasConflict()
                 ? topology.getEpoch() > summary.getTopology().getEpoch()
                 : hasConflict) {
             summary.setTopology(topology).setHasConflict(hasConflict);
-            addNodes(topology).forEach(member -> context.network().setAddress(member.getId(), member.getAddress()));
         }
     }
 
@@ -181,7 +210,7 @@ final class WitnessSurvey {
         if (summary.getHasConflict()) {
             ClusterState.Builder merged = summary.getTopologyBuilder()
                     .setEpoch(Math.max(summary.getTopology().getEpoch(), newestTopology.getEpoch()));
-            RevokedTokens.mergeRevocations(merged, revokedTokenIds, newestTopology.getTokensList());
+            RevokedTokens.mergeTokens(merged, revokedTokenIds, newestTopology);
         }
         isFinished = true;
         onFinished.run();

@@ -31,6 +31,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CatalogRecoveryTest {
     private static final TokenGrant FILE_GRANT = TestCluster.createGrant("first", TokenRole.OPERATOR);
     private static final TokenGrant NEW_GRANT = TestCluster.createGrant("new", TokenRole.ANALYST, TokenRole.OPERATOR);
+    private static final TokenGrant BELT_GRANT = TestCluster.createGrant("belt", TokenRole.CONTROLLER);
     private static final List<String> REPLICA_IDS = List.of("catalog-0", "catalog-1", "catalog-2");
     private static final long RECOVERED_VERSION = 1_003;
 
@@ -378,6 +380,94 @@ class CatalogRecoveryTest {
         assertThat(pinTopology().getLineage().getVersionFloor()).isEqualTo(RECOVERED_VERSION - 1);
     }
 
+    /** Neither history's operator token is left, so those of the newer one are added. */
+    @Test
+    void repeatedRecoveryKeepsTheSurvivorsOtherTokensWhenItsOperatorsAreRevoked() {
+        call(CatalogRequest.newBuilder().setCreateToken(BELT_GRANT));
+        overrideSurveyWithoutSurvivor();
+        call(CatalogRequest.newBuilder().setCreateToken(NEW_GRANT));
+        call(CatalogRequest.newBuilder().setRevokeToken("admin"));
+
+        repeatRecoveryAfterConflict("intake-0");
+
+        assertThat(pinTopology().getTokensList()).containsExactly(BELT_GRANT, NEW_GRANT);
+    }
+
+    @Test
+    void repeatedRecoveryKeepsTokensThatAValidOperatorCreatedMeanwhile() {
+        cluster.clusterFile.clearMembers().addAllMembers(lostTopology.getMembersList());
+        recordOnlyOn("intake-0", BELT_GRANT);
+        loseCatalog(List.of("intake-0"));
+        call(CatalogRequest.newBuilder().setCreateToken(NEW_GRANT));
+
+        repeatRecoveryAfterConflict("intake-0");
+
+        assertThat(pinTopology().getTokensList()).containsExactly(TestCluster.ADMIN, BELT_GRANT, NEW_GRANT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedRecoveryDropsTokensThatARevokedOperatorMayHaveCreated(boolean isRevokedAgain) {
+        overrideSurveyWithoutSurvivor();
+        call(CatalogRequest.newBuilder().setCreateToken(NEW_GRANT));
+        if (isRevokedAgain) {
+            call(CatalogRequest.newBuilder().setRevokeToken("first"));
+        }
+
+        repeatRecoveryAfterConflict("intake-0");
+
+        assertThat(pinTopology().getTokensList()).containsExactly(TestCluster.ADMIN);
+    }
+
+    /** intake-1 first starts for the repeated recovery, so it has not noticed its conflict. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedRecoveryTakesTheLatestRecordThatTheFirstOneMissed(boolean hasNoticedConflict) throws IOException {
+        cluster.clusterFile.clearMembers().addAllMembers(lostTopology.getMembersList());
+        WitnessRecord original = cluster.witnessStoreById.get("intake-0").readRecord();
+        call(CatalogRequest.newBuilder().setCreateToken(NEW_GRANT));
+        WitnessRecord withToken = cluster.witnessStoreById.get("intake-0").readRecord();
+        call(CatalogRequest.newBuilder().setCreateToken(BELT_GRANT));
+        call(CatalogRequest.newBuilder().setRevokeToken("new"));
+        cluster.nodeById.values().forEach(SimulatedNode::crash);
+        for (Map.Entry<String, WitnessStore> store : cluster.witnessStoreById.entrySet()) {
+            if (!store.getKey().equals("intake-1")) {
+                store.getValue()
+                        .writeRecord(hasNoticedConflict && !store.getKey().equals("intake-0") ? original : withToken);
+            }
+        }
+        loseCatalog(List.of("intake-0", "intake-1"));
+
+        repeatRecoveryAfterConflict("intake-0");
+
+        assertThat(pinTopology().getTokensList()).containsExactly(TestCluster.ADMIN, BELT_GRANT);
+    }
+
+    @Test
+    void newClusterStartsWhileOneNodeIsDown() {
+        cluster.witnessStoreById.clear();
+        loseCatalog(List.of("intake-0"));
+        cluster.scheduler.runFor(Duration.ofMinutes(2));
+        String reason = cluster.replicaById.get("catalog-0").getUnreadyReason();
+
+        KnownIssue.expectFailure("[intake-0]", () -> assertThat(reason).isNull());
+    }
+
+    @Test
+    void newClusterStartsUnderTheOverrideWhileOneNodeIsDown() {
+        cluster.witnessStoreById.clear();
+        cluster.log.trustedIds = REPLICA_IDS;
+        loseCatalog(List.of("intake-0"));
+        cluster.scheduler.runFor(Duration.ofSeconds(15));
+        assertThat(cluster.upsert("first")).isEqualTo(1);
+
+        cluster.start("intake-0");
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+
+        assertThat(cluster.upsert("second")).isEqualTo(2);
+        assertThat(cluster.topologyById.get("intake-0").getState()).isEqualTo(pinTopology());
+    }
+
     @Test
     void catalogResumesWhenTheLateSurvivorIsEmptied() {
         overrideSurveyWithoutSurvivor();
@@ -460,6 +550,25 @@ class CatalogRecoveryTest {
         RuleSubscription worker = cluster.workerById.get("rule-0");
         assertThat(worker.findMatcher(2, pin.contentHash())).isNotNull();
         assertThat(worker.getEarlierVersions()).containsExactly(2L);
+    }
+
+    private void repeatRecoveryAfterConflict(String lateNodeId) {
+        cluster.start(lateNodeId);
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        cluster.log.trustedIds = List.of();
+        loseCatalog(List.of());
+    }
+
+    /** Creates a token, and stops every node. */
+    private void recordOnlyOn(String nodeId, TokenGrant grant) {
+        cluster.nodeById.forEach((id, node) -> {
+            if (!id.equals(nodeId) && !id.equals("coordinator-0") && !REPLICA_IDS.contains(id)) {
+                node.crash();
+            }
+        });
+        call(CatalogRequest.newBuilder().setCreateToken(grant));
+        cluster.nodeById.values().forEach(SimulatedNode::crash);
+        cluster.witnessStoreById.remove("coordinator-0");
     }
 
     /** Only intake-0 keeps its disk, and it is down. */

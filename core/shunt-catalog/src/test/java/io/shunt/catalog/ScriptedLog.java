@@ -106,6 +106,7 @@ final class ScriptedLog implements ReplicatedLog {
     @Override
     public void halt(String reason) {
         haltReason = reason;
+        scheduleApply();
     }
 
     @Override
@@ -126,7 +127,7 @@ final class ScriptedLog implements ReplicatedLog {
 
     @Override
     public String getUnreadyReason() {
-        return appliedCount >= startIndex ? null : "catching up";
+        return appliedCount >= startIndex ? haltReason : "catching up";
     }
 
     private void scheduleApply() {

@@ -238,4 +238,22 @@ class TrustedDiskTest {
                 .setCreateToken(TestCluster.createGrant(name, TokenRole.MONITOR))
                 .build();
     }
+
+    @Test
+    void numberThatOnlyASilentMinorityRecordedIsNotUsedAgain() {
+        cluster.upsert("ivory");
+        List<ByteString> disk = List.copyOf(cluster.log.commands);
+        List<String> staleIds = List.of("coordinator-1", "intake-0", "intake-1", "intake-2", "intake-3");
+        staleIds.forEach(id -> cluster.nodeById.get(id).crash());
+        cluster.upsert("coral");
+        cluster.nodeById.values().forEach(SimulatedNode::crash);
+        restartReplicas(disk, REPLICA_IDS);
+
+        staleIds.forEach(cluster::start);
+        cluster.scheduler.runFor(Duration.ofSeconds(15));
+
+        assertThat(cluster.await(cluster.startCall("coordinator-1", createUpsert("jade"), TestCluster.ADMIN))
+                        .getVersion())
+                .isEqualTo(1_002);
+    }
 }

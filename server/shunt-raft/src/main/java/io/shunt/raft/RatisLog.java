@@ -139,6 +139,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     @Override
+    public void onUnansweredPin() {
+        requireNonNull(session).startWitnessTimeout();
+    }
+
+    @Override
     public void halt(String reason) {
         if (haltReason == null) {
             LOG.error("this catalog replica has stopped: {}", reason);
@@ -172,7 +177,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             return haltReason;
         }
         if (singleReplicaCheck != null && !singleReplicaCheck.isFinished()) {
-            return "this disk may be old, and checking it needs the nodes outside the catalog";
+            return "this disk may be old, and checking it needs most nodes outside the catalog (override: --trust-catalog-disk)";
         }
         String reason = session == null ? "starting" : session.getUnreadyReason();
         if (reason != null

@@ -68,6 +68,7 @@ final class RatisSession {
     private Cancellable witnessRead = () -> {};
     private long leaderChangeNanos;
     private boolean isRewritingSnapshot;
+    private boolean isWitnessTimeoutStarted;
     private boolean hasFailed;
 
     /** What the sessions of one process share. */
@@ -159,6 +160,14 @@ final class RatisSession {
             appendByCommandId.remove(commandId);
             onFinished.accept(position);
         }));
+    }
+
+    /** Until a coordinator waits, nothing is gained by giving up on the witnesses, which may still be warming up. */
+    void startWitnessTimeout() {
+        if (getRunningServer() != null && !isWitnessTimeoutStarted) {
+            isWitnessTimeoutStarted = true;
+            loop.schedule(CHECK_TIMEOUT_NANOS, guard::onWitnessTimeout);
+        }
     }
 
     void transferLeadership(Runnable onFinished) {

@@ -37,6 +37,7 @@ final class RejoinGuard {
     private LogPosition highestWitnessReply = LogPositions.LOWEST;
     private @Nullable LogPosition witnessPosition;
     private boolean hasCheckTimedOut;
+    private boolean hasWitnessTimedOut;
     private @Nullable LogPosition floor;
     private boolean isFloorFinal;
     private @Nullable LogPosition marker;
@@ -80,10 +81,13 @@ final class RejoinGuard {
         updateFloor();
     }
 
-    /**
-     * From now on one source suffices: the witnesses may be down, or the peer with the longest log may have died after
-     * its answer.
-     */
+    /** From now on the answers of all peers suffice, because the witnesses may be down. */
+    synchronized void onWitnessTimeout() {
+        hasWitnessTimedOut = true;
+        updateFloor();
+    }
+
+    /** From now on the witnesses suffice, because the peer with the longest log may have died after its answer. */
     synchronized void onCheckTimeout() {
         hasCheckTimedOut = true;
         updateFloor();
@@ -104,7 +108,7 @@ final class RejoinGuard {
                     .build();
         }
         if (witnessPosition == null) {
-            floor = hasAllPeers && (hasCheckTimedOut || !needsWitnesses()) ? highest : null;
+            floor = hasAllPeers && (hasWitnessTimedOut || !needsWitnesses()) ? highest : null;
         } else if (hasAllPeers && !hasCheckTimedOut) {
             floor = highest;
         } else if (2 * logEndByPeer.size() >= peerIds.size()) {
@@ -193,6 +197,9 @@ final class RejoinGuard {
         }
         List<String> silentIds =
                 peerIds.stream().filter(id -> !logEndByPeer.containsKey(id)).toList();
+        if (floor == null && silentIds.isEmpty()) {
+            return "this disk may be old; waiting for most nodes outside the catalog, or for 5 s after a coordinator's first request";
+        }
         if (floor == null) {
             return ("this disk may be old, and checking it needs a working majority of the other catalog replicas, or an"
                             + " answer from all%s; no answer from %s (override: --trust-catalog-disk)")

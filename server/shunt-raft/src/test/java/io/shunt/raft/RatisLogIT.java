@@ -231,6 +231,32 @@ class RatisLogIT {
     }
 
     @Test
+    void oldDisksWaitForLateWitnessesWhileNoCoordinatorRuns() throws Exception {
+        startCatalog(3);
+        catalog.stop(0, 1, 2);
+        for (int index = 0; index < 3; index++) {
+            catalog.saveDisk(index);
+        }
+        catalog.start(0, 1, 2);
+        catalog.waitUntilWitnessed(catalog.addRules("second", 1));
+        catalog.stop(0, 1, 2);
+        catalog.stopWitnesses();
+        catalog.stopCoordinator();
+        for (int index = 0; index < 3; index++) {
+            catalog.restoreSavedDisk(index);
+        }
+
+        catalog.start(0, 1, 2);
+        // Exceeds the time for which replicas wait for the witnesses once a coordinator asks.
+        Thread.sleep(Duration.ofSeconds(6));
+        catalog.startWitnesses();
+
+        catalog.waitUntil(
+                () -> String.valueOf(catalog.getNode(0).getUnreadyReason()).contains("a catalog disk is old"));
+        assertUnavailable();
+    }
+
+    @Test
     void diskOfAnEarlierCatalogTakesNoPart() throws IOException {
         startCatalog(3);
         // The earlier catalog gets the higher term.

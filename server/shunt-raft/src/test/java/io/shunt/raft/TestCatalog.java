@@ -135,12 +135,17 @@ final class TestCatalog implements AutoCloseable {
 
     /** A new coordinator remembers no version, so it cannot hide a replica's loss. */
     void restartCoordinator() {
-        if (coordinator != null) {
-            coordinator.close();
-        }
+        stopCoordinator();
         coordinator = new TestNode("coordinator-0");
         client = new CatalogClient(coordinator.context, coordinator::setTopology);
         coordinator.start(new Topology(clusterFile.build()), client);
+    }
+
+    void stopCoordinator() {
+        if (coordinator != null) {
+            coordinator.close();
+            coordinator = null;
+        }
     }
 
     void start(int... indexes) {
@@ -323,7 +328,7 @@ final class TestCatalog implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        coordinator.close();
+        stopCoordinator();
         replacedReplicas.addAll(replicaByIndex.values());
         stopReplacedMachines();
         stopWitnesses();

@@ -1,0 +1,82 @@
+package io.shunt.catalog;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.Peer;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.VersionId;
+import io.shunt.protocol.wire.WitnessMessage;
+import io.shunt.protocol.wire.WitnessReply;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Stops every replica when a node that their start did not reach has recorded a change that they lack. See
+ * journal/unverified-restart.md.
+ */
+final class LostStateDetector {
+    private final ReplicaContext replica;
+    private final NavigableMap<String, WitnessReply> uncheckedReplyById = new TreeMap<>();
+    private List<String> replicaIds = List.of();
+    private boolean isConfirming;
+
+    LostStateDetector(ReplicaContext replica) {
+        this.replica = replica;
+    }
+
+    void onTopology(Topology topology) {
+        replicaIds = CatalogMessages.getReplicaIds(topology);
+    }
+
+    void onMessage(Peer sender, WitnessMessage message) {
+        if (message.hasLostStateReason() && replicaIds.contains(sender.getId())) {
+            replica.log().halt(message.getLostStateReason());
+        } else if (message.hasReply()) {
+            uncheckedReplyById.put(sender.getId(), message.getReply());
+            update();
+        }
+    }
+
+    /** Called after each change of the state or of the leader. */
+    void update() {
+        if (isConfirming || uncheckedReplyById.isEmpty() || !replica.isLeader() || !replica.isCurrent()) {
+            return;
+        }
+        uncheckedReplyById.values().removeIf(reply -> !lacksRecord(reply));
+        Map.Entry<String, WitnessReply> suspect = uncheckedReplyById.firstEntry();
+        if (suspect != null) {
+            // A deposed leader is behind too, but it cannot commit.
+            isConfirming = true;
+            replica.log().append(ByteString.EMPTY, isApplied -> {
+                isConfirming = false;
+                if (isApplied && replica.isCurrent() && lacksRecord(suspect.getValue())) {
+                    haltReplicas(suspect.getKey(), suspect.getValue());
+                }
+            });
+        }
+    }
+
+    /** Nodes record only committed changes. A recovery has accepted the loss of the versions up to its floor. */
+    private boolean lacksRecord(WitnessReply reply) {
+        CatalogState state = replica.getState();
+        VersionId recorded = reply.getActiveVersion();
+        return reply.getEpoch() > state.topology().getEpoch()
+                || (recorded.getVersion() > state.topology().getLineage().getVersionFloor()
+                        && !state.hasVersion(recorded));
+    }
+
+    private void haltReplicas(String nodeId, WitnessReply reply) {
+        String reason =
+                "the catalog's disks are old: they lack a change up to version=%d and epoch=%d, which %s has seen (override: --trust-catalog-disk)"
+                        .formatted(reply.getActiveVersion().getVersion(), reply.getEpoch(), nodeId);
+        Envelope envelope = Envelope.newBuilder()
+                .setWitness(WitnessMessage.newBuilder().setLostStateReason(reason))
+                .build();
+        replicaIds.stream()
+                .filter(id -> !id.equals(replica.node().nodeId()))
+                .forEach(id -> replica.node().network().getPeer(id).send(envelope));
+        replica.log().halt(reason);
+    }
+}

@@ -1,0 +1,208 @@
+package io.shunt.catalog;
+
+import static io.shunt.catalog.TestCluster.createUpsert;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.Pin;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.CatalogResponse;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.TokenRole;
+import io.shunt.protocol.wire.WitnessMessage;
+import io.shunt.protocol.wire.WitnessRecord;
+import io.shunt.protocol.wire.WitnessRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes that the catalog's disks may lose. Seven nodes are outside the catalog, and four of them are intake nodes. */
+class UnrecordedChangeTest {
+    private static final List<String> INTAKE_IDS = List.of("intake-0", "intake-1", "intake-2", "intake-3");
+    private static final CatalogRequest CREATE_TOKEN = CatalogRequest.newBuilder()
+            .setCreateToken(TestCluster.createGrant("belt", TokenRole.CONTROLLER))
+            .build();
+
+    private TestCluster cluster;
+
+    @Test
+    void singleReplicaActivatesAVersionOnlyAfterMostNodesHaveRecordedIt() throws IOException {
+        startCluster(1);
+        crashNodes(INTAKE_IDS);
+
+        CompletableFuture<CatalogResponse> response = startPendingCall(createUpsert("coral"));
+        assertThat(cluster.pin("coordinator-1").ruleVersion()).isEqualTo(1);
+        cluster.start("intake-0");
+
+        assertThat(cluster.await(response).getVersion()).isEqualTo(2);
+        assertThat(readRecord("intake-0").getHighestVersion()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void revocationAppliesAtOnceButIsAcknowledgedOnlyAfterMostNodesHaveRecordedIt(int replicaCount) throws IOException {
+        startCluster(replicaCount);
+        cluster.callSuccessfully(CREATE_TOKEN);
+        crashNodes(INTAKE_IDS);
+
+        CompletableFuture<CatalogResponse> response = startPendingCall(
+                CatalogRequest.newBuilder().setRevokeToken("belt").build());
+        assertThat(pinTopology().getTokensList()).containsExactly(TestCluster.ADMIN);
+        cluster.start("intake-0");
+
+        assertThat(cluster.await(response).hasFailure()).isFalse();
+        assertThat(readRecord("intake-0").getTopology().getTokensList()).containsExactly(TestCluster.ADMIN);
+    }
+
+    @Test
+    void singleReplicaDoesNotWaitForTheNodeThatItAdds() {
+        startCluster(1);
+        crashNodes(INTAKE_IDS.subList(0, 3));
+
+        cluster.callSuccessfully(CatalogRequest.newBuilder()
+                .setAddMember(TestCluster.createMember("rule-1", NodeRole.RULE, 0))
+                .build());
+
+        var _ = startPendingCall(CREATE_TOKEN);
+    }
+
+    @Test
+    void overrideLiftsTheBarrierOnlyUntilMostNodesAnswer() {
+        startCluster(1);
+        crashNodes(INTAKE_IDS);
+        cluster.log.trustedIds = List.of("catalog-0");
+        cluster.restart("catalog-0");
+        cluster.scheduler.runFor(Duration.ofSeconds(35));
+        assertThat(cluster.upsert("coral")).isEqualTo(1_002);
+
+        cluster.start("intake-0");
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        crashNodes(List.of("intake-0"));
+
+        var _ = startPendingCall(createUpsert("jade"));
+    }
+
+    @Test
+    void singleReplicaThatLostAnActivationServesNoEarlierVersion() {
+        startCluster(1);
+        cluster.upsert("coral");
+        crashNodes(List.of("catalog-0"));
+        cluster.log.commands.removeLast();
+        // The activation waits for the worker.
+        crashNodes(List.of("rule-0"));
+
+        cluster.start("catalog-0");
+        cluster.restart("coordinator-1");
+
+        assertThat(cluster.pin("coordinator-1").ruleVersion()).isEqualTo(2);
+    }
+
+    @Test
+    void checkOfASingleReplicaNeedsMostNodes() {
+        startCluster(1);
+        NodeContext context = cluster.nodeById.get("catalog-0").getContext();
+        ClusterState topology = pinTopology();
+        CompletableFuture<SingleReplicaCheck> created = new CompletableFuture<>();
+        context.loop().execute(() -> {
+            var check = new SingleReplicaCheck(context, topology, 1, () -> {}, _ -> {});
+            INTAKE_IDS.subList(0, 3).forEach(id -> check.onRecord(id, WitnessRecord.getDefaultInstance()));
+            created.complete(check);
+        });
+        cluster.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(created.join().isFinished()).isFalse();
+
+        created.join().onRecord("intake-3", WitnessRecord.getDefaultInstance());
+
+        assertThat(created.join().isFinished()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"version", "reused version", "epoch"})
+    void lateNodeWithAChangeThatEveryDiskLacksStopsEveryReplica(String lostChange) {
+        startCluster(3);
+        List<ByteString> disk = List.copyOf(cluster.log.commands);
+        cluster.callSuccessfully(lostChange.equals("epoch") ? CREATE_TOKEN : createUpsert("coral"));
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        crashNodes(List.copyOf(cluster.nodeById.keySet()));
+        cluster.log.commands.retainAll(disk);
+        cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
+        cluster.nodeById.keySet().stream().filter(id -> !id.equals("intake-0")).forEach(cluster::start);
+        if (lostChange.equals("reused version")) {
+            cluster.upsert("jade");
+        }
+
+        cluster.start("intake-0");
+        requestPosition("catalog-0", "intake-0");
+
+        assertThat(cluster.replicaById.values())
+                .map(CatalogReplica::getUnreadyReason)
+                .allMatch(reason -> reason != null && reason.contains("which intake-0 has seen"));
+        CompletableFuture<Pin> pin = cluster.startPin("coordinator-0");
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        assertThat(pin).isNotDone();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderThatIsOnlyBehindKeepsServing(boolean isDeposed) {
+        startCluster(3);
+        cluster.getLog(0).holdApply();
+        cluster.log.setLeader("catalog-1");
+        cluster.upsert("coral");
+        cluster.getLog(0).staleLeaderId = "catalog-0";
+        if (!isDeposed) {
+            cluster.log.setLeader("catalog-0");
+        }
+
+        requestPosition("catalog-0", "rule-0");
+        cluster.getLog(0).releaseApply();
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.replicaById.values()).allMatch(replica -> replica.getUnreadyReason() == null);
+    }
+
+    private void startCluster(int replicaCount) {
+        cluster = new TestCluster(replicaCount, 1);
+        cluster.upsert("ivory");
+    }
+
+    /** As the log does on each new connection. */
+    private void requestPosition(String replicaId, String witnessId) {
+        Envelope request = Envelope.newBuilder()
+                .setWitness(WitnessMessage.newBuilder()
+                        .setRequest(WitnessRequest.newBuilder()
+                                .setCatalogId(pinTopology().getCatalogId())))
+                .build();
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        cluster.getLoop(replicaId)
+                .execute(
+                        () -> cluster.nodeById.get(replicaId).getPeer(witnessId).send(request));
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+    }
+
+    private CompletableFuture<CatalogResponse> startPendingCall(CatalogRequest request) {
+        CompletableFuture<CatalogResponse> response = cluster.startCall(request);
+        cluster.scheduler.runFor(Duration.ofSeconds(15));
+        assertThat(response).isNotDone();
+        return response;
+    }
+
+    private void crashNodes(List<String> nodeIds) {
+        nodeIds.forEach(id -> cluster.nodeById.get(id).crash());
+    }
+
+    private ClusterState pinTopology() {
+        return cluster.pin("coordinator-1").topology().getState();
+    }
+
+    private WitnessRecord readRecord(String nodeId) throws IOException {
+        return cluster.witnessStoreById.get(nodeId).readRecord();
+    }
+}
