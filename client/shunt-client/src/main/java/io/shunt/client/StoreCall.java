@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A write of scans, which is resent with exponential backoff until it is confirmed. A resend counts once. */
 final class StoreCall extends RoutedCall<Void> {
-    private static final Duration RESEND_TIMEOUT = Duration.ofMinutes(10);
+    /** Longer than any retention, whose end makes the coordinators refuse the scans. */
+    private static final long RESEND_TIMEOUT_NANOS = Duration.ofDays(400).toNanos();
 
     /** The heap that a call, and each of its scans, holds besides the encoded request. */
     private static final int CALL_OVERHEAD_BYTES = 1_536;
@@ -46,7 +47,7 @@ final class StoreCall extends RoutedCall<Void> {
         Request request = Requests.encodeStoreOf(screen.getRequest());
         // An HTTP caller resends by itself.
         Deadline deadline = request.getForwardedTokenHash().isEmpty()
-                ? Deadline.after(screen.nanoTime(), RESEND_TIMEOUT)
+                ? new Deadline(screen.nanoTime(), screen.nanoTime() + RESEND_TIMEOUT_NANOS)
                 : screen.deadline;
         StoreCall call = new StoreCall(context, request, deadline, screen.getStation());
         call.screen = screen;

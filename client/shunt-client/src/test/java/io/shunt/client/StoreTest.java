@@ -122,7 +122,7 @@ class StoreTest {
     }
 
     @Test
-    void stopsResendingAfterTenMinutes() {
+    void keepsResendingThroughALongOutage() {
         cluster.setHandler(exchange -> {
             if (exchange.request.hasScreen()) {
                 exchange.answerUnstored();
@@ -133,9 +133,15 @@ class StoreTest {
         var future = cluster.screen(0);
         cluster.waitFor(future);
 
-        assertThat(cluster.waitFor(future.resultNow().storeOutcome())).isBetween(599_000L, 600_000L);
-        assertThat(getErrorCode(future.resultNow().storeOutcome())).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        cluster.runFor(600_000);
         assertThat(cluster.exchanges.size()).isBetween(75, 160);
+        cluster.runFor(2_400_000);
+        assertThat(future.resultNow().storeOutcome()).isNotDone();
+
+        cluster.setHandler(Exchange::answer);
+
+        assertThat(cluster.waitFor(future.resultNow().storeOutcome())).isLessThan(10_000);
+        assertThat(future.resultNow().storeOutcome()).isCompleted();
     }
 
     @Test

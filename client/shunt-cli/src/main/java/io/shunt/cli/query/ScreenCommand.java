@@ -1,7 +1,9 @@
 package io.shunt.cli.query;
 
+import io.shunt.api.ErrorCode;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
+import io.shunt.api.ShuntException;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ScreenResult;
 import io.shunt.client.ShuntClient;
@@ -11,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -20,6 +24,8 @@ import picocli.CommandLine.Spec;
 /** {@code shunt screen}. */
 @Command(name = "screen", description = "Stores the scans of a file, and prints a verdict for each.")
 public final class ScreenCommand implements Callable<Integer> {
+    private static final int RESEND_MINUTES = 10;
+
     @Parameters(
             paramLabel = "FILE",
             defaultValue = "-",
@@ -47,7 +53,12 @@ public final class ScreenCommand implements Callable<Integer> {
             if (!screened.storeOutcome().isDone()) {
                 spec.commandLine()
                         .getErr()
-                        .println("shunt: the scans are not stored yet; resending them for up to 10 minutes");
+                        .println("shunt: the scans are not stored yet; resending them for up to " + RESEND_MINUTES
+                                + " minutes");
+                var timeout = new ShuntException(
+                        ErrorCode.OUTCOME_UNKNOWN, "the scans are not confirmed as stored; send them again");
+                CompletableFuture.delayedExecutor(RESEND_MINUTES, TimeUnit.MINUTES)
+                        .execute(() -> screened.storeOutcome().completeExceptionally(timeout));
             }
             // The client resends an unconfirmed write, so the process must outlive it.
             screened.storeOutcome().join();
