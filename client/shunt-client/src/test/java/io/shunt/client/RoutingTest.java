@@ -3,6 +3,7 @@ package io.shunt.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.protocol.ScanCodec;
+import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -53,6 +54,22 @@ class RoutingTest {
         assertThat(cluster.coordinators)
                 .extracting(coordinator -> coordinator.exchanges.size())
                 .allMatch(count -> count < 2_000 / 0.8);
+    }
+
+    /** Known issue. See journal/restored-checks.md. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4})
+    void spreadsFewActiveGroupsOfManyOverAllCoordinatorsWhenTheyAreBusy(int activeGroupCount) {
+        // An even share of the requests is a load of 0.8.
+        cluster.coordinators.forEach(coordinator -> coordinator.loadPerRequest = 0.8f * 6 / 100);
+        cluster.runScreens(12_000, index -> index % activeGroupCount);
+
+        KnownIssue.expectFailure(
+                "request count of the preferred coordinator",
+                () -> assertThat(cluster.coordinators)
+                        .as("request count of the preferred coordinator")
+                        .extracting(coordinator -> coordinator.exchanges.size())
+                        .allMatch(count -> count < 2_000 * 1.2));
     }
 
     @Test

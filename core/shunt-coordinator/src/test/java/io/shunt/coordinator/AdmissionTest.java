@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.protocol.Component;
 import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.Task;
 import io.shunt.testkit.SimulatedNode;
 import java.time.Duration;
@@ -72,8 +76,10 @@ class AdmissionTest {
         assertThat(cluster.writtenScans).isEmpty();
     }
 
-    @Test
-    void answersItsCapacityInOverloadAndRefusesNothingAfterIt() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void answersItsCapacityInOverloadAndRefusesNothingAfterIt(int competingCoordinatorCount) {
+        addCompetingCoordinators(competingCoordinatorCount);
         runSweeps(100, 5);
         List<Failure> failures =
                 runSweeps(400, 5).stream().map(this::getFailure).toList();
@@ -146,6 +152,16 @@ class AdmissionTest {
         assertThat(getFailure(requestId).getMessage()).startsWith("cause=coordinator");
         assertThat(cluster.getBurnedNanos()).isEqualTo(burnedNanos);
         assertThat(cluster.writtenScans).isEmpty();
+    }
+
+    /** Adds coordinators, each with a group that prefers it. */
+    private void addCompetingCoordinators(int count) {
+        ClusterState.Builder state = cluster.topology.getState().toBuilder().setEpoch(1);
+        for (int index = 1; index <= count; index++) {
+            state.addMembers(Member.newBuilder().setId("coordinator-" + index).setRole(NodeRole.COORDINATOR));
+            state.addGroups(state.getGroups(0).toBuilder().setId(index).clearStations());
+        }
+        cluster.topology = new Topology(state.build());
     }
 
     private List<Long> runSweeps(int count, long intervalMillis) {

@@ -98,6 +98,27 @@ class ReplanTest {
     }
 
     @Test
+    void keepsTheFinishedRowsOfAWorkerThatPausesHalfway() {
+        List<EncodedScan> scans = createScans(400);
+        long requestId = cluster.screen(scans, 400);
+        TestCluster.TestWorker paused =
+                cluster.runUntilMessage(message -> message.getOutput().getJoinedRowCount() > 0);
+        paused.node.getLoop().pause();
+
+        ResultSummary result = assertExactResult(cluster.await(requestId), scans, 1);
+
+        assertThat(result.getTrace().getAttemptsList())
+                .filteredOn(attempt -> attempt.getNode().equals(paused.node.getId()))
+                .anyMatch(attempt -> attempt.getOperator().endsWith("join") && attempt.getCommittedRowCount() > 0)
+                .anyMatch(attempt -> attempt.getOutcome().equals("superseded"));
+        assertThat(result.getTrace().getAttemptsList().stream()
+                        .filter(attempt -> attempt.getOperator().endsWith("join"))
+                        .mapToLong(attempt -> attempt.getCommittedRowCount())
+                        .sum())
+                .isEqualTo(400);
+    }
+
+    @Test
     void keepsTheFinishedRowsOfAWorkerThatSlowsDownHalfway() {
         List<EncodedScan> scans = createScans(400);
         long requestId = cluster.screen(scans, 400);
@@ -202,7 +223,7 @@ class ReplanTest {
                                 .getCounter("tasks_rejected_total{reason=\"version_missing\"}")
                                 .sum())
                         .sum())
-                .isBetween(4L, 25L);
+                .isEqualTo(5);
     }
 
     @Test

@@ -151,6 +151,8 @@ public final class HistoryChecker {
         recordOutcome(query, code.name());
         if (code == ErrorCode.NO_RULE_VERSION) {
             versionOrder.checkRead(query, query.getStart(), query.getEnd().nanos(), 0);
+        } else {
+            versionOrder.checkError(query, code);
         }
     }
 

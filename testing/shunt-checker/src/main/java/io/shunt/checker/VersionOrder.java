@@ -2,6 +2,7 @@ package io.shunt.checker;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.api.ErrorCode;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +14,9 @@ import java.util.TreeMap;
 
 /** Checks the order of versions in real time: P2, P3, P4 and P7. */
 final class VersionOrder {
+    private static final Set<ErrorCode> OUTAGE_CODES =
+            Set.of(ErrorCode.CATALOG_UNAVAILABLE, ErrorCode.INPUT_UNAVAILABLE, ErrorCode.DEADLINE_EXCEEDED);
+
     private final ClientClocks clocks;
     private final boolean ordersDeliveries;
     private final List<CatalogOutage> outages;
@@ -49,7 +53,7 @@ final class VersionOrder {
                     "%s got version=%d, expected more than the acknowledged version=%d"
                             .formatted(label, change.version(), floor));
         }
-        checkAvailability(label, change.startNanos(), change.endNanos());
+        checkAvailability(label, "was answered", change.startNanos(), change.endNanos());
         acknowledged.raise(clocks.createTimestamp(ChangeRecord.CLIENT_ID, change.endNanos()), change.version());
     }
 
@@ -79,18 +83,33 @@ final class VersionOrder {
                     "%s has rule_version=%d, expected at least the acknowledged version=%d"
                             .formatted(label, version, floor));
         }
-        checkAvailability(label, start.nanos(), endNanos);
+        checkAvailability(label, "was answered", start.nanos(), endNanos);
     }
 
-    private void checkAvailability(Object label, long startNanos, long endNanos) {
+    /** Checks the error of a valid query, which without a catalog majority must be 503 or 504. */
+    void checkError(PendingQuery query, ErrorCode code) {
+        if (!OUTAGE_CODES.contains(code)) {
+            checkAvailability(
+                    query,
+                    "got " + code,
+                    query.getStart().nanos(),
+                    query.getEnd().nanos());
+        }
+    }
+
+    private void checkAvailability(Object label, String outcome, long startNanos, long endNanos) {
         long uncertaintyNanos = clocks.uncertainty().toNanos();
         for (CatalogOutage outage : outages) {
             if (startNanos - uncertaintyNanos > outage.startNanos()
                     && endNanos + uncertaintyNanos < outage.endNanos()) {
                 violations.add(
                         Promise.P7,
-                        "%s was answered, but the catalog had no majority from %s to %s"
-                                .formatted(label, Times.format(outage.startNanos()), Times.format(outage.endNanos())));
+                        "%s %s, but the catalog had no majority from %s to %s"
+                                .formatted(
+                                        label,
+                                        outcome,
+                                        Times.format(outage.startNanos()),
+                                        Times.format(outage.endNanos())));
             }
         }
     }

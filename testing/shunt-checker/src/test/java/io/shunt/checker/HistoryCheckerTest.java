@@ -149,6 +149,24 @@ class HistoryCheckerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "CATALOG_UNAVAILABLE, 30, 0",
+        "INPUT_UNAVAILABLE,   30, 0",
+        "DEADLINE_EXCEEDED,   30, 0",
+        "OVERLOADED,          30, 1",
+        "SCORER_FAILED,       30, 1",
+        "OVERLOADED,           9, 0"
+    })
+    void reportsErrorOtherThan503Or504WithinCatalogOutage(ErrorCode code, long startNanos, int violationCount) {
+        outages.add(new CatalogOutage(10, 90));
+        HistoryChecker checker = createChecker(0);
+
+        startScreen(checker, 0, startNanos, SCAN).fail(40, code);
+
+        assertThat(getViolatedPromises(checker)).isEqualTo(Collections.nCopies(violationCount, Promise.P7));
+    }
+
+    @ParameterizedTest
     @CsvSource({"1, 29, true", "1, 30, false", "2, 24, true", "2, 25, false"})
     void requiresRowOnlyIfConfirmedBeforeSweepStarts(int storingClientId, long confirmed, boolean isViolation) {
         HistoryChecker checker = createChecker(5);

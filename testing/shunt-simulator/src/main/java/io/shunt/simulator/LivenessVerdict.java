@@ -37,20 +37,16 @@ record LivenessVerdict(List<String> failures, List<String> excusedMisses) {
     /** A report lists a limited number of its {@code missCount} misses. The others are never excused. */
     static LivenessVerdict judgeMisses(
             long missCount, List<Report.Miss> listedMisses, ToDoubleFunction<Report.Miss> computeJoinLoad) {
-        List<Report.Miss> infeasibleMisses = listedMisses.stream()
-                .filter(miss -> isExcusable(miss) && computeJoinLoad.applyAsDouble(miss) > MAX_FEASIBLE_JOIN_LOAD)
-                .toList();
         List<String> excusedMisses = new ArrayList<>();
         String lastFailure = "not listed";
         for (Report.Miss miss : listedMisses) {
-            if (!isExcusable(miss)) {
+            if (!miss.queryClass().equals(RandomWorkload.LOOKBACK_CLASS) || !OVERLOAD_CODES.contains(miss.code())) {
                 lastFailure = miss.toString();
                 continue;
             }
-            String description =
-                    String.format(Locale.ROOT, "%s at join_load=%.2f", miss, computeJoinLoad.applyAsDouble(miss));
-            // Where some sweep has to miss, the scheduler may choose which.
-            if (infeasibleMisses.stream().anyMatch(other -> overlaps(miss, other))) {
+            double joinLoad = computeJoinLoad.applyAsDouble(miss);
+            String description = String.format(Locale.ROOT, "%s at join_load=%.2f", miss, joinLoad);
+            if (joinLoad > MAX_FEASIBLE_JOIN_LOAD) {
                 excusedMisses.add(description);
             } else {
                 lastFailure = description;
@@ -63,14 +59,5 @@ record LivenessVerdict(List<String> failures, List<String> excusedMisses) {
                         : List.of("liveness: %d queries missed after the faults ended; the last is %s"
                                 .formatted(failedCount, lastFailure)),
                 excusedMisses);
-    }
-
-    private static boolean isExcusable(Report.Miss miss) {
-        return miss.queryClass().equals(RandomWorkload.LOOKBACK_CLASS) && OVERLOAD_CODES.contains(miss.code());
-    }
-
-    private static boolean overlaps(Report.Miss first, Report.Miss second) {
-        return first.atS() < second.atS() + second.deadlineMs() / 1e3
-                && second.atS() < first.atS() + first.deadlineMs() / 1e3;
     }
 }

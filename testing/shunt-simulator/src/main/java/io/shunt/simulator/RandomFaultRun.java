@@ -64,6 +64,7 @@ public record RandomFaultRun(
             Report report = simulation.createReport(faults, Map.of());
             failures.addAll(report.violations());
             if (recalls != null) {
+                recalls.runFinalRecall();
                 failures.addAll(simulation.checkRecalls(recalls));
             }
             LivenessVerdict verdict = LivenessVerdict.judgeReport(report, ledger);

@@ -14,6 +14,7 @@ import io.shunt.checker.PendingStore;
 import io.shunt.workload.generator.Query;
 import io.shunt.workload.generator.ScanGenerator;
 import io.shunt.workload.history.Event;
+import io.shunt.workload.load.ControlDriver;
 import io.shunt.workload.report.ControlHistory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,11 +23,12 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** Recalls everything from random versions while the faults of a run last, and checks the results against its histories. */
+/** Recalls everything from random versions during and after the faults of a run, and checks the results against its histories. */
 final class RecallDriver {
     private static final int RECALL_COUNT = 12;
     private static final Duration DEADLINE = Duration.ofSeconds(3);
@@ -48,21 +50,23 @@ final class RecallDriver {
     static RecallDriver start(Simulation simulation, RandomGenerator random) {
         var driver = new RecallDriver(simulation);
         for (int index = 0; index < RECALL_COUNT; index++) {
-            driver.client
-                    .loop()
-                    .schedule(
-                            random.nextLong(SECONDS.toNanos(RandomWorkload.FAULT_PHASE_SECONDS)),
-                            () -> driver.sendRecall(
-                                    new RecallRequest(random.nextLong(driver.newestVersion) + 1, DEADLINE)));
+            driver.client.loop().schedule(random.nextLong(SECONDS.toNanos(RandomWorkload.FAULT_PHASE_SECONDS)), () -> {
+                var _ = driver.sendRecall(new RecallRequest(random.nextLong(driver.newestVersion) + 1, DEADLINE));
+            });
         }
         return driver;
     }
 
-    private void sendRecall(RecallRequest request) {
+    /** Recalls from the first version on the repaired, idle cluster, and throws unless that is answered. */
+    void runFinalRecall() {
+        simulation.await(sendRecall(new RecallRequest(1, ControlDriver.AUDIT_DEADLINE)));
+    }
+
+    private CompletableFuture<?> sendRecall(RecallRequest request) {
         var query = new AtomicReference<PendingQuery>();
         long startNanos = getTimeNanos();
         steps.add(new Step(startNanos, checker -> query.set(checker.startRecall(1, startNanos, request))));
-        var _ = client.api().recall(request).whenComplete((result, failure) -> {
+        return client.api().recall(request).whenComplete((result, failure) -> {
             long endNanos = getTimeNanos();
             if (failure == null) {
                 newestVersion = result.ruleVersion();

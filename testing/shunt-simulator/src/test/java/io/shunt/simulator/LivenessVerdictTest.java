@@ -6,6 +6,7 @@ import io.shunt.workload.report.Report;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LivenessVerdictTest {
     @ParameterizedTest
@@ -31,14 +32,15 @@ class LivenessVerdictTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"12.9, 2", "13.1, 1"})
-    void excusesAnotherLookbackMissOnlyDuringAnInfeasibleOne(double atS, int excusedCount) {
+    @ValueSource(doubles = {12.9, 13.1})
+    void excusesNoFeasibleMissBesideAnInfeasibleOne(double atS) {
         var infeasible = Report.Miss.createUntraced(12, "lookback", 1_000, 1_000, 0, "", "OVERLOADED", "", "");
         var other = Report.Miss.createUntraced(atS, "lookback", 1_000, 1_000, 0, "", "OVERLOADED", "", "");
 
         LivenessVerdict verdict =
                 LivenessVerdict.judgeMisses(2, List.of(infeasible, other), miss -> miss.equals(infeasible) ? 1.1 : 0.8);
 
-        assertThat(verdict.excusedMisses()).hasSize(excusedCount);
+        assertThat(verdict.excusedMisses()).hasSize(1);
+        assertThat(verdict.failures()).hasSize(1);
     }
 }

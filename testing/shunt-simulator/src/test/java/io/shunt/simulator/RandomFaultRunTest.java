@@ -33,6 +33,7 @@ class RandomFaultRunTest {
         assertThat(run.failures())
                 .as("bin/shunt simulate random-faults --seed %d", seed)
                 .isEmpty();
+        assertThat(run.excusedMisses()).isEmpty();
         assertThat(run.report().checked().queries()).isPositive();
     }
 

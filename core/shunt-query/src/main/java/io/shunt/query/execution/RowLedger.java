@@ -2,10 +2,13 @@ package io.shunt.query.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.api.RowKey;
 import io.shunt.api.RuleMatcher;
 import io.shunt.query.cost.Lane;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -179,7 +182,15 @@ final class RowLedger {
         checkCoverage();
         List<Set<Row>> queuedRows =
                 stages.stream().map(stage -> Set.copyOf(stage.getRows())).toList();
+        // Screens that share a ledger can have equal rows.
+        boolean hasDistinctKeys = rows instanceof RowArchive;
+        Set<RowKey> runningKeys = new HashSet<>();
         for (Row row : rows) {
+            if (row.state == Row.State.RUNNING
+                    && ((hasDistinctKeys && !runningKeys.add(row.getKey()))
+                            || Collections.frequency(requireNonNull(row.attempt).rows, row) > 1)) {
+                throw new IllegalStateException("the query's tasks have row_key=" + row.getKey() + " twice");
+            }
             boolean isCovered = switch (row.state) {
                 case QUEUED -> queuedRows.get(row.stageIndex).contains(row);
                 case RUNNING ->

@@ -71,7 +71,7 @@ class AdmissionControllerTest {
 
     @Test
     void admitsAgainAsRowsFinishOrQueriesEnd() {
-        admitQueries(35, 100, 400);
+        admitQueries(45, 100, 400);
         admittedQueries.subList(0, 10).forEach(query -> query.rowCount = 0);
         admittedQueries.subList(10, 20).forEach(admission::remove);
 
