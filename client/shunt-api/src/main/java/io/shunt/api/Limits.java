@@ -2,7 +2,7 @@ package io.shunt.api;
 
 import java.time.Duration;
 
-/** The stated limits on input. A request past one of them is refused before any work starts. */
+/** The stated limits on input. A request whose size is past one of them is refused before any work starts; rows and matches are counted as a query runs. */
 public final class Limits {
     public static final int MAX_SCANS_PER_REQUEST = 50_000;
     public static final int MAX_ROWS_PER_SWEEP = 2_000_000;

@@ -36,6 +36,15 @@ class ClusterInitializerTest {
     private Path directory;
 
     @Test
+    void initializesTheShippedExample() throws IOException {
+        Path path = Files.copy(Path.of("../../deploy/cluster.yaml"), directory.resolve("cluster.yaml"));
+
+        assertThat(ClusterInitializer.initialize(path, null).config().replicaGroups())
+                .isNotEmpty()
+                .allMatch(group -> group.replicas().size() == 4);
+    }
+
+    @Test
     void createsGroupsTokenAndPrivateSecrets() throws IOException {
         ClusterFile file =
                 ClusterInitializer.initialize(Files.writeString(directory.resolve("cluster.yaml"), FILE), null);
