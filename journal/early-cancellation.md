@@ -12,5 +12,4 @@
 delta of 229 MiB, until the preview's later windows got `OVERLOADED`. A loop now remembers the cancellations of roots too, in a set of their own.
 `PartTest.startsNoPartThatItsCancellationOvertook` shows it.
 
-**Open.** Abandoned copies still accumulated on real processes after that fix. The likely second cause is that a probe overtakes the request too, and the root
-never cancels a part that it counts as lost. `SweepRootTest.cancelsAPartThatAProbeDidNotList` is the expected failure. The fix left to try is to cancel every task in `ExchangeSource.release`.
+Abandoned copies still accumulated after that fix, for [a second cause](lost-parts.md).

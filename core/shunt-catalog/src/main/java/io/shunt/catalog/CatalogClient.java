@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,12 +132,12 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     }
 
     @Override
-    public void readDelta(
+    public LongSupplier readDelta(
             CatalogRequest request,
             long timeoutNanos,
             BooleanSupplier isAbandoned,
             Consumer<CatalogResponse> onResponse) {
-        requireNonNull(forwarder).forward(request, null, timeoutNanos, isAbandoned, onResponse);
+        return requireNonNull(forwarder).forward(request, null, timeoutNanos, isAbandoned, onResponse);
     }
 
     @Override

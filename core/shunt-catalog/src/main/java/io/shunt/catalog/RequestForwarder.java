@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,8 +66,8 @@ final class RequestForwarder {
         preferredReplicaId = replicaIds.get(loop.random().nextInt(replicaIds.size()));
     }
 
-    /** {@code grant} is null for the coordinator's own request. */
-    void forward(
+    /** {@code grant} is null for the coordinator's own request. Returns for how long the catalog has been silent. */
+    LongSupplier forward(
             CatalogRequest request,
             @Nullable TokenGrant grant,
             long timeoutNanos,
@@ -86,13 +87,14 @@ final class RequestForwarder {
                                     + " progress, and allows %d requests and %d bytes")
                             .formatted(calls.size(), payloadBytes, MAX_CALL_COUNT, Limits.MAX_REQUEST_BYTES);
             loop.execute(() -> onResponse.accept(createFailure(ErrorCode.OVERLOADED, message)));
-            return;
+            return () -> 0;
         }
         Call call = new Call(request, onResponse, timeoutNanos, isAbandoned);
         callById.put(call.id, call);
 
         call.recordProgress();
         call.step = pinner.startRound(pin -> call.start(grant, pin));
+        return call::getSilentNanos;
     }
 
     void onReply(Peer sender, ForwardedReply reply) {
@@ -124,6 +126,7 @@ final class RequestForwarder {
         private boolean hasResponse;
         private String silentLeaderId = "";
         private long leaderSilentSinceNanos;
+        private long answeredNanos;
         private int responseBytes;
         private Cancellable timeout = () -> {};
 
@@ -191,6 +194,7 @@ final class RequestForwarder {
         }
 
         void onReply(Peer sender, ForwardedReply reply) {
+            answeredNanos = loop.nanoTime();
             updateSilentLeader(sender.getId(), reply.getRedirect());
             if (reply.hasResponse()) {
                 onResponse(sender, reply);
@@ -274,7 +278,14 @@ final class RequestForwarder {
             }
         }
 
+        long getSilentNanos() {
+            return hasResponse || !callById.containsKey(id)
+                    ? 0
+                    : Math.max(0, loop.nanoTime() - answeredNanos - (isAccepted ? POLL_INTERVAL_NANOS : 0));
+        }
+
         void recordProgress() {
+            answeredNanos = loop.nanoTime();
             scheduleTimeout(PROGRESS_TIMEOUT_NANOS);
         }
 

@@ -24,7 +24,6 @@ import io.shunt.protocol.wire.ResultPage;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.RowVerdict;
 import io.shunt.protocol.wire.WorkerLoad;
-import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -353,11 +352,52 @@ class SweepRootTest {
         cluster.send(ClientMessage.newBuilder().setCancelRequestId(requestId));
         runMillis(10);
 
-        KnownIssue.expectFailure(
-                "cancelled parts",
-                () -> assertThat(cancelledIds)
-                        .as("cancelled parts")
-                        .contains(unlistedPart.request().getId()));
+        assertThat(cancelledIds)
+                .as("cancelled parts")
+                .contains(unlistedPart.request().getId());
+    }
+
+    @Test
+    void cancelsALostPartOnceItsReplacementRuns() {
+        Part unlistedPart = parts.removeFirst();
+
+        runMillis(700);
+
+        assertThat(cluster.findResponse(requestId)).isEmpty();
+        assertThat(cancelledIds).containsExactly(unlistedPart.request().getId());
+    }
+
+    @Test
+    void repeatsALargeRequestOnlyAfterItsCoordinatorHadTimeToParseIt() {
+        parts.forEach(Part::sendResult);
+        awaitWholeResult();
+        parts.clear();
+        RecallQuery preview = RecallQuery.newBuilder()
+                .setSinceVersion(1)
+                .setProposal(ByteString.copyFrom(new byte[1 << 20]))
+                .build();
+        cluster.submit(Request.newBuilder().setSweep(TestCluster.createSweep().setRecall(preview)), 8_000);
+        runMillis(2);
+        assertThat(parts).hasSize(3);
+        parts.removeFirst();
+
+        runMillis(900);
+        assertThat(parts).hasSize(2);
+        runMillis(200);
+        assertThat(parts).hasSize(3);
+    }
+
+    @Test
+    void movesAPartThatFailsWithoutTheCatalog() {
+        parts.getFirst()
+                .sendResponse(Response.newBuilder()
+                        .setFailure(Failures.create(ErrorCode.CATALOG_UNAVAILABLE, "no majority")));
+        runMillis(10);
+
+        assertThat(parts).hasSize(4);
+        assertThat(parts.getLast().node()).isNotEqualTo(parts.getFirst().node());
+        parts.subList(1, 4).forEach(Part::sendResult);
+        awaitWholeResult();
     }
 
     private void assertPromptFailure(ErrorCode expectedCode, List<Part> cancelledParts) {

@@ -259,7 +259,10 @@ final class TestCluster {
                 pinner,
                 new DeltaService(
                         loop,
-                        (request, timeoutNanos, _, onResponse) -> readDelta(request, timeoutNanos, onResponse),
+                        (request, timeoutNanos, _, onResponse) -> {
+                            readDelta(request, timeoutNanos, onResponse);
+                            return () -> 0;
+                        },
                         new TimerProcessor(scheduler, coordinatorNode.getLoop()),
                         new SharedDeltas(),
                         2 * scoreCostNanos),

@@ -13,7 +13,8 @@ import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.SweepRequest;
 import io.shunt.protocol.LoopIds;
-import io.shunt.testkit.KnownIssue;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.SetDraining;
 import io.shunt.testkit.VirtualScheduler;
 import io.shunt.workload.Workload;
 import io.shunt.workload.WorkloadParser;
@@ -109,9 +110,18 @@ class PartitionedCoordinatorTest {
         Throwable failure = simulation.await(startRecall().handle((_, exception) -> exception));
 
         assertThat(receiverIds.getFirst()).as("root coordinator").doesNotStartWith("coordinator-2");
-        KnownIssue.expectFailure(
-                "the changed rules were still being loaded",
-                () -> assertThat(failure).isNull());
+        assertThat(failure).isNull();
+    }
+
+    @Test
+    void sweepAvoidsACoordinatorThatCannotFetchItsRootsTopology() {
+        partition(List.of("coordinator-2"), List.of("catalog-0"));
+        CatalogRequest drain = CatalogRequest.newBuilder()
+                .setSetDraining(SetDraining.newBuilder().setNodeId("intake-3").setDraining(true))
+                .build();
+        simulation.await(client.api().callCatalog(drain, TIMEOUT));
+
+        assertThat(simulation.await(startSweep(TIMEOUT)).rowCount()).isEqualTo(ROW_COUNT);
     }
 
     @Test

@@ -76,7 +76,7 @@ public final class DeltaService {
                         .setMaxBytes(maxBytes))
                 .setPayload(proposal)
                 .build();
-        source.readDelta(request, timeoutNanos, pipeline::isClosed, response -> {
+        pipeline.setDeltaSilence(source.readDelta(request, timeoutNanos, pipeline::isClosed, response -> {
             if (response.hasFailure()) {
                 onFailure.accept(response.getFailure());
             } else if (!pipeline.isClosed()) {
@@ -87,7 +87,7 @@ public final class DeltaService {
                                         + USUAL_EXPANSION
                                                 * response.getPayload().size()));
             }
-        });
+        }));
     }
 
     /**

@@ -3,6 +3,7 @@ package io.shunt.query.execution;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.shunt.api.ErrorCode;
 import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.ResultPages;
 import io.shunt.protocol.wire.Failure;
@@ -86,7 +87,7 @@ final class ExchangeSource {
      * Moves the part to another coordinator. Once several have failed alike, it moves only after half of its time, in case
      * the replicas have returned for some. The last coordinator keeps enough time to name the replicas in its failure.
      */
-    void onReplicasUnreachable(PartTask task, long nowNanos) {
+    void onReplicasUnreachable(PartTask task, String peerName, long nowNanos) {
         task.lackedReplicas = true;
         long slackNanos = task.getSlackNanos(nowNanos);
         if (isObsolete() || !task.equals(tasks.getLast()) || slackNanos < sweep.request.getTimeoutNanos() / 4) {
@@ -100,12 +101,16 @@ final class ExchangeSource {
             node = router.selectCoordinator(part.shardIndex(), sweep.getQueryId(), List.of(task), nowNanos);
         }
         if (node.isUsable() && !task.runsOnMachineOf(node)) {
-            moveCount++;
-            history.addRevision(
-                    Trigger.HEALTH, task.getNode() + " cannot reach the replicas", task.history, 0, nowNanos);
-            task.tracker.cancelTask(task, nowNanos);
-            startTask(node, nowNanos);
+            movePart(task, node, peerName, nowNanos);
         }
+    }
+
+    private void movePart(PartTask task, NodeModel node, String peerName, long nowNanos) {
+        moveCount++;
+        history.addRevision(
+                Trigger.HEALTH, task.getNode() + " cannot reach the " + peerName, task.history, 0, nowNanos);
+        task.tracker.cancelTask(task, nowNanos);
+        startTask(node, nowNanos);
     }
 
     private boolean hasLackedReplicas(NodeModel node) {
@@ -117,6 +122,12 @@ final class ExchangeSource {
         for (PartTask task : tasks) {
             if (task.getState() != TaskStatus.State.RUNNING && !task.equals(winner)) {
                 task.discardResult();
+            }
+            // A lost task may still run. Its replacement has attached to the part by now, if they share a coordinator.
+            if (task.getState() == TaskStatus.State.LOST
+                    && !task.equals(tasks.getLast())
+                    && tasks.getLast().wasReported()) {
+                task.sendCancellation();
             }
         }
         cancelSurplusTask(nowNanos);
@@ -170,21 +181,36 @@ final class ExchangeSource {
         }
     }
 
-    void onFailure(PartTask task, Failure failure) {
+    void onFailure(PartTask task, Failure failure, long nowNanos) {
         // A copy can be refused for the load that the original causes, and a replaced task for its coordinator's
         // trouble.
         boolean hasOtherChance = tasks.stream()
                 .anyMatch(other -> other.getState() == TaskStatus.State.RUNNING
                         && (task.isReplaced() || !other.getNode().isSuspect()));
-        if (!isObsolete() && !hasOtherChance) {
-            sweep.fail(failure);
+        if (isObsolete() || hasOtherChance) {
+            return;
         }
+        if (failure.getCode().equals(ErrorCode.CATALOG_UNAVAILABLE.name())) {
+            // The root has pinned, so the fault may be that coordinator's alone.
+            task.lackedReplicas = true;
+            NodeModel node = selectCoordinator(nowNanos);
+            if (node.isUsable() && !hasLackedReplicas(node)) {
+                movePart(task, node, "catalog", nowNanos);
+                return;
+            }
+        }
+        sweep.fail(failure);
     }
 
     /** Lets the coordinators forget the part. They do so by themselves at its deadline. */
     void release(long nowNanos) {
         released = true;
-        tasks.forEach(task -> task.tracker.cancelTask(task, nowNanos));
+        for (PartTask task : tasks) {
+            if (task.getState() == TaskStatus.State.LOST) {
+                task.sendCancellation();
+            }
+            task.tracker.cancelTask(task, nowNanos);
+        }
         if (winner != null && getDeadlineNanos() - nowNanos > SweepExecution.SHORT_SWEEP_NANOS) {
             winner.sendCancellation();
         }

@@ -64,11 +64,16 @@ public final class PartSubscription extends QueryExecution {
     void onTick(long nowNanos) {
         if (part != null) {
             part.tick(nowNanos);
-            if (nowNanos >= checkDueNanos && !isEnded()) {
-                SchedulerConfig config = tracker.getConfig();
-                checkDueNanos = nowNanos
-                        + config.silenceNanos
-                        + Math.min(config.memoryNanos, config.getStepNanos(nowNanos - request.arrivalNanos()));
+        }
+        if (nowNanos >= checkDueNanos && !isEnded()) {
+            SchedulerConfig config = tracker.getConfig();
+            checkDueNanos = nowNanos
+                    + config.silenceNanos
+                    + Math.min(config.memoryNanos, config.getStepNanos(nowNanos - request.arrivalNanos()));
+            if (getCatalogSilentNanos(nowNanos) > computeToleranceNanos(nowNanos)) {
+                reportToRoot(Progress.newBuilder().setLacksCatalog(true));
+            }
+            if (part != null) {
                 checkProgress(part, nowNanos);
             }
         }
@@ -89,16 +94,30 @@ public final class PartSubscription extends QueryExecution {
         }
     }
 
-    /** A move discards the part's work, so the replicas must also have been silent for as long as that work took. */
-    private boolean lacksReplicas(PartExecution runningPart, long nowNanos) {
-        if (runningPart.getPipeline().isInputKnown()) {
-            return false;
+    /** Returns 0 unless the part cannot continue without the catalog. A sweep that gets no delta joins its rows again. */
+    private long getCatalogSilentNanos(long nowNanos) {
+        if (part == null) {
+            return pins.getWaitNanos(nowNanos);
         }
-        long toleranceNanos = Math.max(
+        if (!part.getQuery().hasRecall()) {
+            return 0;
+        }
+        return Math.max(
+                part.getPipeline().getDeltaSilentNanos(),
+                registry.needsNewerVersion(part) ? pins.getWaitNanos(nowNanos) : 0);
+    }
+
+    private boolean lacksReplicas(PartExecution runningPart, long nowNanos) {
+        return !runningPart.getPipeline().isInputKnown()
+                && registry.getUnreachableNanos(runningPart.getPlan(), nowNanos) > computeToleranceNanos(nowNanos)
+                && runningPart.describeDelay().getCode().equals(ErrorCode.INPUT_UNAVAILABLE.name());
+    }
+
+    /** A move discards the part's work, so a silence must also have lasted for as long as that work took. */
+    private long computeToleranceNanos(long nowNanos) {
+        return Math.max(
                 Math.min(NodeModel.FAULT_MEMORY_NANOS, tracker.getConfig().getStepNanos(request.getTimeoutNanos())),
                 (nowNanos - request.arrivalNanos()) / 2);
-        return registry.getUnreachableNanos(runningPart.getPlan(), nowNanos) > toleranceNanos
-                && runningPart.describeDelay().getCode().equals(ErrorCode.INPUT_UNAVAILABLE.name());
     }
 
     private void reportToRoot(Progress.Builder progress) {

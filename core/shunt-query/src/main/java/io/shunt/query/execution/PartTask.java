@@ -20,12 +20,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The request for a part of a sweep, to one coordinator. */
 final class PartTask extends RemoteTask {
+    /** The transport parses a frame of over 256 KiB in the background, where a probe overtakes it. */
+    private static final int MAX_ORDERED_REQUEST_BYTES = 128 << 10;
+
     ResultPages result = new ResultPages(ByteBuffer::allocateDirect);
     final PlanHistory.Entry history;
     /** The task was replaced because its coordinator was silent or stalling. */
     boolean isReplacedForHealth;
 
-    /** The task's coordinator has reported that it cannot reach the replicas. */
+    /** The task's coordinator has reported that it cannot reach the replicas of the scans, or those of the catalog. */
     boolean lackedReplicas;
 
     /** The task's coordinator has reported that its workers have dropped the rule version. */
@@ -35,6 +38,8 @@ final class PartTask extends RemoteTask {
 
     private final ExchangeSource source;
     private long receivedBytes;
+    private long parseTimeoutNanos;
+    private boolean hasSentCancellation;
 
     PartTask(
             TaskTracker tracker,
@@ -61,6 +66,9 @@ final class PartTask extends RemoteTask {
         long slackNanos = getSlackNanos(sentNanos);
         long timeoutNanos =
                 slackNanos - Math.min(slackNanos / 50, (long) getNode().getRoundTripNanos() + MILLISECONDS.toNanos(5));
+        if (request.getSerializedSize() > MAX_ORDERED_REQUEST_BYTES) {
+            parseTimeoutNanos = tracker.getConfig().getStepNanos(slackNanos);
+        }
         Request.Builder message =
                 request.toBuilder().setId(id).setTimeoutMicros(Math.max(1, NANOSECONDS.toMicros(timeoutNanos)));
         tracker.startTask(
@@ -71,7 +79,7 @@ final class PartTask extends RemoteTask {
         recordReport(nowNanos);
         if (message.getResponse().hasFailure()) {
             tracker.endTask(this, State.CANCELLED, nowNanos);
-            source.onFailure(this, message.getResponse().getFailure());
+            source.onFailure(this, message.getResponse().getFailure(), nowNanos);
             return;
         }
         readRowCount = Math.max(readRowCount, message.getProgress().getReadRowCount());
@@ -84,7 +92,9 @@ final class PartTask extends RemoteTask {
             tracker.endTask(this, State.COMPLETED, nowNanos);
             source.onResult(this);
         } else if (message.getProgress().getLacksReplicas()) {
-            source.onReplicasUnreachable(this, nowNanos);
+            source.onReplicasUnreachable(this, "replicas", nowNanos);
+        } else if (message.getProgress().getLacksCatalog()) {
+            source.onReplicasUnreachable(this, "catalog", nowNanos);
         }
     }
 
@@ -116,7 +126,16 @@ final class PartTask extends RemoteTask {
     }
 
     @Override
+    boolean precedesProbe(long probeNanos) {
+        return sentNanos + (wasReported() ? 0 : parseTimeoutNanos) < probeNanos;
+    }
+
+    @Override
     void sendCancellation() {
+        if (hasSentCancellation) {
+            return;
+        }
+        hasSentCancellation = true;
         tracker.getHealth()
                 .send(
                         getNode(),

@@ -57,6 +57,15 @@ abstract sealed class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
         reportedAtNanos = nowNanos;
     }
 
+    final boolean wasReported() {
+        return reportedAtNanos > sentNanos;
+    }
+
+    /** Returns whether the node's reply to the probe of {@code probeNanos} lists this task, unless that is lost. */
+    boolean precedesProbe(long probeNanos) {
+        return sentNanos < probeNanos;
+    }
+
     final void recordEnd(State finalState, long nowNanos) {
         state = finalState;
         endNanos = nowNanos;
@@ -135,7 +144,7 @@ abstract sealed class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
     @Override
     public final boolean isQuiet(long nowNanos) {
         return nowNanos - reportedAtNanos
-                > tracker.getQuietLimitNanos(this, usualLatencyNanos, reportedAtNanos > sentNanos, nowNanos);
+                > tracker.getQuietLimitNanos(this, usualLatencyNanos, wasReported(), nowNanos);
     }
 
     @Override

@@ -20,6 +20,7 @@ import io.shunt.query.replan.Trigger;
 import io.shunt.query.scoring.ScoreRecovery;
 import io.shunt.rules.DeltaIndex;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ final class RowPipeline implements AdmissionController.Candidate {
 
     private Plan plan;
     private @Nullable RecallComparison comparison;
+    private LongSupplier deltaSilence = () -> 0;
     private double expectedRowCount;
     private long batchDueNanos;
     private long inputKnownNanos = RequestTimeline.NOT_REACHED;
@@ -413,6 +415,15 @@ final class RowPipeline implements AdmissionController.Candidate {
 
     boolean isClosed() {
         return closed;
+    }
+
+    void setDeltaSilence(LongSupplier silentNanos) {
+        deltaSilence = silentNanos;
+    }
+
+    /** Returns for how long the catalog has left this pipeline's last read of a delta unanswered. */
+    long getDeltaSilentNanos() {
+        return deltaSilence.getAsLong();
     }
 
     /** Makes the result that of a recall. */

@@ -51,6 +51,10 @@ public final class TaskTracker {
         this.nextTaskId = random.nextLong();
     }
 
+    SchedulerConfig getConfig() {
+        return config;
+    }
+
     HealthMonitor getHealth() {
         return health;
     }
@@ -175,7 +179,7 @@ public final class TaskTracker {
         for (RemoteTask task : listTasksOn(node)) {
             if (reply.getTaskIdsList().contains(task.id)) {
                 task.recordReport(nowNanos);
-            } else if (task.sentNanos < reply.getProbe() && task.getState() == TaskStatus.State.RUNNING) {
+            } else if (task.precedesProbe(reply.getProbe()) && task.getState() == TaskStatus.State.RUNNING) {
                 endTask(task, TaskStatus.State.LOST, nowNanos);
             }
         }
