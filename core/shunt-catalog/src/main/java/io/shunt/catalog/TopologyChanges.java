@@ -131,13 +131,26 @@ final class TopologyChanges {
                 member.getRole() != NodeRole.CATALOG,
                 "id='%s' is a catalog replica, which does not drain",
                 member.getId());
+        boolean takesWork = !member.getDraining();
         member.setDraining(isDraining);
+        if (takesWork && isJoinWorker(member.getRole())) {
+            checkUndrainedWorker(nodeId);
+        }
+    }
+
+    private void checkUndrainedWorker(String nodeId) {
+        check(
+                topology.getMembersList().stream()
+                        .anyMatch(other -> isJoinWorker(other.getRole()) && !other.getDraining()),
+                "id='%s' is the last rule or mixed worker that is not drained, and every query needs one",
+                nodeId);
     }
 
     private void removeMember(String nodeId) {
         int index = getMemberIndex(nodeId);
         NodeRole role = topology.getMembers(index).getRole();
         check(isStateless(role), "id='%s' has role=%s and holds data; it can only be replaced", nodeId, role);
+        boolean takesWork = !topology.getMembers(index).getDraining();
         topology.removeMembers(index);
         boolean isCoordinator = role == NodeRole.COORDINATOR;
         check(
@@ -147,6 +160,9 @@ final class TopologyChanges {
                 "id='%s' is the last %s",
                 nodeId,
                 isCoordinator ? "coordinator" : "rule or mixed worker");
+        if (takesWork && !isCoordinator) {
+            checkUndrainedWorker(nodeId);
+        }
     }
 
     private void replaceMember(Member replacement) {

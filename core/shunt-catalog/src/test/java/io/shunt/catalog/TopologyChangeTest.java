@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class TopologyChangeTest {
-    private final TestCluster cluster = new TestCluster(3, 1);
+    private TestCluster cluster = new TestCluster(3, 1);
 
     @Test
     void everyNodeLearnsOfNewStationAndExistingGroupsStay() {
@@ -74,6 +74,7 @@ class TopologyChangeTest {
 
     @Test
     void subscriptionMovesToLiveReplica() {
+        cluster = new TestCluster(3, 2);
         cluster.nodeById.get("catalog-1").powerOff();
         change(createDrain("rule-0"));
 
@@ -155,6 +156,7 @@ class TopologyChangeTest {
 
     @Test
     void baseEpochConflictsOnlyWithLaterChangeOfSameSubject() {
+        cluster = new TestCluster(3, 2);
         change(createDrain("rule-0").setBaseEpoch(1));
         change(createDrain("intake-0").setBaseEpoch(1));
         change(CatalogRequest.newBuilder()
@@ -178,6 +180,7 @@ class TopologyChangeTest {
 
     @Test
     void refusesBaseEpochThatPrecedesTheRecordedChanges() {
+        cluster = new TestCluster(3, 2);
         for (int count = 0; count <= RecentTopologyChanges.MAX_RECORD_COUNT; count++) {
             change(createDrain("rule-0"));
         }
@@ -220,6 +223,20 @@ class TopologyChangeTest {
 
         assertThat(cluster.pin("coordinator-1").topology().findGrant(grant.getTokenHash()))
                 .isNull();
+    }
+
+    @Test
+    void keepsOneJoinWorkerUndrained() {
+        cluster = new TestCluster(3, 2);
+        CatalogRequest.Builder drainOfBoth = createDrain("rule-0");
+        drainOfBoth.getSetDrainingBuilder().addAdditionalNodeIds("rule-1");
+        assertInvalid(drainOfBoth, "is not drained");
+
+        change(createDrain("rule-0"));
+
+        assertInvalid(createDrain("rule-1"), "is not drained");
+        assertInvalid(CatalogRequest.newBuilder().setRemoveMember("rule-1"), "is not drained");
+        change(CatalogRequest.newBuilder().setRemoveMember("rule-0"));
     }
 
     @Test

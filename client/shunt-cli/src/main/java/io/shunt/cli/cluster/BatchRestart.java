@@ -31,19 +31,27 @@ final class BatchRestart {
     /** From the catalog, because the status of an unreachable node does not show a drain. */
     private final Set<String> alreadyDrainedIds;
 
+    /** The catalog refuses to drain the last join worker, whose restart is an outage anyway. */
+    private final boolean hasLastJoinWorker;
+
     BatchRestart(ShuntClient client, List<NodeStatus> nodes, Duration timeout) {
         this.client = client;
         this.nodes = nodes;
         this.timeout = timeout;
-        alreadyDrainedIds = client
-                .callCatalog(CatalogRequest.newBuilder().setGetTopology(true).build(), REQUEST_TIMEOUT)
+        List<Member> members = client.callCatalog(
+                        CatalogRequest.newBuilder().setGetTopology(true).build(), REQUEST_TIMEOUT)
                 .join()
                 .getTopology()
-                .getMembersList()
-                .stream()
-                .filter(Member::getDraining)
-                .map(Member::getId)
-                .collect(Collectors.toSet());
+                .getMembersList();
+        alreadyDrainedIds =
+                members.stream().filter(Member::getDraining).map(Member::getId).collect(Collectors.toSet());
+        hasLastJoinWorker = members.stream()
+                .filter(member -> isJoinWorker(member.getRole()) && !member.getDraining())
+                .allMatch(member -> nodes.stream().anyMatch(node -> node.getId().equals(member.getId())));
+    }
+
+    private static boolean isJoinWorker(NodeRole role) {
+        return role == NodeRole.RULE || role == NodeRole.MIXED;
     }
 
     /** A failure or a signal also undoes the drain. */
@@ -65,6 +73,7 @@ final class BatchRestart {
     private void setDraining(boolean isDraining) {
         List<String> nodeIds = nodes.stream()
                 .filter(node -> node.getRole() != NodeRole.CATALOG && !alreadyDrainedIds.contains(node.getId()))
+                .filter(node -> !(hasLastJoinWorker && isJoinWorker(node.getRole())))
                 .map(NodeStatus::getId)
                 .toList();
         if (!nodeIds.isEmpty()) {
