@@ -11,6 +11,7 @@ import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.RestoreOptions;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.TokenRole;
@@ -200,11 +201,18 @@ public final class Backups {
                 .filter(node -> current.findMember(node.getId()) == null)
                 .toList();
         boolean hasSameNodes = missingNodes.isEmpty() || !Collections.disjoint(intakeNodes, topology.getMembersList());
+        boolean awaitsRestore = topology.getLineage().getAwaitsRestore();
+        // A group never loses replicas. On new disks, it gains them again one at a time.
+        List<ReplicaGroup> groups = backup.getGroupsList().stream()
+                .map(stored -> topology.getGroupsList().stream()
+                        .filter(group -> Topology.isGrownGroup(group, stored)
+                                || (!awaitsRestore && Topology.isGrownGroup(stored, group)))
+                        .findFirst()
+                        .orElse(stored))
+                .toList();
         // Surviving disks have the backup's groups even if the cluster file's were generated again.
-        if (hasSameNodes
-                && (topology.getLineage().getAwaitsRestore()
-                        || backup.getGroupsList().containsAll(topology.getGroupsList()))) {
-            topology.addAllMembers(missingNodes).clearGroups().addAllGroups(backup.getGroupsList());
+        if (hasSameNodes && (awaitsRestore || groups.containsAll(topology.getGroupsList()))) {
+            topology.addAllMembers(missingNodes).clearGroups().addAllGroups(groups);
         }
         TopologyChanges.placeNewStations(topology);
     }

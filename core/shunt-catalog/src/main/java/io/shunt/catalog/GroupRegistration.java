@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Tells the catalog which replicas of an intake node are ready, until {@link GroupAdoption} has recorded their groups. */
+/** Tells the catalog which replicas of an intake node are ready, until {@link GroupAdoption} has started and grown their groups. */
 public final class GroupRegistration implements Component {
     private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
@@ -21,6 +21,7 @@ public final class GroupRegistration implements Component {
     private final IntPredicate isGroupReady;
     private Topology topology = Positions.EMPTY.topology();
     private List<Integer> pendingGroupIds = List.of();
+    private List<ReplicaGroup> undersizedGroups = List.of();
     private Cancellable timer = () -> {};
 
     public GroupRegistration(NodeContext context, IntPredicate isGroupReady) {
@@ -31,10 +32,14 @@ public final class GroupRegistration implements Component {
     @Override
     public void onTopology(Topology newTopology) {
         topology = newTopology;
-        pendingGroupIds = topology.getState().getGroupsList().stream()
+        List<ReplicaGroup> groups = topology.getState().getGroupsList();
+        undersizedGroups = ReplicaPlacement.listUndersizedGroups(groups);
+        pendingGroupIds = groups.stream()
                 .filter(group -> group.getReplicasList().contains(context.nodeId()))
+                .filter(group -> !topology.isGroupStarted(group.getId())
+                        || undersizedGroups.contains(group)
+                        || (!undersizedGroups.isEmpty() && group.equals(groups.getLast())))
                 .map(ReplicaGroup::getId)
-                .filter(groupId -> !topology.isGroupStarted(groupId))
                 .toList();
         timer.cancel();
         if (topology.getEpoch() > 0 && !pendingGroupIds.isEmpty()) {
@@ -45,9 +50,20 @@ public final class GroupRegistration implements Component {
     @Override
     public @Nullable String getUnreadyReason() {
         ReplicaGroup ownGroup = topology.findGroup(context.nodeId());
-        return ownGroup != null && pendingGroupIds.contains(ownGroup.getId())
-                ? "waiting for the catalog to record the start of group " + ownGroup.getId()
-                : null;
+        if (ownGroup == null) {
+            return null;
+        }
+        if (!topology.isGroupStarted(ownGroup.getId())) {
+            return "waiting for the catalog to record the start of group " + ownGroup.getId();
+        }
+        // When the addition of a second station ends, no scan has only one copy.
+        return undersizedGroups.stream()
+                .filter(group -> group.getReplicasCount() == 1
+                        && ownGroup.equals(topology.getState().getGroupsList().getLast()))
+                .findFirst()
+                .map(group -> "waiting for a second replica of group %d, which needs %s to be ready"
+                        .formatted(group.getId(), group.getReplicas(0)))
+                .orElse(null);
     }
 
     private void sendReport() {

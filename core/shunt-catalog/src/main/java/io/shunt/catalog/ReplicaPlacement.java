@@ -1,6 +1,9 @@
 package io.shunt.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
@@ -12,6 +15,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Assigns stations to replica groups that span as many racks as exist. */
 public final class ReplicaPlacement {
@@ -82,6 +87,37 @@ public final class ReplicaPlacement {
             }
         }
         return placement.assignStations(quorums);
+    }
+
+    /** Returns the groups that have fewer replicas than the last one, because the cluster was smaller when they were created. */
+    static List<ReplicaGroup> listUndersizedGroups(List<ReplicaGroup> groups) {
+        return groups.stream()
+                .filter(group -> group.getReplicasCount()
+                        < Math.min(DEFAULT_REPLICA_COUNT, groups.getLast().getReplicasCount()))
+                .filter(group -> group.equals(withDefaultQuorums(group.toBuilder())))
+                .toList();
+    }
+
+    /**
+     * Returns an undersized group with one more replica, or unchanged if no replica of the last group is eligible. Only a step of
+     * one is safe, because the new replica recovers from a read quorum of the others. See journal/undersized-groups.md.
+     */
+    static ReplicaGroup addReplica(Topology topology, ReplicaGroup group, Predicate<String> isEligible) {
+        Function<String, Integer> getRack =
+                id -> requireNonNull(topology.findMember(id)).getRack();
+        List<Integer> racks = group.getReplicasList().stream().map(getRack).toList();
+        return topology.getState().getGroupsList().getLast().getReplicasList().stream()
+                .filter(id -> !group.getReplicasList().contains(id) && isEligible.test(id))
+                .min(Comparator.comparingInt(id -> Collections.frequency(racks, getRack.apply(id))))
+                .map(id -> withDefaultQuorums(group.toBuilder().addReplicas(id)))
+                .orElse(group);
+    }
+
+    private static ReplicaGroup withDefaultQuorums(ReplicaGroup.Builder group) {
+        Quorums quorums = Quorums.getDefault(group.getReplicasCount());
+        return group.setWriteQuorum(quorums.writeQuorum())
+                .setReadQuorum(quorums.readQuorum())
+                .build();
     }
 
     private List<ReplicaGroup> assignStations(Quorums quorums) {

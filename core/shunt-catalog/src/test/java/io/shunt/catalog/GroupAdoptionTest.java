@@ -3,9 +3,13 @@ package io.shunt.catalog;
 import static io.shunt.catalog.TestCluster.createMember;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.GetBackupPage;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.RestoreOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -42,6 +46,58 @@ class GroupAdoptionTest {
 
         assertThat(pinTopology().getGroupsList()).hasSize(2);
         assertThat(pinTopology().getEmptyGroupIdsList()).isEmpty();
+    }
+
+    @Test
+    void growsAGroupOneReplicaAtATimeWhileAllOfItsReplicasAreReady() {
+        cluster.restartWithOneStation();
+        for (int index = 1; index < 4; index++) {
+            cluster.addStation("intake-" + index);
+            cluster.readyGroupIdsByNodeId.put("intake-" + index, Set.of(3));
+        }
+        assertThat(pinTopology().getGroups(0).getReplicasList()).containsExactly("intake-0");
+
+        cluster.readyGroupIdsByNodeId.put("intake-0", Set.of(0));
+        List<String> replicas = pinTopology().getGroups(0).getReplicasList();
+        assertThat(replicas).hasSize(2).startsWith("intake-0");
+
+        cluster.nodeById.get("intake-0").crash();
+        pinTopology();
+        List.of(1, 2, 3).forEach(index -> cluster.readyGroupIdsByNodeId.put("intake-" + index, Set.of(0, 1, 2, 3)));
+        assertThat(pinTopology().getGroups(0).getReplicasList()).isEqualTo(replicas);
+
+        cluster.readyGroupIdsByNodeId.put("intake-0", Set.of(0, 1, 2, 3));
+        cluster.start("intake-0");
+        pinTopology();
+        assertThat(pinTopology().getGroupsList()).allMatch(group -> group.getReplicasCount() == 4);
+    }
+
+    /** Three empty replicas at once could not recover from the one that has started. */
+    @Test
+    void restoreIntoANewClusterKeepsTheStationsAndTheSizeOfTheFirstGroup() {
+        cluster.restartWithOneStation();
+        cluster.upsert("first");
+        for (int index = 0; index < 3; index++) {
+            cluster.readyGroupIdsByNodeId.put("intake-" + index, Set.of(0, 1, 2));
+        }
+        cluster.addStation("intake-1");
+        cluster.addStation("intake-2");
+        assertThat(pinTopology().getGroupsList()).allMatch(group -> group.getReplicasCount() == 3);
+        ByteString backup = cluster.callSuccessfully(CatalogRequest.newBuilder()
+                        .setGetBackupPage(GetBackupPage.getDefaultInstance())
+                        .build())
+                .getPayload();
+        cluster.restartWithOneStation();
+
+        cluster.callSuccessfully(CatalogRequest.newBuilder()
+                .setRestoreBackupPage(
+                        RestoreOptions.newBuilder().setVersionFloor(10).setNewToken(TestCluster.ADMIN))
+                .setPayload(backup)
+                .build());
+
+        assertThat(pinTopology().getGroupsList())
+                .extracting(ReplicaGroup::getReplicasCount)
+                .containsExactly(1, 3, 3);
     }
 
     private void addStation() {

@@ -9,7 +9,7 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
-import io.shunt.testkit.KnownIssue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -79,17 +79,30 @@ class ReplicaPlacementTest {
     void firstStationHasFourReplicasAfterGrowthFromOneIntakeNodeToFour() {
         List<ReplicaGroup> groups = ReplicaPlacement.createGroups(createIntakeNodes(1, 4));
         for (int nodeCount = 2; nodeCount <= 4; nodeCount++) {
-            groups = ReplicaPlacement.addGroups(createIntakeNodes(nodeCount, 4), groups);
+            List<Member> members = createIntakeNodes(nodeCount, 4);
+            groups = new ArrayList<>(ReplicaPlacement.addGroups(members, groups));
+            var topology = new Topology(ClusterState.newBuilder()
+                    .addAllMembers(members)
+                    .addAllGroups(groups)
+                    .build());
+            for (ReplicaGroup group : ReplicaPlacement.listUndersizedGroups(groups)) {
+                groups.set(group.getId(), ReplicaPlacement.addReplica(topology, group, _ -> true));
+            }
         }
 
-        List<String> replicas = groups.stream()
-                .filter(group -> group.getStationsList().contains("intake-0"))
-                .flatMap(group -> group.getReplicasList().stream())
-                .distinct()
-                .toList();
+        assertThat(groups).hasSize(4).allSatisfy(group -> {
+            assertThat(group.getReplicasList()).hasSize(4).doesNotHaveDuplicates();
+            assertThat(List.of(group.getWriteQuorum(), group.getReadQuorum())).containsExactly(3, 2);
+        });
+    }
 
-        KnownIssue.expectFailure(
-                "Expected size: 4 but was: 1", () -> assertThat(replicas).hasSize(4));
+    @Test
+    void growsNoGroupWithConfiguredQuorums() {
+        List<ReplicaGroup> groups = ReplicaPlacement.createGroups(createIntakeNodes(6, 3), new Quorums(3, 2, 2));
+
+        groups = ReplicaPlacement.addGroups(createIntakeNodes(7, 3), groups);
+
+        assertThat(ReplicaPlacement.listUndersizedGroups(groups)).isEmpty();
     }
 
     private static List<Member> createIntakeNodes(int nodeCount, int rackCount) {

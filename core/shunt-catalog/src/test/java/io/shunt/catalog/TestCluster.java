@@ -97,6 +97,32 @@ final class TestCluster {
         runUntil(() -> topologyById.values().stream().allMatch(topology -> topology.getEpoch() == 1));
     }
 
+    /** Replaces the cluster by a new one whose only intake node is intake-0. */
+    void restartWithOneStation() {
+        List<Member> members = clusterFile.getMembersList().stream()
+                .filter(member ->
+                        member.getRole() != NodeRole.INTAKE || member.getId().equals("intake-0"))
+                .toList();
+        clusterFile
+                .clearMembers()
+                .addAllMembers(members)
+                .clearGroups()
+                .addAllGroups(ReplicaPlacement.createGroups(members));
+        nodeById.values().forEach(SimulatedNode::crash);
+        log.commands.clear();
+        witnessStoreById.clear();
+        readyGroupIdsByNodeId.clear();
+        members.forEach(member -> start(member.getId()));
+        scheduler.runFor(Duration.ofSeconds(2));
+    }
+
+    void addStation(String nodeId) {
+        Member member = createMember(nodeId, NodeRole.INTAKE, 0);
+        callSuccessfully(CatalogRequest.newBuilder().setAddMember(member).build());
+        clusterFile.addMembers(member);
+        start(nodeId);
+    }
+
     static Member createMember(String id, NodeRole role, int rack) {
         return Member.newBuilder()
                 .setId(id)

@@ -7,6 +7,7 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.TokenGrant;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,14 @@ public final class Topology {
             group.getStationsList().forEach(station -> groupByStation.put(station, group));
         }
         state.getTokensList().forEach(grant -> grantByTokenHash.put(grant.getTokenHash(), grant));
+    }
+
+    /** Returns whether {@code group} is {@code earlier} with further replicas. */
+    public static boolean isGrownGroup(ReplicaGroup group, ReplicaGroup earlier) {
+        return group.getId() == earlier.getId()
+                && group.getStationsList().equals(earlier.getStationsList())
+                && group.getReplicasCount() > earlier.getReplicasCount()
+                && Collections.indexOfSubList(group.getReplicasList(), earlier.getReplicasList()) == 0;
     }
 
     public ClusterState getState() {

@@ -7,6 +7,7 @@ import io.shunt.protocol.wire.TimeRange;
 import io.shunt.protocol.wire.WriteAck;
 import io.shunt.protocol.wire.WriteBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,18 +37,18 @@ final class Batch {
     }
 
     final long id;
-    final ReplicaGroup group;
+    ReplicaGroup group;
     /** When the batch was last sent to each replica. */
-    final long[] sendNanos;
+    long[] sendNanos;
     /** The replicas whose queue holds the batch. */
     int queuedReplicas;
 
     int retryCount;
 
-    private final int writeQuorum;
+    private int writeQuorum;
     private final RowBuffer rows;
     private final List<Part> parts = new ArrayList<>();
-    private final long[] highestIncarnations;
+    private long[] highestIncarnations;
     private int acknowledgingReplicas;
     private @Nullable WriteBatch message;
 
@@ -60,6 +61,16 @@ final class Batch {
         this.writeQuorum = Math.max(group.getWriteQuorum(), Math.min(2, group.getReplicasCount()));
         this.sendNanos = new long[group.getReplicasCount()];
         this.highestIncarnations = new long[group.getReplicasCount()];
+    }
+
+    /** Continues under the quorum of {@code grownGroup}, whose replicas no longer acknowledge under the earlier one. */
+    void growGroup(ReplicaGroup grownGroup) {
+        int previousCount = group.getReplicasCount();
+        group = grownGroup;
+        writeQuorum = group.getWriteQuorum();
+        highestIncarnations = Arrays.copyOf(highestIncarnations, group.getReplicasCount());
+        sendNanos = Arrays.copyOf(sendNanos, group.getReplicasCount());
+        Arrays.fill(sendNanos, previousCount, sendNanos.length, sendNanos[0]);
     }
 
     int getSize() {

@@ -41,7 +41,7 @@ final class GroupReplica implements Merge.Owner {
     /** The low bits of an incarnation are random, so that two starts on one old disk differ. */
     private static final int NONCE_BITS = 36;
 
-    final ReplicaGroup group;
+    ReplicaGroup group;
 
     private final NodeContext context;
     private final EventLoop loop;
@@ -66,10 +66,13 @@ final class GroupReplica implements Merge.Owner {
     private boolean isNewGroup;
 
     private boolean isClosed;
+    /** Whether the topology is from before the group grew. Its smaller quorums would miss confirmed rows. */
+    private boolean isOutdated;
+
     /** The replicas, this one included, that have rows which sweeps cannot find, as a bit mask. */
     private int replicasWithMisplacedRows;
-    /** Of this node's topology. */
-    private int groupCount;
+    /** The replicas of all groups in this node's topology, which later ones never reduce. */
+    private int totalReplicaCount;
 
     private long mergedRowCount;
     private @Nullable Merge merge;
@@ -101,6 +104,10 @@ final class GroupReplica implements Merge.Owner {
      * @param isAdded whether the group was just added, so that a lack of state is expected
      */
     void open(boolean isStarted, boolean isAdded) {
+        isOutdated = !store.acceptsLoss() && history.hasServedLargerGroup(group.getReplicasCount(), ownIndex);
+        if (isOutdated) {
+            return;
+        }
         history.initialize(group.getReplicasCount(), ownIndex);
         boolean hasState = getIncarnations().get(ownIndex) != 0;
         isNewGroup = isAdded && !isStarted && !hasState;
@@ -130,6 +137,19 @@ final class GroupReplica implements Merge.Owner {
         }
     }
 
+    /** Continues a ready replica under {@code grownGroup}. It keeps answering reads, and acknowledges once it has registered again. */
+    void growGroup(ReplicaGroup grownGroup) {
+        group = grownGroup;
+        while (mergedDigestsByPeer.size() < group.getReplicasCount()) {
+            mergedDigestsByPeer.add(new TreeMap<>());
+        }
+        history.initialize(group.getReplicasCount(), ownIndex);
+        store.state.markDirty();
+        deferredRequests.clear();
+        restartRecovery();
+        ready = true;
+    }
+
     /** Ends the membership, because a recovered catalog has removed or redefined the group. */
     void close() {
         isClosed = true;
@@ -138,9 +158,10 @@ final class GroupReplica implements Merge.Owner {
     }
 
     /** While any replica has misplaced rows, all refuse reads, because the rows may belong to this group's stations. */
-    void setMisplacedRows(boolean hasMisplacedRows, int newGroupCount) {
-        boolean hasChanged = hasMisplacedRows != hasMisplacedRows(ownIndex) || newGroupCount != groupCount;
-        groupCount = newGroupCount;
+    void setMisplacedRows(boolean hasMisplacedRows, int newTotalReplicaCount) {
+        boolean hasChanged =
+                hasMisplacedRows != hasMisplacedRows(ownIndex) || newTotalReplicaCount != totalReplicaCount;
+        totalReplicaCount = newTotalReplicaCount;
         recordMisplacedRows(ownIndex, hasMisplacedRows);
         if (hasChanged) {
             exchangeStatus();
@@ -190,6 +211,11 @@ final class GroupReplica implements Merge.Owner {
     }
 
     String describeRecovery() {
+        if (isOutdated) {
+            return ("group %d had more replicas than the catalog's %d, which may have confirmed scans that this disk lacks; "
+                            + "restore the catalog that had them, or create the file scans/%s and restart to accept the loss")
+                    .formatted(group.getId(), group.getReplicasCount(), ScanStore.ACCEPT_LOSS_FILE_NAME);
+        }
         String damagedFile = store.findDamagedFile();
         if (hasLostRows() && recovery.isWriteQuorumSuspect()) {
             return ("group %d may have lost confirmed scans: %s, and too few other replicas are intact; "
@@ -274,7 +300,7 @@ final class GroupReplica implements Merge.Owner {
 
     /** Takes every step whose conditions hold. */
     void advance() {
-        if (isClosed || !store.isOpen() || !store.state.isSaved()) {
+        if (isClosed || isOutdated || !store.isOpen() || !store.state.isSaved()) {
             return;
         }
         while (!deferredRequests.isEmpty()) {
@@ -399,6 +425,7 @@ final class GroupReplica implements Merge.Owner {
         int peerIndex = group.getReplicasList().indexOf(senderId);
         if (peerIndex < 0
                 || peerIndex == ownIndex
+                || isOutdated
                 || !store.isOpen()
                 || status.getRecentIncarnationsCount()
                         != history.getRecentIncarnations().size()) {
@@ -406,7 +433,7 @@ final class GroupReplica implements Merge.Owner {
         }
         store.clocks.recordTime(senderId, status.getWallTimeMillis());
         // A peer whose topology is from a stale catalog replica takes the rows of later groups as misplaced.
-        if (status.getGroupCount() >= groupCount) {
+        if (status.getTotalReplicaCount() >= totalReplicaCount) {
             recordMisplacedRows(peerIndex, status.getHasMisplacedRows());
         }
         if (history.addRecentIncarnations(status.getRecentIncarnationsList())) {
@@ -433,7 +460,7 @@ final class GroupReplica implements Merge.Owner {
                 .setWallTimeMillis(loop.wallTimeMillis())
                 .addAllRecentIncarnations(history.getRecentIncarnations())
                 .setHasMisplacedRows(hasMisplacedRows(ownIndex))
-                .setGroupCount(groupCount)
+                .setTotalReplicaCount(totalReplicaCount)
                 .build();
     }
 

@@ -42,13 +42,26 @@ final class IncarnationHistory {
     /** Adapts the history to the group's present definition. It precedes every call below. */
     void initialize(int replicaCount, int ownIndex) {
         if (highestIncarnations.size() != replicaCount) {
-            recentIncarnations.clear();
-            ownIncarnations.clear();
+            if (highestIncarnations.size() > replicaCount || !hasOwnRow(ownIndex)) {
+                recentIncarnations.clear();
+                ownIncarnations.clear();
+            }
             addIncarnations(Collections.nCopies(replicaCount, 0L), 1);
         }
         if (ownIncarnations.isEmpty()) {
             ownIncarnations.addAll(Collections.nCopies(LENGTH, highestIncarnations.get(ownIndex)));
         }
+    }
+
+    /** Returns whether this disk has served the group with more than {@code replicaCount} replicas. */
+    boolean hasServedLargerGroup(int replicaCount, int ownIndex) {
+        return highestIncarnations.size() > replicaCount && hasOwnRow(ownIndex);
+    }
+
+    /** Returns false if the history is of another definition of the group, in which this node had another index. */
+    private boolean hasOwnRow(int ownIndex) {
+        return ownIndex < highestIncarnations.size()
+                && (ownIncarnations.isEmpty() || ownIncarnations.contains(highestIncarnations.get(ownIndex)));
     }
 
     /** Returns an immutable list with the highest known incarnation of each replica; 0 means none. */

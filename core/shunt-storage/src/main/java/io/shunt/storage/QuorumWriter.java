@@ -113,6 +113,17 @@ public final class QuorumWriter implements Component, ScanWriter {
                 stationByName.put(group.getStations(index), new Station(route, index));
             }
         }
+        unsentBatches.replaceAll(this::followGrownGroup);
+        sentBatchById.replaceAll((_, routed) -> followGrownGroup(routed));
+    }
+
+    private RoutedBatch followGrownGroup(RoutedBatch routed) {
+        Station station = stationByName.get(routed.route().group.getStations(0));
+        if (station == null || !Topology.isGrownGroup(station.route().group, routed.route().group)) {
+            return routed;
+        }
+        routed.batch().growGroup(station.route().group);
+        return new RoutedBatch(routed.batch(), station.route());
     }
 
     @Override

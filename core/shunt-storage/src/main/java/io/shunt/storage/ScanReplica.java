@@ -156,6 +156,10 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
 
     private void updateReplicas(List<ReplicaGroup> groups) {
         for (GroupReplica replica : List.copyOf(replicaByGroupId.values())) {
+            groups.stream()
+                    .filter(group -> replica.isReady() && Topology.isGrownGroup(group, replica.group))
+                    .findFirst()
+                    .ifPresent(replica::growGroup);
             if (!groups.contains(replica.group)) {
                 replicaByGroupId.remove(replica.group.getId());
                 replica.close();

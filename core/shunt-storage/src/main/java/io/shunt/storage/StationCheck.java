@@ -1,6 +1,7 @@
 package io.shunt.storage;
 
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ReplicaGroup;
 import java.util.Collection;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +51,10 @@ final class StationCheck {
                             .formatted(misplaced.name(), misplaced.groupId(), ScanStore.ACCEPT_LOSS_FILE_NAME);
             LOG.error("Refusing reads, because {}", failure);
         }
-        replicas.forEach(replica ->
-                replica.setMisplacedRows(misplaced != null, topology.getState().getGroupsCount()));
+        int totalReplicaCount = topology.getState().getGroupsList().stream()
+                .mapToInt(ReplicaGroup::getReplicasCount)
+                .sum();
+        replicas.forEach(replica -> replica.setMisplacedRows(misplaced != null, totalReplicaCount));
     }
 
     private boolean isMisplaced(StoredStation station, Topology topology) {

@@ -11,6 +11,7 @@ import io.shunt.protocol.wire.ScanRange;
 import io.shunt.storage.TestCluster.Intake;
 import io.shunt.storage.TestCluster.Listing;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -65,26 +66,6 @@ class MembershipTest {
         MemoryDisk oldDisk = cluster.get(0).disk.copy();
         Topology oldTopology = cluster.topology;
         cluster.addStation(4, 0, 1, 2);
-        Topology newTopology = cluster.topology;
-        ScanRange range =
-                cluster.createRange(1, cluster.getTime(), cluster.getTime().plusSeconds(60));
-        List<RowKey> keys = cluster.store(List.of(cluster.createScan(4, cluster.getTime())));
-        cluster.topology = oldTopology;
-        Intake intake = cluster.restart(0, oldDisk);
-        cluster.waitUntilAllReady();
-
-        intake.replica.onTopology(newTopology);
-        cluster.waitUntil(() -> intake.replica.isGroupReady(1));
-        cluster.waitUntilAllReady();
-
-        assertThat(cluster.readKeys(0, range)).isEqualTo(keys);
-    }
-
-    @Test
-    void isUnreadyUntilItHasMergedAStartedGroupThatItsOldDiskLacks() {
-        MemoryDisk oldDisk = cluster.get(0).disk.copy();
-        Topology oldTopology = cluster.topology;
-        cluster.addStation(4, 0, 1, 2);
         ScanRange range =
                 cluster.createRange(1, cluster.getTime(), cluster.getTime().plusSeconds(60));
         List<RowKey> keys = cluster.store(List.of(cluster.createScan(4, cluster.getTime())));
@@ -98,6 +79,31 @@ class MembershipTest {
         assertThat(intake.isReady()).isFalse();
         cluster.waitUntilAllReady();
         assertThat(cluster.readKeys(0, range)).isEqualTo(keys);
+    }
+
+    /** The node gets the topology from a stale catalog replica. */
+    @Test
+    void omitsNoRowOfAnAddedGroupThatItsOldDiskLacksAndItsTopologyCallsEmpty() {
+        MemoryDisk oldDisk = cluster.get(0).disk.copy();
+        Topology oldTopology = cluster.topology;
+        cluster.addStation(4, 0, 1, 2);
+        Topology staleTopology = cluster.topology;
+        ScanRange range =
+                cluster.createRange(1, cluster.getTime(), cluster.getTime().plusSeconds(60));
+        List<RowKey> keys = cluster.store(List.of(cluster.createScan(4, cluster.getTime())));
+        cluster.topology = oldTopology;
+        Intake intake = cluster.restart(0, oldDisk);
+        cluster.waitUntilAllReady();
+
+        intake.replica.onTopology(staleTopology);
+
+        List<Listing> listings = new ArrayList<>();
+        cluster.waitUntil(() -> {
+            listings.add(cluster.startRead(intake, range, Duration.ZERO));
+            return intake.replica.isGroupReady(1);
+        });
+        assertThat(cluster.readKeys(0, range)).isEqualTo(keys);
+        assertThat(listings).allMatch(listing -> listing.status == UNAVAILABLE || listing.keys.equals(keys));
     }
 
     @Test

@@ -301,6 +301,16 @@ final class TestCluster {
         recordStartWhenReady(state.getGroupsCount());
     }
 
+    /** Adds a node to group 0, as the catalog does. Returns the new topology, of which no node has learned. */
+    Topology growFirstGroup(int index) {
+        ClusterState.Builder state = topology.getState().toBuilder().setEpoch(topology.getEpoch() + 1);
+        ReplicaGroup group = state.getGroups(0);
+        List<String> ids = Stream.concat(group.getReplicasList().stream(), Stream.of(getId(index)))
+                .toList();
+        return new Topology(state.setGroups(0, createGroup(0, ids, group.getStationsList(), ids.size() / 2 + 1))
+                .build());
+    }
+
     void publishTopology(ClusterState.Builder state) {
         topology = new Topology(state.build());
         writer.onTopology(topology);

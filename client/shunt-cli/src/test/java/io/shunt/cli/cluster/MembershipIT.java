@@ -75,26 +75,48 @@ class MembershipIT {
                         TestCluster.TIMEOUT)
                 .join();
 
-        // Sweeps skip the new group until it has started. None may fail, or take the 2 s of a recovery's wait for a
-        // peer.
-        TestCluster.waitUntilAsserted(() -> {
-            Instant now = Instant.now();
-            QueryResult result = CLUSTER.getClient()
-                    .sweep(new SweepRequest(now, now, null, null, true, Duration.ofMillis(1_500), /* explain= */ true))
-                    .join();
-            assertThat(result.explanation().attempts())
-                    .filteredOn(attempt -> attempt.operator().startsWith("read")
-                            && attempt.outcome().equals("completed"))
-                    .hasSizeGreaterThanOrEqualTo(readTopology().getGroupsList().stream()
-                            .mapToInt(ReplicaGroup::getReadQuorum)
-                            .sum());
-        });
+        // The first sweep must answer without the 2 s for which a recovery waits for a silent peer. It may skip the new
+        // group,
+        // but only if that has not started.
+        ClusterState topology = readTopology();
+        Instant now = Instant.now();
+        QueryResult result = CLUSTER.getClient()
+                .sweep(new SweepRequest(now, now, null, null, true, Duration.ofMillis(1_500), /* explain= */ true))
+                .join();
+        assertThat(countCompletedReads(result)).isGreaterThanOrEqualTo(sumReadQuorums(topology));
+        // Its other replicas start it without its node.
+        TestCluster.waitUntilAsserted(
+                () -> assertThat(readTopology().getEmptyGroupIdsList()).isEmpty());
+        topology = readTopology();
+        result = CLUSTER.getClient()
+                .sweep(new SweepRequest(now, now, null, null, true, Duration.ofMillis(1_500), /* explain= */ true))
+                .join();
+        assertThat(countCompletedReads(result)).isGreaterThanOrEqualTo(sumReadQuorums(topology));
+        traffic.setStations(List.of("intake-0", "intake-3"));
+        traffic.awaitRound();
 
         CLUSTER.getDirectory().putMember(member);
         CLUSTER.start("intake-3");
-        traffic.setStations(List.of("intake-0", "intake-3"));
 
         assertThat(readTopology().getGroupsList().getLast().getStationsList()).containsExactly("intake-3");
+        TestCluster.waitUntilAsserted(
+                () -> assertThat(readTopology().getGroups(0).getReplicasList()).contains("intake-3"));
+        traffic.awaitRound();
+        CLUSTER.getProcesses().awaitReady(List.of("intake-3"), TestCluster.TIMEOUT);
+    }
+
+    private static long countCompletedReads(QueryResult result) {
+        return result.explanation().attempts().stream()
+                .filter(attempt -> attempt.operator().startsWith("read")
+                        && attempt.outcome().equals("completed"))
+                .count();
+    }
+
+    private static long sumReadQuorums(ClusterState topology) {
+        return topology.getGroupsList().stream()
+                .filter(group -> !topology.getEmptyGroupIdsList().contains(group.getId()))
+                .mapToInt(ReplicaGroup::getReadQuorum)
+                .sum();
     }
 
     @ParameterizedTest

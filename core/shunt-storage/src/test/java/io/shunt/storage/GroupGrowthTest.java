@@ -1,0 +1,128 @@
+package io.shunt.storage;
+
+import static io.shunt.protocol.wire.ScanPage.Status.COMPLETE;
+import static io.shunt.protocol.wire.ScanPage.Status.UNAVAILABLE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.RowKey;
+import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.Topology;
+import io.shunt.storage.TestCluster.Write;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The group of a cluster's first station gains a replica with each added station. */
+class GroupGrowthTest {
+    private final Set<RowKey> keys = new HashSet<>();
+    private TestCluster cluster;
+
+    /** The nodes learn of each step in random order, while scans arrive. A disk is lost after each step. */
+    @ParameterizedTest
+    @MethodSource("io.shunt.storage.RandomFaultTest#listSeeds")
+    void confirmsWritesAndAnswersReadsWhileItGrowsFromOneReplicaToFour(int seed) {
+        var random = new SplittableRandom(seed);
+        startCluster(seed);
+        for (int index = 1; index < 4; index++) {
+            addStation(index);
+            Topology grown = cluster.growFirstGroup(index);
+            cluster.topology = grown;
+            long maxDelayNanos = MILLISECONDS.toNanos(300);
+            cluster.coordinator
+                    .getLoop()
+                    .schedule(random.nextLong(maxDelayNanos), () -> cluster.writer.onTopology(grown));
+            cluster.getIntakes()
+                    .forEach(intake -> intake.node
+                            .getLoop()
+                            .schedule(random.nextLong(maxDelayNanos), () -> intake.replica.onTopology(grown)));
+            List<Write> writes = new ArrayList<>();
+            for (int count = 0; count < 100; count++) {
+                List<EncodedScan> scans = cluster.createScans(1);
+                keys.addAll(TestCluster.getKeys(scans));
+                writes.add(cluster.startWrite(scans, Duration.ofSeconds(2)));
+                cluster.runFor(Duration.ofMillis(5));
+                assertThat(cluster.readStatus(random.nextInt(index))).isEqualTo(COMPLETE);
+            }
+            cluster.waitUntil(() -> writes.stream().allMatch(write -> write.outcome != null));
+            assertThat(writes).extracting(write -> write.outcome).containsOnly("CONFIRMED");
+            cluster.waitUntilAllReady();
+            assertEveryReadQuorumIsComplete();
+
+            cluster.restart(index - 1, new MemoryDisk());
+            cluster.waitUntilAllReady();
+
+            assertEveryReadQuorumIsComplete();
+        }
+    }
+
+    @Test
+    void confirmsNoSingleCopyForAStaleCoordinatorAfterARestartWithAStaleTopology() {
+        startCluster(1);
+        addStation(1);
+        Topology stale = cluster.topology;
+        cluster.publishTopology(cluster.growFirstGroup(1).getState().toBuilder());
+        cluster.waitUntilAllReady();
+        Topology grown = cluster.topology;
+
+        cluster.restartWithTopology(stale.getState().toBuilder(), 0);
+
+        assertThat(cluster.write(cluster.createScans(1))).isEqualTo("OUTCOME_UNKNOWN");
+        assertThat(cluster.readStatus(0)).isEqualTo(UNAVAILABLE);
+        assertThat(cluster.get(0).replica.getUnreadyReason()).contains("group 0 had more replicas");
+        cluster.publishTopology(grown.getState().toBuilder());
+        cluster.waitUntilAllReady();
+        assertEveryReadQuorumIsComplete();
+    }
+
+    @Test
+    void servesAGroupThatTheCatalogHasShrunkOnceTheLossIsAccepted() throws IOException {
+        startCluster(1);
+        addStation(1);
+        Topology small = cluster.topology;
+        cluster.publishTopology(cluster.growFirstGroup(1).getState().toBuilder());
+        cluster.waitUntilAllReady();
+        for (TestCluster.Intake intake : cluster.getIntakes()) {
+            intake.disk.write("accept-loss", 0, new byte[0]);
+        }
+
+        cluster.restartWithTopology(small.getState().toBuilder(), 0, 1);
+        cluster.waitUntilAllReady();
+        cluster.publishTopology(cluster.growFirstGroup(1).getState().toBuilder());
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertEveryReadQuorumIsComplete();
+    }
+
+    private void startCluster(int seed) {
+        cluster = new TestCluster(seed, 1, 1);
+        cluster.addWitness();
+        cluster.restartAll();
+        keys.addAll(cluster.store(cluster.createScans(5)));
+    }
+
+    private void addStation(int index) {
+        cluster.addStation(index, IntStream.range(0, index).toArray());
+        cluster.waitUntilAllReady();
+    }
+
+    private void assertEveryReadQuorumIsComplete() {
+        var group = cluster.topology.getState().getGroups(0);
+        List<List<RowKey>> listings = IntStream.range(0, group.getReplicasCount())
+                .mapToObj(index -> cluster.readKeys(index, cluster.createRetainedRange()))
+                .toList();
+        assertThat(keys)
+                .allMatch(key -> listings.stream()
+                                .filter(listing -> !listing.contains(key))
+                                .count()
+                        < group.getReadQuorum());
+    }
+}
