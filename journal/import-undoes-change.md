@@ -18,6 +18,6 @@ A second tester (a model) found that a script got no warning for undoing its own
 **Cost.** A script needs `--overwrite` to change rules that another token published in version 1, or to import another cluster's export whose version is above the active one.
 An import reads up to 50 versions instead of 11; older ones count as one change, which can only refuse too much.
 
-**Left.** An export records a number and no catalog, so another cluster's export whose number this catalog also has is taken for its own.
+Two cases remained: [another cluster's export](foreign-export.md), and [a script's own token](script-import-shared-token.md).
 
 **Tests.** `RulesCommandIT.refusesToUndoAnotherAuthorsChangeToARuleThatTheCallerChangedSince`, which failed before the fix, and `ImportConflictTest`.

@@ -143,6 +143,7 @@ final class RequestEvaluator {
         state.checkNotSkipped(version);
         return CatalogResponse.newBuilder()
                 .setVersion(version)
+                .setContentHash(state.getContentHash(version))
                 .setPayload(table.getTable(state, version).encode(state).rules());
     }
 

@@ -14,6 +14,7 @@ import io.shunt.protocol.wire.CompiledDelta;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.RuleRecord;
 import io.shunt.protocol.wire.StoredVersion;
+import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.rules.CompiledRules;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -98,9 +99,12 @@ final class RuleChanges {
         RuleDelta delta = changes.delta.build();
         ByteString encodedDelta = delta.toByteString();
         ByteString contentHash = ContentHashes.extend(state.getContentHash(head), encodedDelta);
+        VersionInfo.Builder info = Lineages.createNextVersionInfo(head, state.topology());
+        if (options.getIsUnversionedImport()) {
+            info.setIsUnversionedImport(true);
+        }
         StoredVersion version = StoredVersion.newBuilder()
-                .setInfo(Lineages.createNextVersionInfo(head, state.topology())
-                        .setAuthor(request.getAuthor())
+                .setInfo(info.setAuthor(request.getAuthor())
                         .setComment(options.getComment())
                         .setCreatedAtMillis(wallTimeMillis)
                         .setRuleCount(changes.getRuleCount())

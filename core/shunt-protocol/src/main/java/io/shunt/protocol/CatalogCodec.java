@@ -16,6 +16,7 @@ import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.RuleRecord;
 import io.shunt.protocol.wire.VersionInfo;
 import java.util.AbstractList;
+import java.util.HexFormat;
 import java.util.List;
 
 /** Classifies catalog requests, and builds and reads their payloads. No event loop does the latter, which is O(rules). */
@@ -58,6 +59,11 @@ public final class CatalogCodec {
     /** Returns the version that {@code info} changed, or 0 if it is the first. */
     public static long getPreviousVersion(VersionInfo info) {
         return info.getVersion() - info.getSkippedVersionCount() - 1;
+    }
+
+    /** Returns the digest by which an export tells its version from another history's version with the same number. */
+    public static String formatDigest(ByteString contentHash) {
+        return HexFormat.of().formatHex(contentHash.toByteArray(), 0, Math.min(contentHash.size(), Long.BYTES));
     }
 
     public static CatalogRequest encodeChange(RuleChange change) {

@@ -41,7 +41,7 @@ final class RuleRoutes {
     private static final int MAX_CONCURRENT_VERSION_COUNT = 2;
 
     /** A version whose rules stay encoded until they are needed, because decoded rules take several times the memory. */
-    private record EncodedRules(long version, List<ByteString> records) {
+    private record EncodedRules(long version, String digest, List<ByteString> records) {
         List<Rule> decodeExcept(EncodedRules other) {
             Set<ByteString> excluded = new HashSet<>(other.records());
             return records.stream()
@@ -84,7 +84,10 @@ final class RuleRoutes {
         return runRead(1, () -> {
             EncodedRules rules = fetchRules(exchange, version);
             return Reply.ofList(
-                    json -> json.writeNumberProperty("version", rules.version()),
+                    json -> {
+                        json.writeNumberProperty("version", rules.version());
+                        json.writeStringProperty("digest", rules.digest());
+                    },
                     "rules",
                     rules.records(),
                     RuleRoutes::writeRecord);
@@ -154,7 +157,7 @@ final class RuleRoutes {
         return runRead(
                 2,
                 () -> createDiffReply(
-                        from == 0 ? new EncodedRules(0, List.of()) : fetchRules(exchange, from),
+                        from == 0 ? new EncodedRules(0, "", List.of()) : fetchRules(exchange, from),
                         fetchRules(exchange, to),
                         limit));
     }
@@ -225,6 +228,7 @@ final class RuleRoutes {
                 exchange.call(client -> client.callCatalog(request, TIMEOUT)).join();
         return new EncodedRules(
                 response.getVersion(),
+                CatalogCodec.formatDigest(response.getContentHash()),
                 CatalogCodec.parse(RuleDelta.parser(), response.getPayload()).getUpsertsList());
     }
 

@@ -193,13 +193,16 @@ class HttpServerTest {
         assertStores(connect(), formatPost("/v1/scans", STORE_BODY));
         assertThat(server.hasMessage()).isFalse();
 
-        Response.Builder response =
-                Response.newBuilder().setCatalog(CatalogResponse.newBuilder().setVersion(3));
+        Response.Builder response = Response.newBuilder()
+                .setCatalog(CatalogResponse.newBuilder()
+                        .setVersion(3)
+                        .setContentHash(ByteString.fromHex("0123456789abcdefff")));
         admitted.forEach(received -> server.respond(received, response));
         server.respond(response);
 
         for (RawConnection reader : readers) {
-            assertThat(reader.readResponse().body()).isEqualTo("{\"version\":3,\"rules\":[]}");
+            assertThat(reader.readResponse().body())
+                    .isEqualTo("{\"version\":3,\"digest\":\"0123456789abcdef\",\"rules\":[]}");
         }
     }
 

@@ -8,6 +8,7 @@ import io.shunt.api.RuleSet;
 import io.shunt.api.ShuntException;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ShuntClient;
+import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.GetHistory;
@@ -84,6 +85,10 @@ final class Catalog implements AutoCloseable {
         return await(client.callCatalog(request, TIMEOUT)).getHistory();
     }
 
+    VersionInfo getVersionInfo(long version) {
+        return getHistory(version + 1, 1).getVersions(0);
+    }
+
     /** Lists the versions from {@code newestVersion} back to one that is at most {@code baseVersion}, or else to the first. */
     VersionList getHistorySince(long baseVersion, long newestVersion) {
         VersionList.Builder history = VersionList.newBuilder();
@@ -98,16 +103,19 @@ final class Catalog implements AutoCloseable {
     }
 
     /** Returns the newest version up to {@code version} that changed a rule, and so has the same rules. */
-    long findLastChange(long version) {
-        return getHistory(version + 1, MAX_HISTORY_PAGE_SIZE).getVersionsList().stream()
+    VersionInfo findLastChange(long version) {
+        List<VersionInfo> versions =
+                getHistory(version + 1, MAX_HISTORY_PAGE_SIZE).getVersionsList();
+        return versions.stream()
                 .filter(info -> info.getAddedCount() + info.getModifiedCount() + info.getDeletedCount() > 0)
-                .mapToLong(VersionInfo::getVersion)
                 .findFirst()
-                .orElse(version);
+                .orElse(versions.getFirst());
     }
 
-    long changeRules(RuleChange change) {
-        return await(client.changeRules(change, TIMEOUT));
+    long changeRules(RuleChange change, boolean isUnversionedImport) {
+        CatalogRequest.Builder request = CatalogCodec.encodeChange(change).toBuilder();
+        request.getChangeRulesBuilder().setIsUnversionedImport(isUnversionedImport);
+        return await(client.callCatalog(request.build(), TIMEOUT)).getVersion();
     }
 
     QueryResult recall(RecallRequest request) {

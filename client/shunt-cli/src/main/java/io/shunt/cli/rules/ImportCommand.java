@@ -6,12 +6,14 @@ import io.shunt.api.Rule;
 import io.shunt.api.RuleSet;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
+import io.shunt.protocol.wire.VersionList;
 import io.shunt.rules.RuleDiff;
 import io.shunt.rules.format.RuleFile;
 import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -69,6 +71,7 @@ final class ImportCommand implements Callable<Integer> {
                     active,
                     diff,
                     "import of " + path.getFileName(),
+                    /* isUnversionedImport= */ file.version() == null,
                     spec.commandLine().getOut());
         }
         return 0;
@@ -76,8 +79,10 @@ final class ImportCommand implements Callable<Integer> {
 
     /** Refuses to undo a newer version, or only warns if it is presumed to be the caller's own. */
     private void checkConflicts(Catalog catalog, RuleSet active, RuleFile file) {
+        VersionList history = catalog.getHistorySince(Objects.requireNonNullElse(file.version(), 0L), active.version());
+        boolean isForeignExport = file.version() != null && ImportConflict.getBaseVersion(file, history) == 0;
         List<ImportConflict> conflicts = ImportConflict.findAll(
-                catalog.getHistorySince(ImportConflict.getBaseVersion(file, active), active.version()),
+                isForeignExport ? catalog.getHistorySince(0, active.version()) : history,
                 version -> catalog.getRules(version).rules(),
                 active,
                 file,
@@ -85,7 +90,10 @@ final class ImportCommand implements Callable<Integer> {
         if (conflicts.isEmpty()) {
             return;
         }
-        String message = "the import overwrites changes that the file may predate: "
+        String message = (isForeignExport
+                        ? "the file's version " + file.version() + " is not of this catalog's history, so "
+                        : "")
+                + "the import overwrites changes that the file may predate: "
                 + TextTable.escapeText(
                         conflicts.stream().map(ImportConflict::describe).collect(Collectors.joining("; ")));
         if (overwrites || conflicts.stream().allMatch(ImportConflict::isOwn)) {

@@ -2,6 +2,7 @@ package io.shunt.cli.rules;
 
 import io.shunt.api.Rule;
 import io.shunt.api.RuleSet;
+import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.protocol.wire.VersionList;
 import io.shunt.rules.RuleDiff;
@@ -44,7 +45,7 @@ record ImportConflict(List<String> ruleIds, String source, boolean isOwn) {
      * removes. A file that records no version of this catalog may be older than all of them.
      *
      * <p>Colleagues can share a token, so it proves no authorship. Only an unattended import of a file without a version,
-     * whose purpose is to replace the catalog, takes the versions of its token for its own.
+     * whose purpose is to replace the catalog, takes versions of its token for its own: those up to {@link #findLastOwnVersion}.
      *
      * @param history newest first, from {@code active} back to {@link #getBaseVersion} or else the first version
      * @param readRules returns the rules of a version
@@ -60,12 +61,13 @@ record ImportConflict(List<String> ruleIds, String source, boolean isOwn) {
         Set<String> unattributedIds = new HashSet<>(importedIds);
         Set<Value> unattributedValues = findChangedValues(diff, importedIds);
         List<VersionInfo> versions = history.getVersionsList();
-        long baseVersion = getBaseVersion(file, active);
+        long baseVersion = getBaseVersion(file, history);
         List<VersionInfo> newerVersions = versions.stream()
                 .filter(info -> info.getVersion() > baseVersion)
                 .toList();
+        long lastOwnVersion = file.version() == null ? findLastOwnVersion(history, readRules, file) : 0;
         Predicate<VersionInfo> isByCaller =
-                info -> file.version() == null && info.getAuthor().equals(history.getCaller());
+                info -> info.getVersion() <= lastOwnVersion && info.getAuthor().equals(history.getCaller());
         List<ImportConflict> conflicts = new ArrayList<>();
         List<Rule> after = active.rules();
         int end = 0;
@@ -104,9 +106,36 @@ record ImportConflict(List<String> ruleIds, String source, boolean isOwn) {
         return conflicts;
     }
 
-    /** Returns the version that {@code file} records, or 0 if this catalog cannot have exported it. */
-    static long getBaseVersion(RuleFile file, RuleSet active) {
-        return file.version() == null || file.version() > active.version() ? 0 : file.version();
+    /** Returns the version that {@code file} records, or 0 if {@code history} lacks it or has it with another digest. */
+    static long getBaseVersion(RuleFile file, VersionList history) {
+        return history.getVersionsList().stream()
+                .filter(info -> file.version() != null && file.version() == info.getVersion())
+                .filter(info ->
+                        file.digest() == null || file.digest().equals(CatalogCodec.formatDigest(info.getContentHash())))
+                .mapToLong(VersionInfo::getVersion)
+                .findFirst()
+                .orElse(0);
+    }
+
+    /**
+     * Returns the caller's last import of a file without a version, if {@code file} is a revision of that file: they share a
+     * rule id. Later changes with the same token did not come from the file. Any other file replaces all versions of the token.
+     */
+    private static long findLastOwnVersion(VersionList history, LongFunction<List<Rule>> readRules, RuleFile file) {
+        List<VersionInfo> callerVersions = history.getVersionsList().stream()
+                .filter(info -> info.getAuthor().equals(history.getCaller()))
+                .toList();
+        VersionInfo lastImport = callerVersions.stream()
+                .filter(VersionInfo::getIsUnversionedImport)
+                .findFirst()
+                .orElse(null);
+        if (lastImport == null || lastImport.equals(callerVersions.getFirst())) {
+            return Long.MAX_VALUE;
+        }
+        Set<String> ruleIds = file.rules().stream().map(Rule::id).collect(Collectors.toSet());
+        boolean isRevision =
+                readRules.apply(lastImport.getVersion()).stream().anyMatch(rule -> ruleIds.contains(rule.id()));
+        return isRevision ? lastImport.getVersion() : Long.MAX_VALUE;
     }
 
     private static List<List<VersionInfo>> splitIntoRanges(

@@ -49,7 +49,13 @@ final class Publisher {
     }
 
     /** Publishes {@code diff} as one version, unless another version has followed {@code active} meanwhile. */
-    void publish(Catalog catalog, RuleSet active, RuleDiff diff, String defaultComment, PrintWriter output) {
+    void publish(
+            Catalog catalog,
+            RuleSet active,
+            RuleDiff diff,
+            String defaultComment,
+            boolean isUnversionedImport,
+            PrintWriter output) {
         int ruleCount =
                 active.rules().size() + diff.added().size() - diff.deleted().size();
         if (ruleCount == 0
@@ -71,14 +77,16 @@ final class Publisher {
             }
             return;
         }
-        long version = catalog.changeRules(new RuleChange(
-                diff.getUpserts(),
-                diff.getDeletedIds(),
-                /* replaceAll= */ false,
-                Objects.requireNonNullElse(comment, defaultComment),
-                active.version(),
-                UUID.randomUUID().toString(),
-                allowsMassDelete));
+        long version = catalog.changeRules(
+                new RuleChange(
+                        diff.getUpserts(),
+                        diff.getDeletedIds(),
+                        /* replaceAll= */ false,
+                        Objects.requireNonNullElse(comment, defaultComment),
+                        active.version(),
+                        UUID.randomUUID().toString(),
+                        allowsMassDelete),
+                isUnversionedImport);
         DiffPrinter.print(diff, MAX_PUBLISHED_DIFF_COUNT, output);
         output.printf("Published version %d with %d %s%n", version, ruleCount, ruleCount == 1 ? "rule" : "rules");
         if (active.version() > 0 && !diff.isEmpty()) {

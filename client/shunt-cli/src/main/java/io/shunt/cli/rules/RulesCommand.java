@@ -6,6 +6,7 @@ import io.shunt.api.RuleSet;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
 import io.shunt.json.JsonOutput;
+import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.rules.RuleDiff;
 import io.shunt.rules.format.RuleCsv;
@@ -50,19 +51,21 @@ public final class RulesCommand {
                     Format format)
             throws IOException {
         RuleSet ruleSet;
+        VersionInfo base;
         try (Catalog catalog = new Catalog(connection)) {
             ruleSet = catalog.getRules(version);
-            if (format == Format.CSV) {
-                // An import that changes nothing then leaves the export identical.
-                ruleSet = new RuleSet(catalog.findLastChange(ruleSet.version()), ruleSet.rules());
-            }
+            // An import that changes nothing leaves a CSV export identical.
+            base = format == Format.CSV
+                    ? catalog.findLastChange(ruleSet.version())
+                    : catalog.getVersionInfo(ruleSet.version());
         }
+        String digest = CatalogCodec.formatDigest(base.getContentHash());
         PrintStream output = System.out;
         if (format == Format.CSV) {
-            RuleCsv.write(ruleSet, output);
+            RuleCsv.write(new RuleSet(base.getVersion(), ruleSet.rules()), digest, output);
         } else {
             try (JsonGenerator json = JsonOutput.createGenerator(output)) {
-                RuleJson.writeRuleSet(json, ruleSet);
+                RuleJson.writeRuleSet(json, ruleSet, digest);
                 json.writeRaw('\n');
             }
         }
@@ -134,6 +137,7 @@ public final class RulesCommand {
                     active,
                     diff,
                     "rollback to version " + version,
+                    /* isUnversionedImport= */ false,
                     spec.commandLine().getOut());
         }
     }

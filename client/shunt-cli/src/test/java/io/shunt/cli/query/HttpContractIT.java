@@ -13,6 +13,7 @@ import io.shunt.cli.TestCluster;
 import io.shunt.cli.query.ApiCaller.Outcome;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.node.fault.FaultSettings;
+import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.wire.NodeRole;
 import java.io.IOException;
 import java.net.Socket;
@@ -234,6 +235,12 @@ class HttpContractIT {
     @Test
     void changesNothingOnARejectedRequest() {
         JsonNode rulesBefore = api.get("/v1/rules").assertSuccess();
+        assertThat(rulesBefore.get("digest").asString())
+                .isEqualTo(CatalogCodec.formatDigest(CLUSTER.getClient()
+                        .getRuleHistory(0, 1, TestCluster.TIMEOUT)
+                        .join()
+                        .getFirst()
+                        .getContentHash()));
         String valid = formatScan(4, "valid", "");
         List<Outcome> outcomes = new ArrayList<>();
         for (String invalid : List.of(

@@ -2,10 +2,13 @@ package io.shunt.cli.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleSet;
+import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.Sha256;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.protocol.wire.VersionList;
 import io.shunt.rules.format.RuleFile;
@@ -81,23 +84,103 @@ class ImportConflictTest {
         var edited = new Rule(
                 "ban", Action.BLOCK, "reviewed", Conditions.builder().party("A").build());
 
-        assertThat(findConflicts(new RuleFile(List.of(edited), null, false), true))
+        assertThat(findConflicts(new RuleFile(List.of(edited), null, null, false), true))
                 .hasSize(1);
     }
 
     @Test
-    void knownIssueTakesAnotherClustersExportForItsOwn() {
+    void refusesAnotherClustersExportOfAVersionWithTheSameNumber() {
+        publishVersion(1, "script", "A", "B");
+
+        assertThat(findConflicts(createExport(1, List.of("A"), "A", "C"), true))
+                .singleElement()
+                .matches(conflict -> !conflict.isOwn());
+        assertThat(findConflicts(createExport(1, List.of("A", "B"), "A", "C"), true))
+                .isEmpty();
+    }
+
+    @Test
+    void refusesAnExportOfASkippedVersion() {
+        publishVersion(1, "script", "A", "B");
+        publishVersion(1_003, "recovery", "A", "B");
+
+        assertThat(listRefusals(7L, "A")).containsExactly("version 1 by script changed \"ban\"");
+    }
+
+    @Test
+    void refusesToUndoAChangeOfTheSameTokenAfterItsLastImport() {
+        importFile(1, "A");
+        publishVersion(2, "script", "A", "B");
+
+        assertThat(listRefusals(null, "A")).containsExactly("version 2 by script changed \"ban\"");
+        assertThat(listRefusals(null, "A", "C")).containsExactly("version 2 by script changed \"ban\"");
+    }
+
+    @Test
+    void replacesTheLastImportAndTheChangesThatItAdopted() {
+        importFile(1, "A");
+        publishVersion(2, "script", "A", "B");
+        importFile(3, "A", "B");
+        importFile(4, "A", "B", "C");
+
+        assertThat(listRefusals(null, "D")).isEmpty();
+    }
+
+    @Test
+    void replacesAllVersionsOfTheTokenWithAnUnrelatedFile() {
+        importFile(1, "A");
+        publishVersion(2, "script", "A", "B");
+        var unrelated = new Rule(
+                "other", Action.BLOCK, "", Conditions.builder().party("C").build());
+
+        assertThat(findConflicts(new RuleFile(List.of(unrelated), null, null, false), true))
+                .isNotEmpty()
+                .allMatch(ImportConflict::isOwn);
+    }
+
+    @Test
+    void knownIssueTakesAColleaguesImportWithTheSameTokenForTheScriptsOwn() {
+        importFile(1, "A");
+        // A colleague imports a copy of the file with the script's token.
+        importFile(2, "A", "B");
+
+        KnownIssue.expectFailure(
+                "refusals",
+                () -> assertThat(listRefusals(null, "A")).as("refusals").isNotEmpty());
+    }
+
+    @Test
+    void knownIssueTakesAnotherClustersExportWithoutADigestForItsOwn() {
         publishVersion(1, "alice", "A", "B");
 
-        // The export is of another cluster's version 1, which lacked B.
+        // Release 0.2.0 exported the file from another cluster's version 1, which lacked B.
         KnownIssue.expectFailure(
                 "refusals",
                 () -> assertThat(listRefusals(1L, "A")).as("refusals").isNotEmpty());
     }
 
     private void publishVersion(long version, String author, String... parties) {
-        history.addVersions(0, VersionInfo.newBuilder().setVersion(version).setAuthor(author));
+        history.addVersions(
+                0,
+                VersionInfo.newBuilder()
+                        .setVersion(version)
+                        .setAuthor(author)
+                        .setContentHash(hashParties(List.of(parties))));
         rulesByVersion.put(version, createRules(parties));
+    }
+
+    private void importFile(long version, String... parties) {
+        publishVersion(version, "script", parties);
+        history.getVersionsBuilder(0).setIsUnversionedImport(true);
+    }
+
+    private static RuleFile createExport(long version, List<String> exportedParties, String... editedParties) {
+        return new RuleFile(
+                createRules(editedParties), version, CatalogCodec.formatDigest(hashParties(exportedParties)), false);
+    }
+
+    private static ByteString hashParties(List<String> parties) {
+        return Sha256.hash(ByteString.copyFromUtf8(parties.toString()));
     }
 
     private List<String> listRefusals(Long fileVersion, String... parties) {
@@ -108,7 +191,7 @@ class ImportConflictTest {
     }
 
     private List<ImportConflict> findConflicts(Long fileVersion, boolean isUnattended, String... parties) {
-        return findConflicts(new RuleFile(createRules(parties), fileVersion, false), isUnattended);
+        return findConflicts(new RuleFile(createRules(parties), fileVersion, null, false), isUnattended);
     }
 
     private List<ImportConflict> findConflicts(RuleFile file, boolean isUnattended) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
+import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
@@ -52,18 +53,7 @@ class RulesCommandIT {
     @Test
     void importsItsOwnExportWithEmptyDiffInAnyLocale() throws IOException, InterruptedException {
         for (String format : List.of("csv", "json")) {
-            ProcessBuilder export = TestCluster.createCommandProcess(
-                    "rules",
-                    "export",
-                    "--format",
-                    format,
-                    "--dir",
-                    CLUSTER.getDirectory().getRoot().toString());
-            export.environment().put("LC_ALL", "C");
-            Process process =
-                    export.redirectError(ProcessBuilder.Redirect.INHERIT).start();
-            String text = new String(process.getInputStream().readAllBytes(), UTF_8);
-            assertThat(process.waitFor()).isZero();
+            String text = exportRules(format);
             assertThat(text)
                     .contains("Müller 100")
                     .containsPattern("version(=|\":)\\d")
@@ -135,6 +125,35 @@ class RulesCommandIT {
         assertFails(importText(stale.replace("Müller 100", "My alias")), "changed \"r100\"");
         assertThat(getRules().version()).isEqualTo(baseVersion + 1);
         assertSucceeds(importText(stale, "--overwrite"));
+    }
+
+    @Test
+    void refusesAnExportWithAnotherDigest() throws IOException, InterruptedException {
+        for (String format : List.of("csv", "json")) {
+            String edited = exportRules(format).replace("Norte", format + " Norte");
+
+            assertFails(
+                    importText(edited.replaceFirst("(digest(=|\":\"))\\w{16}", "$1" + "f".repeat(16))),
+                    "is not of this catalog's history");
+            assertThat(assertSucceeds(importText(edited))).contains("1 modified");
+        }
+    }
+
+    @Test
+    void refusesAScriptsImportThatUndoesAChangeOfItsTokenSinceItsLastImport() throws IOException {
+        Rule ban = new Rule(
+                "urgent",
+                Action.BLOCK,
+                "",
+                Conditions.builder().party("Horn Traders").build());
+        CLUSTER.getClient()
+                .changeRules(RuleChange.of(List.of(ban), List.of()), TestCluster.TIMEOUT)
+                .join();
+        String revision = CATALOG.replace("Müller 100", "Other");
+
+        assertFails(importText(revision), "changed \"urgent\"");
+        assertSucceeds(importText(revision + "urgent,block,Horn Traders,,\n"));
+        assertThat(assertSucceeds(importText(CATALOG))).contains("1 modified, 1 deleted");
     }
 
     @Test
@@ -271,6 +290,21 @@ class RulesCommandIT {
         assertFails(CLUSTER.run("decisions", "LOG-2"), "no record of parcel=LOG-2");
         String parcel = "@" + directory.resolve("rules.txt");
         assertFails(CLUSTER.run("decisions", parcel), "no record of parcel=" + parcel);
+    }
+
+    private static String exportRules(String format) throws IOException, InterruptedException {
+        ProcessBuilder export = TestCluster.createCommandProcess(
+                "rules",
+                "export",
+                "--format",
+                format,
+                "--dir",
+                CLUSTER.getDirectory().getRoot().toString());
+        export.environment().put("LC_ALL", "C");
+        Process process = export.redirectError(ProcessBuilder.Redirect.INHERIT).start();
+        String text = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor()).isZero();
+        return text;
     }
 
     private static String createCatalog(int ruleCount) {

@@ -20,19 +20,21 @@ public final class RuleCsv {
 
     private RuleCsv() {}
 
-    /** Writes UTF-8 with a header row that records the version, and leaves {@code output} open. */
-    public static void write(RuleSet ruleSet, OutputStream output) throws IOException {
+    /** Writes UTF-8 with a header row that records the version and its digest, and leaves {@code output} open. */
+    public static void write(RuleSet ruleSet, String digest, OutputStream output) throws IOException {
         CsvWriter writer = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(output);
         writer.writeRecord(Stream.concat(
                         RuleField.ALL.stream().map(RuleField::toString),
-                        Stream.of(RuleTable.BASE_VERSION_PREFIX + ruleSet.version()))
+                        Stream.of(
+                                RuleTable.BASE_DIGEST_PREFIX + digest,
+                                RuleTable.BASE_VERSION_PREFIX + ruleSet.version()))
                 .toList());
         for (Rule rule : ruleSet.rules()) {
             CsvWriter.CsvWriterRecord row = writer.writeRecord();
             for (RuleField field : RuleField.ALL) {
                 row.writeField(CellText.format(field, field.getValues(rule)));
             }
-            row.writeField("").endRecord();
+            row.writeField("").writeField("").endRecord();
         }
         writer.flush();
     }
@@ -63,7 +65,11 @@ public final class RuleCsv {
             Throwable cause = e.getCause() == null ? e : e.getCause();
             throw collector.createError(nextLineNumber, "malformed or truncated CSV: " + cause.getMessage());
         }
-        return new RuleFile(collector.getRules(), table.getBaseVersion(), !text.endsWith("\n") && !text.endsWith("\r"));
+        return new RuleFile(
+                collector.getRules(),
+                table.getBaseVersion(),
+                table.getBaseDigest(),
+                !text.endsWith("\n") && !text.endsWith("\r"));
     }
 
     /** Returns the separator with which one of the first lines is a header. */

@@ -22,9 +22,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rules in file order
  * @param version the version that the file was exported from, if it records one
+ * @param digest the digest of {@code version}, if the file records one; exports of 0.2.0 do not
  * @param lacksFinalLineBreak whether the file is CSV and its last row is unterminated, as in a truncated file
  */
-public record RuleFile(List<Rule> rules, @Nullable Long version, boolean lacksFinalLineBreak) {
+public record RuleFile(
+        List<Rule> rules, @Nullable Long version, @Nullable String digest, boolean lacksFinalLineBreak) {
     public static final int MAX_BYTES = 256 << 20;
 
     private static final Pattern JSON_START = Pattern.compile("\\s*(\\{|\\[\\s*[{\\]])");
@@ -95,19 +97,21 @@ public record RuleFile(List<Rule> rules, @Nullable Long version, boolean lacksFi
     /** Reads the shape of {@code GET /v1/rules}, or its array alone. */
     private static RuleFile readJson(JsonInput input, List<String> scorerNames) {
         if (input.isArray()) {
-            return new RuleFile(readJsonRules(input, scorerNames), null, false);
+            return new RuleFile(readJsonRules(input, scorerNames), null, null, false);
         }
         Long version = null;
+        String digest = null;
         List<Rule> rules = null;
         input.beginObject();
         for (String field = input.nextField(); field != null; field = input.nextField()) {
             switch (field) {
                 case "version" -> version = input.readLong();
+                case "digest" -> digest = input.readString();
                 case "rules" -> rules = readJsonRules(input, scorerNames);
                 default -> throw input.createUnknownFieldError();
             }
         }
-        return new RuleFile(input.requireField("rules", rules), version, false);
+        return new RuleFile(input.requireField("rules", rules), version, digest, false);
     }
 
     private static List<Rule> readJsonRules(JsonInput input, List<String> scorerNames) {

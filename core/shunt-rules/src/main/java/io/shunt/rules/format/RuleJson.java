@@ -48,10 +48,11 @@ public final class RuleJson {
         generator.writeEndObject();
     }
 
-    /** Writes {@code {"version": 8, "rules": [...]}}. */
-    public static void writeRuleSet(JsonGenerator generator, RuleSet ruleSet) {
+    /** Writes {@code {"version": 8, "digest": "...", "rules": [...]}}. */
+    public static void writeRuleSet(JsonGenerator generator, RuleSet ruleSet, String digest) {
         generator.writeStartObject();
         generator.writeNumberProperty("version", ruleSet.version());
+        generator.writeStringProperty("digest", digest);
         JsonOutput.writeArray(generator, "rules", ruleSet.rules(), RuleJson::writeRule);
         generator.writeEndObject();
     }

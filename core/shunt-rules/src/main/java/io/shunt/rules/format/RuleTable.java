@@ -22,7 +22,11 @@ final class RuleTable {
     /** Starts the header of an empty column, which records an export's version through any edit in a spreadsheet. */
     static final String BASE_VERSION_PREFIX = "base_version=";
 
+    /** Starts the header of another empty column, which records the digest of that version. */
+    static final String BASE_DIGEST_PREFIX = "base_digest=";
+
     private static final Pattern BASE_VERSION_HEADER = Pattern.compile(BASE_VERSION_PREFIX + "(\\d{1,18})");
+    private static final Pattern BASE_DIGEST_HEADER = Pattern.compile(BASE_DIGEST_PREFIX + "(\\p{XDigit}{16})");
 
     private final RuleCollector collector;
     private final boolean commaGroupsDigits;
@@ -31,6 +35,7 @@ final class RuleTable {
     private final List<@Nullable RuleField> columns = new ArrayList<>();
 
     private @Nullable Long baseVersion;
+    private @Nullable String baseDigest;
 
     RuleTable(RuleCollector collector, boolean commaGroupsDigits) {
         this.collector = collector;
@@ -53,6 +58,11 @@ final class RuleTable {
     @Nullable
     Long getBaseVersion() {
         return baseVersion;
+    }
+
+    @Nullable
+    String getBaseDigest() {
+        return baseDigest;
     }
 
     static String formatAddress(int rowIndex, int columnIndex) {
@@ -78,8 +88,11 @@ final class RuleTable {
         for (String cell : cells) {
             RuleField field = findField(cell);
             Matcher versionHeader = BASE_VERSION_HEADER.matcher(normalizeHeader(cell));
+            Matcher digestHeader = BASE_DIGEST_HEADER.matcher(normalizeHeader(cell));
             if (versionHeader.matches() && baseVersion == null) {
                 baseVersion = Long.parseLong(versionHeader.group(1));
+            } else if (digestHeader.matches() && baseDigest == null) {
+                baseDigest = digestHeader.group(1);
             } else if (field == null && !RuleField.strip(cell).isEmpty()) {
                 throw collector.createError(
                         position,

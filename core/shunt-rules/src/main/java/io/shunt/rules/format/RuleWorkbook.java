@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.poi.ss.usermodel.DataFormatter;
 import org.apache.poi.ss.usermodel.DateUtil;
@@ -28,6 +29,9 @@ final class RuleWorkbook {
 
     /** A number without a unit, such as a percent sign or a currency. */
     private static final Pattern PLAIN_NUMBER = Pattern.compile("[\\d\\h,.-]*(E[+-]?\\d+)?");
+
+    private static final Pattern DECIMAL_PAIR = Pattern.compile("((?:\\d\\d)+)\\.((?:\\d\\d)+)");
+    private static final int HEADING_LENGTH = 4;
 
     private final DataFormatter formatter = new DataFormatter(Locale.US);
     private final RuleCollector collector;
@@ -77,7 +81,8 @@ final class RuleWorkbook {
                 .filter(range -> range.getFirstRow() > headerIndex)
                 .forEach(range -> fillMergedRange(sheet, range));
         sheet.rows().forEach(this::addRow);
-        return new RuleFile(collector.getRules(), table.getBaseVersion(), /* lacksFinalLineBreak= */ false);
+        return new RuleFile(
+                collector.getRules(), table.getBaseVersion(), table.getBaseDigest(), /* lacksFinalLineBreak= */ false);
     }
 
     /** Gives each row of {@code range} the value that the merged cell displays, which is that of its first cell. */
@@ -149,6 +154,11 @@ final class RuleWorkbook {
         boolean displaysAllDigits = extractDigits(displayed).startsWith(extractDigits(stored));
         if (PLAIN_NUMBER.matcher(displayed).matches()) {
             boolean isCode = field.getType() != RuleField.Type.INTEGER && !displayed.contains("E");
+            if (field == RuleField.HS_PREFIX && mayBeTwoCodes(displayed, format)) {
+                throw ShuntException.invalidArgument(
+                        "has the number %s, which may be one code or several that a comma separated; format the column as text, and type the value again with | between codes"
+                                .formatted(displayed));
+            }
             return isCode && displaysAllDigits ? displayed.replace(",", "") : stored;
         }
         if (!displaysAllDigits) {
@@ -157,6 +167,24 @@ final class RuleWorkbook {
                             .formatted(RuleField.quote(displayed), stored));
         }
         return displayed;
+    }
+
+    /**
+     * Returns whether a spreadsheet may have made the number from two prefixes and a comma. {@code 8471,8473} becomes {@code
+     * 84,718,473}, or {@code 8471.8473} where the comma is the decimal separator. A workbook does not record its language.
+     */
+    private static boolean mayBeTwoCodes(String displayed, ExcelNumberFormat format) {
+        if (displayed.contains(",")) {
+            return extractDigits(displayed).length() > HEADING_LENGTH;
+        }
+        Matcher pair = DECIMAL_PAIR.matcher(displayed);
+        if (!pair.matches() || !format.getFormat().equalsIgnoreCase("General")) {
+            return false;
+        }
+        String first = pair.group(1);
+        String second = pair.group(2);
+        // 8471.41 and 84.71 are how the nomenclature writes one code, but 84.85 is also two chapters in order.
+        return second.length() > 2 || (first.length() == 2 && second.compareTo(first) > 0);
     }
 
     /** Returns the digits of {@code number} from the first that is not 0. */

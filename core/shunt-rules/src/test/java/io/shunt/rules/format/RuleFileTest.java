@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RuleFileTest {
+    private static final String DIGEST = "00123456789e0012";
     private static final Rule IVORY = new Rule(
             "ivory",
             Action.BLOCK,
@@ -252,6 +253,7 @@ class RuleFileTest {
         RuleFile file = RuleFile.parse((new String(exportCsv(List.of(IVORY)), UTF_8) + row).getBytes(UTF_8), SCORERS);
 
         assertThat(file.version()).isEqualTo(1);
+        assertThat(file.digest()).isEqualTo(DIGEST);
         assertThat(file.rules()).extracting(Rule::id).containsExactly("ivory", "added");
     }
 
@@ -370,12 +372,12 @@ class RuleFileTest {
 
     private static byte[] exportCsv(List<Rule> rules) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        RuleCsv.write(new RuleSet(1, rules), output);
+        RuleCsv.write(new RuleSet(1, rules), DIGEST, output);
         return output.toByteArray();
     }
 
     private static byte[] exportJson(List<Rule> rules) {
-        return JsonOutput.format(json -> RuleJson.writeRuleSet(json, new RuleSet(1, rules)))
+        return JsonOutput.format(json -> RuleJson.writeRuleSet(json, new RuleSet(1, rules), DIGEST))
                 .getBytes(UTF_8);
     }
 

@@ -48,6 +48,9 @@ class RuleWorkbookTest {
             hs_prefix;    507.1;      0000.00;    0507.10
             hs_prefix;    9601;       #,##0;      9601
             hs_prefix;    930630;     0.00E+00;   930630
+            hs_prefix;    8471.41;    General;    8471.41
+            hs_prefix;    84.71;      General;    84.71
+            hs_prefix;    8471.3091;  0000.0000;  8471.3091
             un_number;    4;          \\U\\N0000; UN0004
             min_weight_g; 1200;       #,##0.00;   1200
             note;         46579;      yyyy-mm-dd; 2027-07-11
@@ -62,6 +65,11 @@ class RuleWorkbookTest {
             min_weight_g;    46579;  mm-dd-yy;  is the date or time
             keyword;         0.5;    h:mm;      is the date or time "12:00"
             keyword;         0.965;  0%;        but holds 0.965
+            hs_prefix;       84718473;  #,##0;   may be one code or several
+            hs_prefix;       939601;    #,##0;   may be one code or several
+            hs_prefix;       8471.8473; General; may be one code or several
+            hs_prefix;       93.9601;   General; may be one code or several
+            hs_prefix;       84.85;     General; may be one code or several
             min_score;       1;      0%;        min_score="100%" is invalid
             min_value_cents; 450;    $0.00;     min_value_cents="$450.00" is invalid
             min_weight_g;    1200.5; 0;         min_weight_g="1200.5" is invalid
