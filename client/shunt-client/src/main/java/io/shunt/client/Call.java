@@ -46,6 +46,10 @@ abstract class Call<T> {
         return hasSentWrite();
     }
 
+    String describeUnknownOutcome(Failure failure) {
+        return failure.getMessage();
+    }
+
     /** Returns a failure that says more than a timeout does, if there is one. */
     @Nullable
     Failure findTimeoutCause() {
@@ -130,7 +134,10 @@ abstract class Call<T> {
 
     /** Fails a call whose request may still take effect. */
     final void failWithUnknownOutcome(Failure failure) {
-        fail(hidesWrite(failure) ? Failures.create(ErrorCode.OUTCOME_UNKNOWN, failure.getMessage()) : failure);
+        fail(
+                hidesWrite(failure)
+                        ? Failures.create(ErrorCode.OUTCOME_UNKNOWN, describeUnknownOutcome(failure))
+                        : failure);
     }
 
     final void expire() {

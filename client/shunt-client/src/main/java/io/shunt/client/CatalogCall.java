@@ -42,7 +42,7 @@ final class CatalogCall extends OrderedCall<CatalogResponse> {
     @Override
     boolean isRefusalFinal(ErrorCode code) {
         return switch (code) {
-            case INVALID_ARGUMENT, CONFIRMATION_REQUIRED, LIMIT_EXCEEDED -> false;
+            case INVALID_ARGUMENT, CONFIRMATION_REQUIRED -> false;
             default -> super.isRefusalFinal(code);
         };
     }

@@ -82,13 +82,7 @@ abstract class QueryCall<T> extends OrderedCall<T> {
                 attempt.cancel();
                 context.removeAttempt(attempt);
                 if (!hasRunningAttempt()) {
-                    // A refusal would promise that nothing was stored.
-                    fail(
-                            getRequest().hasScreen()
-                                    ? Failures.create(
-                                            ErrorCode.OUTCOME_UNKNOWN,
-                                            "the scans may be stored, but " + refusal.getMessage())
-                                    : refusal);
+                    failWithUnknownOutcome(refusal);
                 }
                 return;
             }

@@ -143,7 +143,7 @@ abstract class RoutedCall<T> extends Call<T> {
         }
         AttemptReason reason = findRetryReason(failure);
         if (reason == null) {
-            failWithRefusal(failure);
+            onUnretriableFailure(failure);
             return;
         }
 
@@ -166,14 +166,20 @@ abstract class RoutedCall<T> extends Call<T> {
         }
     }
 
+    /** Called when a running attempt gets a failure that another coordinator would repeat. */
+    void onUnretriableFailure(Failure failure) {
+        failWithRefusal(failure);
+    }
+
     final void removeFailedAttempt(Attempt attempt) {
         failureCount += attempt.isRunning() ? 1 : 0;
         context.removeAttempt(attempt);
     }
 
-    /** Fails with the refusal of one attempt, unless another may have taken effect in spite of it. */
+    /** Fails with the refusal of one attempt, unless an attempt may have taken effect in spite of it. */
     final void failWithRefusal(Failure failure) {
-        if (attemptCount > 1 && !isRefusalFinal(ErrorCode.valueOf(failure.getCode()))) {
+        if (failure.getReplacesResponse()
+                || (attemptCount > 1 && !isRefusalFinal(ErrorCode.valueOf(failure.getCode())))) {
             failWithUnknownOutcome(failure);
         } else {
             fail(failure);
@@ -182,8 +188,12 @@ abstract class RoutedCall<T> extends Call<T> {
 
     /** Returns whether every other attempt is refused too if one is refused with {@code code}. */
     boolean isRefusalFinal(ErrorCode code) {
-        // Another attempt can precede the revocation of the token, or the end of a scan's retention.
-        return code != ErrorCode.UNAUTHENTICATED && code != ErrorCode.OUTSIDE_RETENTION;
+        return switch (code) {
+            // Another attempt can precede the revocation of the token or the end of a scan's retention, follow the
+            // first rule version, or reach a coordinator with a larger heap.
+            case UNAUTHENTICATED, OUTSIDE_RETENTION, NO_RULE_VERSION, LIMIT_EXCEEDED -> false;
+            default -> true;
+        };
     }
 
     final int getAttemptCount() {

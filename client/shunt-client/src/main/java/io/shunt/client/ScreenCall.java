@@ -21,6 +21,7 @@ final class ScreenCall extends QueryCall<ScreenResult> {
 
     private @Nullable StoreCall store;
     private boolean hasPostponedHedge;
+    private int rejectedAttemptCount;
 
     ScreenCall(CallContext context, Request request, Deadline deadline, @Nullable String station) {
         super(context, request, deadline, station, /* isOrdered= */ true);
@@ -87,10 +88,38 @@ final class ScreenCall extends QueryCall<ScreenResult> {
         return (long) (USUAL_LATENCY_RATIO * context.getScreenLatencyNanos());
     }
 
-    /** No failure of a screen says whether its scans are stored, except that {@code UNAUTHENTICATED} promises that they are not. */
+    @Override
+    void onFailure(Attempt attempt, Failure failure) {
+        rejectedAttemptCount += isRejection(failure) && !failure.getReplacesResponse() ? 1 : 0;
+        super.onFailure(attempt, failure);
+    }
+
+    /** A rejection waits briefly for the other attempts, because it holds only if they are rejected too. */
+    @Override
+    void onUnretriableFailure(Failure failure) {
+        if (hasRunningAttempt() && !isRefusalFinal(ErrorCode.valueOf(failure.getCode()))) {
+            setTimer(
+                    Math.min(nanoTime() + Timing.MAX_SILENCE_NANOS, getReleaseLimitNanos()),
+                    () -> failWithRefusal(failure));
+        } else {
+            failWithRefusal(failure);
+        }
+    }
+
     @Override
     boolean hidesWrite(Failure failure) {
-        return getAttemptCount() > 0 && failure.getCode().equals(ErrorCode.UNAUTHENTICATED.name());
+        return getAttemptCount() > rejectedAttemptCount && isRejection(failure);
+    }
+
+    @Override
+    String describeUnknownOutcome(Failure failure) {
+        return "the scans may be stored, but " + failure.getMessage();
+    }
+
+    /** Returns whether {@code failure} promises that no scan was stored. No other failure of a screen says whether any is. */
+    private static boolean isRejection(Failure failure) {
+        ErrorCode code = ErrorCode.valueOf(failure.getCode());
+        return code.getHttpStatus() < 500 && code != ErrorCode.SCORER_FAILED;
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.shunt.transport;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.shunt.api.ErrorCode;
-import io.shunt.api.ShuntException;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
@@ -56,7 +55,8 @@ record OversizedMessage(boolean isRequest, long requestId, long sizeBytes) {
                 .formatted(isRequest ? "request" : "response", sizeBytes, limitBytes, process);
         Response.Builder response = Response.newBuilder()
                 .setRequestId(requestId)
-                .setFailure(Failures.fromException(new ShuntException(ErrorCode.LIMIT_EXCEEDED, message)));
+                .setFailure(Failures.create(ErrorCode.LIMIT_EXCEEDED, message).toBuilder()
+                        .setReplacesResponse(!isRequest));
         return Envelope.newBuilder()
                 .setClient(ClientMessage.newBuilder().setResponse(response))
                 .build();
