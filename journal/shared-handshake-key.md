@@ -9,5 +9,5 @@
 **Other shared state**, by reading: the transport's `MemoryBudget` and `HeapBudget` share an `AtomicLong`; `LoopGroup` and the lists of loops and listeners are
 copy-on-write; `TokenLease` publishes an immutable record through a volatile field; loops exchange immutable messages. No unsynchronized mutable static collection was found.
 
-**Test.** `ClusterKeyTest` fails without the lock. A test of 200 concurrent reloads of 30 revoked certificates lost no key even without the lock, so it was dropped:
-that half of the fix rests on reading alone.
+**Test.** `ClusterKeyTest` fails without the lock. A test of 200 concurrent reloads of 30 revoked certificates lost no key even without the lock, so it was dropped.
+`RevokedCertificatesTest` instead holds one thread inside its search while another reloads the keys.

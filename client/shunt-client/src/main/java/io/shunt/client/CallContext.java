@@ -193,7 +193,7 @@ final class CallContext {
     }
 
     boolean tryAcquireRetry(boolean isSilent) {
-        return countIfDenied(retryBudget.tryWithdraw(activeCallCount, isSilent));
+        return countIfDenied(retryBudget.tryWithdraw(activeCallCount, isSilent, loop.nanoTime()));
     }
 
     boolean tryAcquireResend() {

@@ -81,6 +81,10 @@ final class Router {
             if (attempt.getLink().equals(link)) {
                 addedLoad =
                         Math.max(addedLoad, attempt.isRunning() ? Double.POSITIVE_INFINITY : Penalty.FAILED.getLoad());
+            } else if (attempt.getLink().isSilent()
+                    && attempt.getLink().getNodeId().equals(link.getNodeId())) {
+                // The event loops of a coordinator pause together.
+                addedLoad = Math.max(addedLoad, Penalty.SILENT.getLoad());
             } else if (attempt.getLink().sharesRackWith(link)) {
                 addedLoad = Math.max(addedLoad, Penalty.FAILED_RACK.getLoad());
             }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RuleChange;
 import io.shunt.client.ScriptedCoordinator.Exchange;
+import io.shunt.protocol.wire.ClusterState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -240,6 +241,34 @@ class FailoverTest {
         cluster.waitFor(future);
 
         assertThat(future).isCompleted();
+    }
+
+    @Test
+    void hedgesAgainAfterAQuietTimeThatFollowsAnOutage() {
+        cluster.setHandler(_ -> {});
+        cluster.runScreens(100, _ -> 0);
+        cluster.setHandler(Exchange::answer);
+        cluster.runFor(60_000);
+        cluster.get(0).node.getLoop().pause();
+
+        var future = cluster.screen(0);
+        cluster.waitFor(future);
+
+        assertThat(future).isCompleted();
+    }
+
+    @Test
+    void hedgesToAnotherCoordinatorRatherThanToAnotherLoopOfThePausedOne() {
+        ClusterState.Builder topology = cluster.topology.toBuilder().setEpoch(cluster.topology.getEpoch() + 1);
+        for (int index = 0; index < 6; index++) {
+            topology.getMembersBuilder(index).setRack(0).setLoopCount(index == 0 ? 32 : 1);
+        }
+        cluster.topology = topology.build();
+        cluster.runFor(10_000);
+        cluster.get(0).node.getLoop().pause();
+
+        assertThat(cluster.runScreens(24, index -> index)).allMatch(future -> !future.isCompletedExceptionally());
+        assertThat(cluster.countAttempts("hedge")).isBetween(1L, 24L);
     }
 
     @Test

@@ -112,6 +112,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
                 loop,
                 metrics,
                 faults,
+                context.resolver(),
                 context.sendBudget().createShare(),
                 context.receiveBudget().createShare());
         var network = new NettyNetwork(loopContext, connector, requireCredentials(), loopNetworks);

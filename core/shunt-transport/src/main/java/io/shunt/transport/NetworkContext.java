@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 record NetworkContext(
         NettyEventLoop loop,
         BackgroundThread background,
+        HostResolver resolver,
         List<Component> components,
         @Nullable TransportFaults faults,
         ByteBuffer scratch,
@@ -30,19 +31,27 @@ record NetworkContext(
 
     static NetworkContext create(
             NettyEventLoop loop, Metrics metrics, @Nullable TransportFaults faults, long bufferLimitBytes) {
-        return create(loop, metrics, faults, new MemoryBudget(bufferLimitBytes), new MemoryBudget(bufferLimitBytes));
+        return create(
+                loop,
+                metrics,
+                faults,
+                HostResolver.SYSTEM,
+                new MemoryBudget(bufferLimitBytes),
+                new MemoryBudget(bufferLimitBytes));
     }
 
     static NetworkContext create(
             NettyEventLoop loop,
             Metrics metrics,
             @Nullable TransportFaults faults,
+            HostResolver resolver,
             MemoryBudget sendBudget,
             MemoryBudget receiveBudget) {
         metrics.registerGauge("transport_send_buffer_bytes", sendBudget::getUsedBytes);
         return new NetworkContext(
                 loop,
                 new BackgroundThread("shunt-transport", loop),
+                resolver,
                 new ArrayList<>(),
                 faults,
                 ByteBuffer.allocate(Frame.MAX_SMALL_PAYLOAD_BYTES),

@@ -165,11 +165,15 @@ final class OutboundPeer implements Peer, Connection.Owner {
         if (literal != null) {
             connect(target, host, new InetSocketAddress(literal, port));
         } else {
-            network.background()
-                    .submit(
-                            () -> new InetSocketAddress(InetAddress.getByName(host), port),
-                            resolved -> connect(target, host, resolved),
-                            target::close);
+            var _ = network.resolver()
+                    .resolveHost(host)
+                    .whenComplete((resolved, failure) -> network.loop().execute(() -> {
+                        if (failure == null) {
+                            connect(target, host, new InetSocketAddress(resolved, port));
+                        } else {
+                            target.close(failure);
+                        }
+                    }));
         }
     }
 

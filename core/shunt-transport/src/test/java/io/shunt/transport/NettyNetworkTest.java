@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -124,9 +125,34 @@ class NettyNetworkTest {
         Response refusal = client.takeMessage().envelope().getClient().getResponse();
         assertThat(refusal.getRequestId()).isEqualTo(Long.MAX_VALUE);
         assertThat(refusal.getFailure().getCode()).isEqualTo("LIMIT_EXCEEDED");
+        assertThat(refusal.getFailure().getReplacesResponse()).isEqualTo(!isRequest);
         assertThat(refusal.getFailure().getMessage()).contains("at most 1048576", limitedId + "'s maximum heap");
         client.send("coordinator", createPing(2));
         assertThat(coordinator.takeMessage().envelope()).isEqualTo(createPing(2));
+    }
+
+    @Test
+    void slowNameLookupDelaysNeitherOtherLookupsNorLargeFramesNorClosing() {
+        var slowAddress = new CompletableFuture<InetAddress>();
+        TestProcess sender = processes.startNodeWithResolver(
+                "a", host -> host.equals("slow.test") ? slowAddress.join() : InetAddress.getLoopbackAddress());
+        TestProcess receiver = processes.startNode("b");
+        int port = receiver.network.listenForNodes(TestProcess.ANY_PORT);
+        try {
+            sender.run(() -> sender.network.setAddress("slow", "slow.test:" + port));
+            sender.run(() -> sender.network.setAddress("b", "fast.test:" + port));
+            sender.send("slow", createPing(1));
+            sender.send("b", createPing(2));
+            Peer accepted = receiver.takeMessage().sender();
+            Envelope large = createEnvelope(2 << 20);
+            receiver.run(() -> accepted.send(large));
+
+            assertThat(sender.takeMessage().envelope()).isEqualTo(large);
+            assertThat(CompletableFuture.runAsync(sender.network::close))
+                    .succeedsWithin(Duration.ofSeconds(TestProcess.TIMEOUT_SECONDS));
+        } finally {
+            slowAddress.complete(InetAddress.getLoopbackAddress());
+        }
     }
 
     @Test

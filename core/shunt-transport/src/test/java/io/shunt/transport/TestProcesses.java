@@ -36,6 +36,18 @@ final class TestProcesses implements AfterEachCallback {
                 new NodeCredentials(nodeId, TestProcess.SECRET, null)));
     }
 
+    TestProcess startNodeWithResolver(String nodeId, HostResolver.Lookup lookup) {
+        return start(process -> NettyNetwork.createForNode(
+                NetworkContext.create(
+                        process.loop,
+                        process.metrics,
+                        null,
+                        new HostResolver(lookup),
+                        new MemoryBudget(64 << 20),
+                        new MemoryBudget(64 << 20)),
+                new NodeCredentials(nodeId, TestProcess.SECRET, null)));
+    }
+
     TestProcess addLoop(TestProcess first) {
         return start(process -> first.network.addLoop(process.loop, process.metrics, null));
     }
