@@ -20,6 +20,7 @@ import io.shunt.protocol.TokenLease;
 import io.shunt.protocol.Tokens;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.VersionPinner;
+import io.shunt.protocol.wire.AdminResponse;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.ClusterState;
@@ -43,11 +44,12 @@ public final class Coordinator implements Component {
     /** How long readiness waits for workers that do not answer. */
     private static final long MAX_CONNECT_NANOS = SECONDS.toNanos(2);
 
-    private static final long DRAIN_POLL_NANOS = MILLISECONDS.toNanos(10);
+    private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
 
     private final EventLoop loop;
     private final QueryEngine engine;
     private final ForwardedRequests forwardedRequests;
+    private final TokenRefresh tokenRefresh;
     private final VersionPinner pinner;
     private final CatalogGateway catalog;
     private final AdminHandler admin;
@@ -70,6 +72,7 @@ public final class Coordinator implements Component {
         this.loop = context.loop();
         this.engine = new QueryEngine(context, policy, heap, pinner, deltas, scanWriter, observers);
         this.forwardedRequests = new ForwardedRequests(loop, this, engine::requestPin);
+        this.tokenRefresh = new TokenRefresh(loop, this::confirmMajority);
         this.pinner = pinner;
         this.catalog = catalog;
         this.admin = admin;
@@ -105,7 +108,7 @@ public final class Coordinator implements Component {
         if (engine.isIdle()) {
             onIdle.run();
         } else {
-            loop.schedule(DRAIN_POLL_NANOS, () -> drain(onIdle));
+            loop.schedule(POLL_NANOS, () -> drain(onIdle));
         }
     }
 
@@ -179,8 +182,13 @@ public final class Coordinator implements Component {
             case ADMIN -> {
                 if (message.getAdmin().hasDecisions()) {
                     searchDecisions(request, grant);
-                } else {
+                } else if (message.getAdmin().hasReadiness()) {
+                    requireController(grant);
+                    reportReadiness(request, request.deadlineNanos() - remainingNanos / 2);
+                } else if (pinner.hasTokenLease()) {
                     callAdmin(request, grant, remainingNanos);
+                } else {
+                    tokenRefresh.runAfterRefresh(() -> callAdminIfGranted(request, grant.getTokenHash()));
                 }
             }
             case DISCOVERY -> request.respond(Response.newBuilder().setDiscovery(describeCoordinators()));
@@ -202,6 +210,26 @@ public final class Coordinator implements Component {
                         callAdmin(request, grant, request.deadlineNanos() - loop.nanoTime());
                     }
                 });
+    }
+
+    /** Succeeds as soon as the workers have answered their probes, and fails at {@code endNanos}. */
+    private void reportReadiness(ClientRequest request, long endNanos) {
+        String missingWorkers = engine.probeWorkers();
+        if (missingWorkers == null) {
+            request.respond(Response.newBuilder().setAdmin(AdminResponse.getDefaultInstance()));
+        } else if (loop.nanoTime() >= endNanos) {
+            request.fail(Failures.create(ErrorCode.INPUT_UNAVAILABLE, missingWorkers));
+        } else {
+            loop.schedule(POLL_NANOS, () -> reportReadiness(request, endNanos));
+        }
+    }
+
+    private void callAdminIfGranted(ClientRequest request, ByteString tokenHash) {
+        try {
+            callAdmin(request, requireGrant(tokenHash), request.deadlineNanos() - loop.nanoTime());
+        } catch (ShuntException e) {
+            request.fail(Failures.fromException(e));
+        }
     }
 
     private void callAdmin(ClientRequest request, TokenGrant grant, long remainingNanos) {

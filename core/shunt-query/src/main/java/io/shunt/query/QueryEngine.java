@@ -54,6 +54,7 @@ import io.shunt.query.scoring.ScoreRecovery;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the screens, sweeps and stores of one coordinator. While it has work it ticks: it reviews the running tasks,
@@ -340,6 +341,19 @@ public final class QueryEngine implements Component {
     /** Returns whether a pin has been outstanding for long. */
     private boolean isPartitionedFromCatalog() {
         return pins.getWaitNanos(loop.nanoTime()) > FULL_LOAD_PIN_WAIT_NANOS;
+    }
+
+    /** Probes the workers that have been quiet, and returns which kind has no responsive one yet, or null. */
+    public @Nullable String probeWorkers() {
+        long nowNanos = loop.nanoTime();
+        boolean hasJoinWorker = health.probeForResponsiveNode(model.getJoinPool(), nowNanos);
+        boolean hasIntakeNode = health.probeForResponsiveNode(model.getIntakePool(), nowNanos);
+        scheduleDispatch();
+        if (hasJoinWorker && hasIntakeNode) {
+            return null;
+        }
+        return "no %s answers coordinator=%s"
+                .formatted(hasJoinWorker ? "intake node" : "rule or mixed worker", context.nodeId());
     }
 
     public boolean hasUnreachedWorker() {

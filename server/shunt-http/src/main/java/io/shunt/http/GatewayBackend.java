@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.shunt.client.ShuntClient;
 import io.shunt.protocol.OutcomeRecorder;
 import io.shunt.protocol.Tokens;
+import io.shunt.protocol.wire.AdminRequest;
+import io.shunt.protocol.wire.ReadinessRequest;
 import io.shunt.protocol.wire.TokenRole;
 import java.time.Duration;
 import java.util.Optional;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** Serves HTTP requests through a remote client. Callers must present the token that the client itself uses. */
 public final class GatewayBackend implements Backend {
     private static final Duration READINESS_TIMEOUT = Duration.ofMillis(800);
+    private static final AdminRequest READINESS_REQUEST = AdminRequest.newBuilder()
+            .setReadiness(ReadinessRequest.getDefaultInstance())
+            .build();
 
     private final ShuntClient client;
     private final ByteString tokenHash;
@@ -56,8 +61,14 @@ public final class GatewayBackend implements Backend {
 
     @Override
     public CompletableFuture<Optional<String>> checkReadiness() {
-        return client.getActiveVersion(READINESS_TIMEOUT)
-                .handle((_, failure) ->
-                        Optional.ofNullable(failure).map(cause -> "cannot serve queries: " + cause.getMessage()));
+        return describeFailure(client.getActiveVersion(READINESS_TIMEOUT))
+                .thenCombine(
+                        describeFailure(client.callAdmin(READINESS_REQUEST, READINESS_TIMEOUT)),
+                        (catalogReason, workerReason) -> catalogReason.or(() -> workerReason));
+    }
+
+    private static CompletableFuture<Optional<String>> describeFailure(CompletableFuture<?> check) {
+        return check.handle((_, failure) ->
+                Optional.ofNullable(failure).map(cause -> "cannot serve queries: " + cause.getMessage()));
     }
 }

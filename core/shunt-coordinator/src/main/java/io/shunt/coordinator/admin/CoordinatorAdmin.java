@@ -212,7 +212,7 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
                         .filter(member -> request.getMetrics().getAllNodes()
                                 || member.getId().equals(nodeId))
                         .toList();
-            case KIND_NOT_SET -> throw ShuntException.invalidArgument("the admin request has no known kind");
+            case READINESS, KIND_NOT_SET -> throw ShuntException.invalidArgument("the admin request has no known kind");
         };
     }
 

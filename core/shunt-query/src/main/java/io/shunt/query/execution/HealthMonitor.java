@@ -246,6 +246,17 @@ public final class HealthMonitor {
         }
     }
 
+    /** Returns whether a usable node of {@code pool} has replied lately, and probes the quiet ones that precede it. */
+    public boolean probeForResponsiveNode(NodePool pool, long nowNanos) {
+        for (NodeModel node : pool.getNodes()) {
+            refresh(node, nowNanos);
+            if (node.isUsable() && !probedLinks.contains(linkById.get(node.getId()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public boolean isProbing() {
         return !probedLinks.isEmpty();
     }
