@@ -49,6 +49,21 @@ class DecisionsTest {
                         && message.getResponse().getResult().getFlaggedScansCount() == 0);
     }
 
+    @Test
+    void logsNothingForAResultThatIsCompleteOnlyAfterTheDeadline() {
+        long requestId = cluster.screen(createScans(8), 150);
+        cluster.runUntilTask(_ -> true);
+        var loop = cluster.coordinatorNode.getLoop();
+        // The coordinator stalls between the last verdict and the response.
+        cluster.confirmsWrites = false;
+        loop.pause();
+        cluster.scheduler.runFor(Duration.ofMillis(160));
+        loop.resume();
+
+        assertThat(cluster.await(requestId).getFailure().getCode()).isEqualTo("DEADLINE_EXCEEDED");
+        assertThat(cluster.loggedDecisions).isEmpty();
+    }
+
     /** Known issue: the log cannot know that a result arrived too late. See journal/decision-gaps.md. */
     @Test
     void logsNothingForAResultThatMissesItsCallersDeadline() {

@@ -242,6 +242,10 @@ public abstract sealed class QueryExecution implements EndedQuery
         sender.sendPages();
     }
 
+    final void expire() {
+        fail(describeTimeout(nanoTime()));
+    }
+
     final void onResultSent() {
         end(null);
     }

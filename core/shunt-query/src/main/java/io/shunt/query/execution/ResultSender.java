@@ -53,6 +53,11 @@ final class ResultSender implements Cancellable {
             return;
         }
         List<ByteString> page = aggregation.takePage(summary);
+        if (aggregation.isFinished() && loop.nanoTime() >= request.deadlineNanos()) {
+            // The caller would discard the result, but the decision log would have its verdicts.
+            query.expire();
+            return;
+        }
         if (aggregation.isFinished()) {
             request.respond(Response.newBuilder().setResult(summary.addAllRows(page)));
             query.onResultSent();
