@@ -9,7 +9,7 @@ and the engine 504 after three quarters; both wait at most 1 s. The engine avoid
 
 Rejected: trusting a recent pin or the token lease, which leaves a window after each loss of the majority.
 
-**Cost.** A 429 is later by one pin round and its batch delay. An overload that delays pins for that long shows as 503 or 504. A large body that is refused before it has arrived
-has no known deadline, so its 503 can take 1 s.
+**Cost.** A 429 is later by one pin round and its batch delay. An overload that delays pins for that long shows as 503 or 504. For a large body that is refused before it has arrived,
+see [refusal-after-deadline.md](refusal-after-deadline.md).
 
 **Tests.** `AdmissionTest.reportsFullMemoryOnlyWithACatalogMajority` and `ActiveRequestTest.reportsNoOverloadWithoutACatalogMajority`.

@@ -31,6 +31,9 @@ final class ActiveRequest {
     /** A query's own timeout names its cause, so it gets this long to arrive. */
     private static final long TIMEOUT_MARGIN_NANOS = MILLISECONDS.toNanos(10);
 
+    /** A caller that waits for {@code 100 Continue} never reveals its deadline, so its refusal assumes this one. */
+    private static final long ASSUMED_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
+
     private static final Reply UNCONFIRMED_OVERLOAD = Reply.ofError(
             ErrorCode.CATALOG_UNAVAILABLE,
             "cause=http: this server is overloaded, and no majority of the catalog replicas answered in time");
@@ -44,9 +47,8 @@ final class ActiveRequest {
     /** Present from the headers of a query until its outcome is recorded. */
     private @Nullable HttpQuery query;
 
-    private long timeoutNanos;
+    private final DeadlineScanner deadlineScanner = new DeadlineScanner();
     private boolean keepAlive;
-    private boolean hasContent;
     private boolean bodyRead;
     private boolean handlerRunning;
     private boolean replyStarted;
@@ -75,10 +77,19 @@ final class ActiveRequest {
         query = HttpQuery.createFor(head, arrivalNanos, server.outcomes());
         boolean expectsContinue = HttpUtil.is100ContinueExpected(head);
         switch (server.router().routeRequest(head, arrivalNanos)) {
-            case Router.Refused(Reply refusal) when expectsContinue -> refuseAndClose(refusal);
+            case Router.Refused(Reply refusal)
+            when expectsContinue -> {
+                refuseAndClose(refusal);
+                if (query != null) {
+                    startRefusalTimer(ASSUMED_TIMEOUT_NANOS);
+                }
+            }
             case Router.Refused(Reply refusal) -> writeRefusal(refusal);
             case Router.Admitted(Exchange admitted) -> {
                 exchange = admitted;
+                if (admitted.hasToken()) {
+                    connection.markAuthenticated();
+                }
                 Duration timeout = server.limits().transferTimeout();
                 connection.setTimer(
                         timeout,
@@ -104,7 +115,12 @@ final class ActiveRequest {
             return;
         }
         bodyRead = content instanceof LastHttpContent;
+        boolean revealsDeadline = query != null && deadlineScanner.scanContent(content.content(), bodyRead);
         if (exchange == null) {
+            if (revealsDeadline) {
+                // The query has a refusal that waits for the majority.
+                startRefusalTimer(deadlineScanner.getTimeoutNanos());
+            }
             endIfComplete();
             return;
         }
@@ -117,37 +133,40 @@ final class ActiveRequest {
         if (bodyRead) {
             connection.cancelTimer();
             startHandler(exchange);
-        } else if (query != null && !hasContent) {
-            long peekedTimeoutNanos = exchange.getBody().peekTimeoutNanos();
-            if (peekedTimeoutNanos < server.limits().transferTimeout().toNanos()) {
-                startDeadlineTimer(exchange, peekedTimeoutNanos);
-            }
+        } else if (revealsDeadline
+                && deadlineScanner.getTimeoutNanos()
+                        < server.limits().transferTimeout().toNanos()) {
+            startDeadlineTimer(exchange);
         }
-        hasContent = true;
     }
 
     /** The query's own timer starts only after its upload, its parsing and its wait for the event loop. */
-    private void startDeadlineTimer(Exchange running, long queryTimeoutNanos) {
-        long dueNanos = running.getArrivalNanos() + queryTimeoutNanos + TIMEOUT_MARGIN_NANOS;
+    private void startDeadlineTimer(Exchange running) {
+        long dueNanos = running.getArrivalNanos() + deadlineScanner.getTimeoutNanos() + TIMEOUT_MARGIN_NANOS;
         connection.setTimer(Duration.ofNanos(dueNanos - System.nanoTime()), () -> {
             running.abandon();
             writeReply(Reply.ofError(
-                    ErrorCode.DEADLINE_EXCEEDED,
-                    bodyRead
-                            ? "cause=http: the deadline passed while the query waited for this server's parser or event loop"
-                            : "cause=http: the deadline passed before the request body arrived"));
+                    ErrorCode.DEADLINE_EXCEEDED, "cause=http: the deadline passed " + describeStage(running)));
         });
+    }
+
+    private String describeStage(Exchange running) {
+        if (!bodyRead) {
+            return "before the request body arrived";
+        }
+        return running.hasStartedCall()
+                ? "while the query ran, and this server was too busy or stalled to report what it waited for"
+                : "before this server had parsed the request";
     }
 
     private void startHandler(Exchange complete) {
         if (query != null) {
-            timeoutNanos = complete.getBody().peekTimeoutNanos();
             Executor parserExecutor = complete.getBody().isLarge() ? complete.getBulkExecutor() : channel.eventLoop();
-            if (server.shedder().shouldRefuse(parserExecutor, timeoutNanos)) {
+            if (server.shedder().shouldRefuse(parserExecutor, deadlineScanner.getTimeoutNanos())) {
                 writeRefusal(LoadShedder.REFUSAL);
                 return;
             }
-            startDeadlineTimer(complete, timeoutNanos);
+            startDeadlineTimer(complete);
         }
         handlerRunning = true;
         var _ = complete.start(query == null ? 0 : query.id())
@@ -158,8 +177,7 @@ final class ActiveRequest {
     void abandon() {
         if (exchange != null) {
             if (query != null) {
-                query.recordDisconnect(
-                        bodyRead ? timeoutNanos : exchange.getBody().peekTimeoutNanos());
+                query.recordDisconnect(deadlineScanner.getTimeoutNanos());
             }
             exchange.abandon();
         }
@@ -216,16 +234,21 @@ final class ActiveRequest {
             return;
         }
         releaseExchange();
-        // The deadline of a body that has not arrived is unknown.
-        connection.setTimer(
-                timeoutNanos > 0 ? Duration.ofNanos(timeoutNanos / 2) : MajorityCheck.TIMEOUT,
-                () -> writePendingRefusal(UNCONFIRMED_OVERLOAD));
+        startRefusalTimer(deadlineScanner.getTimeoutNanos());
         var _ = server.router()
                 .getBackend()
                 .confirmMajority()
                 .thenAcceptAsync(
                         hasMajority -> writePendingRefusal(hasMajority ? refusal : UNCONFIRMED_OVERLOAD),
                         channel.eventLoop());
+    }
+
+    /** Waits for the majority for half of the time that is left of {@code timeoutNanos}. */
+    private void startRefusalTimer(long timeoutNanos) {
+        long remainingNanos = requireNonNull(query).arrivalNanos() + timeoutNanos - System.nanoTime();
+        connection.setTimer(
+                Duration.ofNanos(Math.min(remainingNanos / 2, MajorityCheck.TIMEOUT.toNanos())),
+                () -> writePendingRefusal(UNCONFIRMED_OVERLOAD));
     }
 
     private void writePendingRefusal(Reply refusal) {

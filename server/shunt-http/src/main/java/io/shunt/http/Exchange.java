@@ -26,6 +26,7 @@ final class Exchange {
     private final long arrivalNanos;
     private final CompletableFuture<@Nullable Void> abandonment = new CompletableFuture<>();
     private long queryId;
+    private volatile boolean hasStartedCall;
 
     Exchange(
             Route route,
@@ -65,9 +66,19 @@ final class Exchange {
         return abandonment.isDone();
     }
 
+    boolean hasToken() {
+        return client != null;
+    }
+
+    /** Returns whether the handler has parsed the request and passed it to the client. Any thread may call it. */
+    boolean hasStartedCall() {
+        return hasStartedCall;
+    }
+
     /** Starts a call on the client of the request's token, and cancels it if the caller disconnects. */
     <T> CompletableFuture<T> call(Function<ShuntClient, CompletableFuture<T>> starter) {
         CompletableFuture<T> call = starter.apply(requireNonNull(client, "the route takes no token"));
+        hasStartedCall = true;
         var _ = abandonment.thenRun(() -> call.cancel(false));
         return call;
     }

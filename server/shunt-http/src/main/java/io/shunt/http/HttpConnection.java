@@ -9,6 +9,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,7 +27,10 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
-    private record ReceivedMessage(HttpObject message, long arrivalNanos) {}
+    /** Bounds the pipelined messages and header fields, of about 150 bytes each, that wait for a caller without a token. */
+    private static final int MAX_ANONYMOUS_WAITING_OBJECT_COUNT = 512;
+
+    private record ReceivedMessage(HttpObject message, long arrivalNanos, int objectCount) {}
 
     private final Channel channel;
     private final ServerContext server;
@@ -36,6 +40,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private long timeoutDueNanos;
     private @Nullable Runnable timeoutAction;
     private @Nullable ActiveRequest request;
+    private int waitingObjectCount;
+    private boolean isAuthenticated;
+    private boolean closesAfterRequest;
 
     HttpConnection(Channel channel, ServerContext server) {
         this.channel = channel;
@@ -49,15 +56,44 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        inbox.add(new ReceivedMessage((HttpObject) message, System.nanoTime()));
+        if (closesAfterRequest) {
+            ReferenceCountUtil.release(message);
+            return;
+        }
+        int objectCount = 1 + countFields(message);
+        inbox.add(new ReceivedMessage((HttpObject) message, System.nanoTime(), objectCount));
+        waitingObjectCount += objectCount;
         processInbox();
+        if (!isAuthenticated && waitingObjectCount > MAX_ANONYMOUS_WAITING_OBJECT_COUNT) {
+            // A caller repeats the pipelined requests that a closed connection has left unanswered.
+            closesAfterRequest = true;
+            clearInbox();
+        }
+    }
+
+    private static int countFields(Object message) {
+        return switch (message) {
+            case HttpRequest head -> head.headers().size();
+            case LastHttpContent content -> content.trailingHeaders().size();
+            default -> 0;
+        };
+    }
+
+    private void clearInbox() {
+        inbox.forEach(received -> ReferenceCountUtil.release(received.message()));
+        inbox.clear();
+        waitingObjectCount = 0;
+    }
+
+    /** Called when a request has presented a valid token. */
+    void markAuthenticated() {
+        isAuthenticated = true;
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         unscheduleTimer();
-        inbox.forEach(received -> ReferenceCountUtil.release(received.message()));
-        inbox.clear();
+        clearInbox();
         if (request != null) {
             request.abandon();
             request = null;
@@ -120,6 +156,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Called when the current request was read and its reply was written. */
     void onRequestEnded() {
         request = null;
+        if (closesAfterRequest) {
+            var _ = channel.close();
+            return;
+        }
         closeAfter(server.limits().idleTimeout());
         channel.eventLoop().execute(this::processInbox);
     }
@@ -127,6 +167,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void processInbox() {
         while (!inbox.isEmpty() && (request == null || !request.isBodyRead())) {
             ReceivedMessage received = inbox.remove();
+            waitingObjectCount -= received.objectCount();
             try {
                 if (received.message() instanceof HttpRequest head) {
                     request = new ActiveRequest(this, channel, server, head);
@@ -138,6 +179,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 ReferenceCountUtil.release(received.message());
             }
         }
-        channel.config().setAutoRead(inbox.isEmpty());
+        channel.config().setAutoRead(inbox.isEmpty() && !closesAfterRequest);
     }
 }

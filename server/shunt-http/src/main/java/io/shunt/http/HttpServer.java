@@ -13,6 +13,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
@@ -145,8 +146,10 @@ public final class HttpServer implements AutoCloseable {
         if (tlsContext != null) {
             channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
         }
-        channel.pipeline()
-                .addLast(new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES)))
-                .addLast(new HttpConnection(channel, context));
+        HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
+                .setMaxChunkSize(MAX_CHUNK_BYTES)
+                .setHeadersFactory(new BoundedHeadersFactory(DefaultHttpHeadersFactory.headersFactory()))
+                .setTrailersFactory(new BoundedHeadersFactory(DefaultHttpHeadersFactory.trailersFactory()));
+        channel.pipeline().addLast(new HttpServerCodec(decoderConfig)).addLast(new HttpConnection(channel, context));
     }
 }

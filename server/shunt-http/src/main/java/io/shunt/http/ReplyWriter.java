@@ -1,5 +1,7 @@
 package io.shunt.http;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -87,9 +89,11 @@ final class ReplyWriter {
         var _ = channel.writeAndFlush(message).addListener(write -> {
             if (!write.isSuccess()) {
                 var _ = channel.close();
+            } else if (hasMoreParts) {
+                // Netty polls the sockets before it runs a new timer, but runs new tasks for up to 1 s without a poll.
+                var _ = channel.eventLoop().schedule(this::writeNextChunk, 0, NANOSECONDS);
             } else {
-                // A task, so that a fast reader neither deepens the stack nor monopolizes the thread.
-                channel.eventLoop().execute(hasMoreParts ? this::writeNextChunk : onFinished);
+                channel.eventLoop().execute(onFinished);
             }
         });
     }

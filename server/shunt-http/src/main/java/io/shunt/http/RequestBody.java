@@ -1,12 +1,8 @@
 package io.shunt.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.shunt.api.ErrorCode;
-import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -14,8 +10,6 @@ import java.io.SequenceInputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Enumeration;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Collects the body of one request within the server's limits. */
 final class RequestBody {
@@ -23,10 +17,6 @@ final class RequestBody {
     private static final int SMALL_BODY_BYTES = 16 << 10;
 
     private static final int CHUNK_OVERHEAD_BYTES = 24;
-
-    private static final int PEEK_BYTES = 256;
-    private static final Pattern DEADLINE_FIELD =
-            Pattern.compile("\"deadline_ms\"\\s*:\\s*(\\d{1,5})(\\.\\d+)?[,}\\s]");
 
     private final Deque<byte[]> chunks = new ArrayDeque<>(4);
     private final long maxBytes;
@@ -66,26 +56,6 @@ final class RequestBody {
 
     boolean isLarge() {
         return reservedBytes > 0;
-    }
-
-    /**
-     * Returns {@code deadline_ms} if it is at either end of the body, and otherwise the longest deadline. This costs far less
-     * than parsing, which an overloaded server must avoid. It precedes {@link #openStream}.
-     */
-    long peekTimeoutNanos() {
-        if (!chunks.isEmpty()) {
-            byte[] first = chunks.getFirst();
-            byte[] last = chunks.getLast();
-            int tailLength = Math.min(last.length, PEEK_BYTES);
-            Matcher field =
-                    DEADLINE_FIELD.matcher(new String(first, 0, Math.min(first.length, PEEK_BYTES), ISO_8859_1));
-            if (field.find()
-                    || field.reset(new String(last, last.length - tailLength, tailLength, ISO_8859_1))
-                            .find()) {
-                return MILLISECONDS.toNanos(Long.parseLong(field.group(1)));
-            }
-        }
-        return Limits.MAX_DEADLINE.toNanos();
     }
 
     /** Returns a stream that drops each chunk as it passes, so the text and its parsed form are never both whole. */

@@ -10,6 +10,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpVersion;
@@ -18,9 +19,9 @@ import io.shunt.client.ShuntClient;
 import io.shunt.protocol.Metrics;
 import io.shunt.protocol.OutcomeRecorder;
 import io.shunt.protocol.wire.TokenRole;
-import io.shunt.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -32,6 +33,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ActiveRequestTest {
@@ -101,8 +103,17 @@ class ActiveRequestTest {
         }
     }
 
-    @Test
-    void refusesALargeScreenByItsDeadlineWithAFullUploadBudgetAndNoMajority() throws IOException {
+    /** Where the server learns that a body does not fit, and where {@code deadline_ms} is. */
+    enum Upload {
+        DEADLINE_FIRST,
+        DEADLINE_LAST_AND_SPLIT,
+        CHUNKED,
+        AWAITING_CONTINUE
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void refusesALargeScreenByItsDeadlineWithAFullUploadBudgetAndNoMajority(Upload upload) throws IOException {
         try (var server = new TestServer(TestServer.LIMITS, null)) {
             var hasMajority = new CompletableFuture<Boolean>();
             // maxBufferedBytes=30000 admits one of the two bodies.
@@ -111,35 +122,91 @@ class ActiveRequestTest {
                     QueryRoutes.createRoutes(),
                     HttpLimits.createForHeap(180_000),
                     bulkTasks::add);
-            EmbeddedChannel admitted = sendLargeScreen(router, 30_000);
-            EmbeddedChannel refused = sendLargeScreen(router, 150);
+            EmbeddedChannel admitted = sendLargeScreen(router, 30_000, Upload.DEADLINE_FIRST);
+            EmbeddedChannel refused = sendLargeScreen(router, 150, upload);
 
             // HttpConnection compares a due timer with System.nanoTime, so the test reads the timer's delay instead.
             long timerDelayNanos = refused.runScheduledPendingTasks();
             hasMajority.complete(false);
             refused.runPendingTasks();
             assertThat(refused.<HttpResponse>readOutbound().status().code()).isEqualTo(503);
-            assertThat(timerDelayNanos).isNotNegative();
             refused.finishAndReleaseAll();
             admitted.finishAndReleaseAll();
 
             // The limit is deadline_ms=150 plus ActiveRequest.TIMEOUT_MARGIN_NANOS.
-            KnownIssue.expectFailure(
-                    "refusal timer delay",
-                    () -> assertThat(timerDelayNanos)
-                            .as("refusal timer delay")
-                            .isLessThanOrEqualTo(MILLISECONDS.toNanos(160)));
+            assertThat(timerDelayNanos).isBetween(0L, MILLISECONDS.toNanos(160));
+        }
+    }
+
+    @Test
+    void doesNotBlameTheParserForAQueryThatHasStarted() throws Exception {
+        try (var server = new TestServer(TestServer.LIMITS, null)) {
+            Route route = Route.createPost(
+                    "/v1/screen", TokenRole.CONTROLLER, exchange -> exchange.call(_ -> new CompletableFuture<>()));
+            EmbeddedChannel channel =
+                    connect(server.getBackend(), List.of(route), new LoadShedder(Runnable::run, () -> 0));
+            var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/screen");
+            head.headers().set("Authorization", "Bearer " + TestServer.TOKEN);
+
+            channel.writeInbound(
+                    head, new DefaultLastHttpContent(Unpooled.copiedBuffer("{\"deadline_ms\": 1}", UTF_8)));
+            Thread.sleep(20);
+            channel.runPendingTasks();
+
+            FullHttpResponse response = channel.readOutbound();
+            assertThat(response.content().toString(UTF_8))
+                    .contains("while the query ran")
+                    .doesNotContain("pars");
+            channel.finishAndReleaseAll();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 4, 5", "false, 6, 1", "true, 100, 101"})
+    void boundsThePipelinedRequestsOfACallerWithoutAToken(boolean hasToken, int waitingCount, int expectedReplyCount)
+            throws IOException {
+        try (var server = new TestServer(TestServer.LIMITS, null)) {
+            var reply = new CompletableFuture<Reply>();
+            Route route = hasToken ? Route.createGet("/slow", _ -> reply) : Route.createPublicGet("/slow", _ -> reply);
+            EmbeddedChannel channel =
+                    connect(server.getBackend(), List.of(route), new LoadShedder(Runnable::run, () -> 0));
+            var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/slow");
+            head.headers().set("Authorization", "Bearer " + TestServer.TOKEN).add("a", Collections.nCopies(100, ""));
+
+            for (int count = 0; count <= waitingCount; count++) {
+                channel.writeInbound(head, LastHttpContent.EMPTY_LAST_CONTENT);
+            }
+            reply.complete(Reply.ofObject(_ -> {}));
+            channel.runPendingTasks();
+
+            assertThat(channel.outboundMessages()).hasSize(expectedReplyCount);
+            assertThat(channel.isOpen()).isEqualTo(expectedReplyCount > waitingCount);
+            channel.finishAndReleaseAll();
         }
     }
 
     /** Returns the request's channel, whose clock is frozen. */
-    private static EmbeddedChannel sendLargeScreen(Router router, int deadlineMillis) {
+    private static EmbeddedChannel sendLargeScreen(Router router, int deadlineMillis, Upload upload) {
         EmbeddedChannel channel = connect(router, new LoadShedder(Runnable::run, () -> 0));
         channel.freezeTime();
-        String body = "{\"deadline_ms\": %d, \"scans\": []}".formatted(deadlineMillis) + " ".repeat(20_000);
+        String body = upload == Upload.DEADLINE_LAST_AND_SPLIT
+                ? " ".repeat(20_000) + "{\"scans\": [], \"deadline_ms\": %d}".formatted(deadlineMillis)
+                : "{\"deadline_ms\": %d, \"scans\": []}".formatted(deadlineMillis) + " ".repeat(20_000);
         var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/screen");
-        head.headers().set("Authorization", "Bearer " + TestServer.TOKEN).setInt("Content-Length", body.length());
-        channel.writeInbound(head, new DefaultLastHttpContent(Unpooled.copiedBuffer(body, UTF_8)));
+        head.headers().set("Authorization", "Bearer " + TestServer.TOKEN);
+        if (upload != Upload.CHUNKED) {
+            head.headers().setInt("Content-Length", body.length());
+        }
+        if (upload == Upload.AWAITING_CONTINUE) {
+            head.headers().set("Expect", "100-continue");
+            channel.writeInbound(head);
+        } else {
+            int splitIndex = body.length() - 10;
+            channel.writeInbound(
+                    head,
+                    new DefaultHttpContent(Unpooled.copiedBuffer(body.substring(0, splitIndex), UTF_8)),
+                    new DefaultLastHttpContent(Unpooled.copiedBuffer(body.substring(splitIndex), UTF_8)));
+        }
         return channel;
     }
 
