@@ -35,8 +35,8 @@ public final class SweepCommand implements Callable<Integer> {
             description = "The inclusive start: an RFC 3339 time, or an age such as 90s, 5m or 1h.")
     private String from;
 
-    @Option(names = "--to", paramLabel = "TIME", description = "The exclusive end, in the same form. Default: now.")
-    private String to = "0s";
+    @Option(names = "--to", paramLabel = "TIME", description = "The exclusive end, in the same form. Default: none.")
+    private @Nullable String to;
 
     @Option(names = "--station", paramLabel = "ID", split = ",", description = "Stations to read. Default: all.")
     private @Nullable List<String> stations;
@@ -64,7 +64,8 @@ public final class SweepCommand implements Callable<Integer> {
         Instant now = Instant.now();
         SweepRequest request = new SweepRequest(
                 TimeOptions.parseTime("--from", from, now),
-                TimeOptions.parseTime("--to", to, now),
+                // A scanner's clock can be ahead of this machine's.
+                to == null ? Instant.MAX : TimeOptions.parseTime("--to", to, now),
                 stations,
                 where == null
                         ? null

@@ -104,6 +104,16 @@ class QueryCommandsIT {
     }
 
     @Test
+    void sweepsTheScansOfAScannerWhoseClockIsAhead() {
+        Scan scan = Scan.builder("intake-1", "1", Instant.now().plusSeconds(600), "AHEAD")
+                .build();
+        CLUSTER.getClient().store(List.of(scan), TestCluster.TIMEOUT).join();
+
+        assertThat(CLUSTER.run("sweep", "--from", "5m", "--include", "all").output())
+                .contains("AHEAD");
+    }
+
+    @Test
     void refusesASweepOfNoStations() {
         Instant now = Instant.now();
         SweepRequest request = new SweepRequest(now, now, List.of(), null, true, TestCluster.TIMEOUT, false);
@@ -164,6 +174,16 @@ class QueryCommandsIT {
             api.get("/v1/rules").assertSuccess();
             api.post("/v1/sweep", "{\"from\": \"%s\", \"to\": \"%<s\", \"stations\": []}".formatted(Instant.now()))
                     .assertError(400, "INVALID_ARGUMENT");
+            TestCluster.waitUntilAsserted(() -> api.get("/health/ready").assertSuccess());
+
+            CLUSTER.getProcesses().pause("rule-0");
+            try {
+                TestCluster.waitUntilAsserted(
+                        () -> assertThat(api.get("/health/ready").assertError(503, "NOT_READY"))
+                                .contains("no rule or mixed worker"));
+            } finally {
+                CLUSTER.getProcesses().resume("rule-0");
+            }
             TestCluster.waitUntilAsserted(() -> api.get("/health/ready").assertSuccess());
 
             for (String coordinatorId : List.of("coordinator-0", "coordinator-1")) {
