@@ -12,3 +12,4 @@
 **Cost.** `storeOutcome` can stay pending for as long as an outage lasts.
 
 **Test.** `StoreTest.keepsResendingThroughALongOutage`, which replaces the test of the timeout.
+On real processes, with every intake node stopped for 11 minutes after a gateway's screen, a later sweep found the scan; on 0.2.0 it did not. Each ran once.
