@@ -11,6 +11,4 @@ Rejected without a trial: always applying the delta after the first rebase. It r
 
 **Cost.** A worker can hold 128 versions instead of 64, within the same byte budget and 65 s. `Progress` has a new field.
 
-**Left.** Versions over the byte budget are still dropped, so a stream of large imports can make a long sweep join its rows again at each of them.
-
 **Test.** `DroppedVersionTest`. With only the first fix, its three cases of frequent changes still timed out.

@@ -20,5 +20,4 @@ rules, and no batch starts after the query has ended.
 
 **Cost.** One hand-off between threads for each batch.
 
-**Open.** A coordinator handles all matches of one row in one step. A scan that matched 200,000 rules delayed another screen by 0.9 s, and 50 such
-scans by up to 2.6 s. A fix must split a row across task outputs and result pages, and was not tried. `JoinSliceTest.boundsTheMatchesOfOneOutput` is its expected failure.
+A row with very many matches had [further causes](large-matches.md).

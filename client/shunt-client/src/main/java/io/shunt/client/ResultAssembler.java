@@ -4,6 +4,7 @@ import io.shunt.api.FailedRow;
 import io.shunt.api.QueryResult;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.FailedRows;
+import io.shunt.protocol.PackedRuleCounts;
 import io.shunt.protocol.ResultPages;
 import io.shunt.protocol.TraceCodec;
 import io.shunt.protocol.wire.ClientMessage;
@@ -69,7 +70,7 @@ final class ResultAssembler {
                 complete.getRowCount(),
                 complete.getReplanCount(),
                 request.getSweep().hasRecall() ? Map.of() : Collections.unmodifiableMap(verdictCounts),
-                complete.getRuleCountsMap(),
+                PackedRuleCounts.getRuleCounts(complete),
                 new ResultRows(
                         complete.getPageCount() == 0 ? List.of(complete.getRowsList()) : pages.listPages(),
                         complete.getScorerNamesList()),

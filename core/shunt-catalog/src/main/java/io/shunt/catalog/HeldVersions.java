@@ -48,9 +48,20 @@ final class HeldVersions {
     /** Notes that a task has asked for {@code version}, which is held. */
     void recordUse(long version, long nowNanos) {
         // Short queries use every recent version, and must not displace the version of a long one.
-        if (getNewestId().getVersion() - version >= MAX_VERSION_COUNT / 2) {
+        if (getNewestId().getVersion() - version >= MAX_VERSION_COUNT / 2
+                || getAgeNanos(version, nowNanos) > MIN_RETENTION_NANOS / 3) {
             usedNanosByVersion.put(version, nowNanos);
         }
+    }
+
+    private boolean isInUse(long version, long nowNanos) {
+        Long usedNanos = usedNanosByVersion.get(version);
+        return usedNanos != null && nowNanos - usedNanos < MIN_RETENTION_NANOS;
+    }
+
+    /** Returns for how long {@code version} has been superseded, or 0. */
+    private long getAgeNanos(long version, long nowNanos) {
+        return nowNanos - supersededNanosByVersion.getOrDefault(version, nowNanos);
     }
 
     VersionId getNewestId() {
@@ -75,17 +86,22 @@ final class HeldVersions {
 
     /**
      * Returns whether the heap has room to build another index. If the held ones exceed {@code maxBytes}, it first drops
-     * superseded ones, oldest first, that have had their minimum retention. Even a small change can copy the whole index.
+     * superseded ones that have had their minimum retention, oldest first, and those that queries use last.
+     * Even a small change can copy the whole index.
      */
     boolean tryReleaseHeap(long maxBytes, long activeVersion, long nowNanos) {
         evict(activeVersion, nowNanos);
         while (exceedsHeap(maxBytes)) {
-            long version = entryByVersion.firstKey();
-            if (nowNanos - supersededNanosByVersion.getOrDefault(version, nowNanos) <= MIN_RETENTION_NANOS) {
+            long version = entryByVersion.headMap(entryByVersion.lastKey()).keySet().stream()
+                    .filter(older -> !isInUse(older, nowNanos))
+                    .findFirst()
+                    .orElse(entryByVersion.firstKey());
+            if (getAgeNanos(version, nowNanos) <= MIN_RETENTION_NANOS) {
                 return false;
             }
             entryByVersion.remove(version);
             supersededNanosByVersion.remove(version);
+            usedNanosByVersion.remove(version);
             evict(activeVersion, nowNanos);
         }
         return true;
@@ -109,7 +125,8 @@ final class HeldVersions {
 
     /**
      * Drops superseded versions that no query can still use. Under memory pressure it drops them earlier, oldest first,
-     * except for the predecessor of the active version. The newest version stays, as the base of the next delta.
+     * except for those in use and the predecessor of the active version.
+     * The newest version stays, as the base of the next delta.
      */
     void evict(long activeVersion, long nowNanos) {
         long newestVersion = getNewestId().getVersion();
@@ -121,12 +138,12 @@ final class HeldVersions {
         for (Iterator<Entry> entries = entryByVersion.descendingMap().values().iterator(); entries.hasNext(); ) {
             Entry entry = entries.next();
             long version = entry.id().getVersion();
-            Long usedNanos = usedNanosByVersion.get(version);
-            boolean isInUse = usedNanos != null && nowNanos - usedNanos < MIN_RETENTION_NANOS;
+            boolean isInUse = isInUse(version, nowNanos);
             boolean isEvicted = heldCount >= (isInUse ? MAX_COUNT_WITH_USED_VERSIONS : MAX_VERSION_COUNT);
             if (version < Math.min(activeVersion, newestVersion)) {
                 long ageNanos = nowNanos - supersededNanosByVersion.computeIfAbsent(version, _ -> nowNanos);
-                boolean isOverBudget = successorBytes > MAX_SUPERSEDED_BYTES && version < predecessorVersion;
+                boolean isOverBudget =
+                        successorBytes > MAX_SUPERSEDED_BYTES && version < predecessorVersion && !isInUse;
                 isEvicted |= ageNanos > (isOverBudget ? MIN_RETENTION_NANOS : RETENTION_NANOS);
             }
             successorBytes += version <= activeVersion ? entry.transferBytes() : 0;

@@ -398,6 +398,36 @@ class RuleDistributionTest {
         assertThat(held.getMask()).isEqualTo(0b111);
     }
 
+    /** With room for 3 indexes, the heap limit evicts. With room for 100, the size of the changes does. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 100})
+    void keepsTheVersionOfALongQueryThroughLargeImports(int fittingIndexCount) {
+        HeldVersions held = new HeldVersions();
+        long secondNanos = Duration.ofSeconds(1).toNanos();
+        long version = 0;
+        for (long nowNanos = 0; nowNanos < 50 * secondNanos; nowNanos += secondNanos / 2) {
+            RuleIndex index = RuleIndex.build(createRules("rule", 100), List.of());
+            if (nowNanos % (2 * secondNanos) == 0
+                    && held.tryReleaseHeap(fittingIndexCount * index.getHeapBytes(), version, nowNanos)) {
+                version++;
+                held.add(
+                        new HeldVersions.Entry(
+                                VersionId.newBuilder().setVersion(version).build(), index, 20 << 20),
+                        version,
+                        nowNanos);
+            }
+            assertThat(held.find(1))
+                    .as("the query's version at version=%d", version)
+                    .isNotNull();
+            held.recordUse(1, nowNanos);
+        }
+        assertThat(version).isGreaterThan(10);
+        assertThat(Long.bitCount(held.getMask())).isLessThanOrEqualTo(4);
+
+        held.evict(version, 54 * secondNanos);
+        assertThat(held.find(1)).isNull();
+    }
+
     @Test
     void largeFleetCostsFewMessagesPerWorker() {
         TestCluster fleet = new TestCluster(5, 350);

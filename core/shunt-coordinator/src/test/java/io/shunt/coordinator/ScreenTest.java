@@ -170,6 +170,23 @@ class ScreenTest {
                 .isGreaterThan((float) CoordinatorRouting.STALLING_LOAD);
     }
 
+    /** Until then it can exceed a limit, and must have stored nothing. */
+    @Test
+    void holdsTheWriteOfALargeScreenUntilItsVerdictsAreComplete() {
+        cluster.coordinatorNode.getLoop().setAfterEachEvent(() -> {});
+        TestCluster.JOIN_IDS.forEach(
+                id -> cluster.workers.get(id).node.getLoop().pause());
+        long requestId = cluster.screen(createScans(1_001), 10_000);
+
+        cluster.scheduler.runFor(Duration.ofSeconds(7));
+        assertThat(cluster.writtenScans).isEmpty();
+
+        TestCluster.JOIN_IDS.forEach(
+                id -> cluster.workers.get(id).node.getLoop().resume());
+        assertThat(cluster.await(requestId).getResult().getStored()).isTrue();
+        assertThat(cluster.writtenScans).hasSize(1_001);
+    }
+
     @Test
     void stopsDecodingAStoreAtItsDeadline() {
         StoreRequest.Builder store = StoreRequest.newBuilder();

@@ -145,6 +145,7 @@ final class TestCluster {
         TimerProcessor processor;
         ScorerSandbox sandbox;
         ScanPage.Status refusal;
+        long readDelayNanos;
         double cores = 1;
         Consumer<ScanFields> beforeJoining = _ -> {};
 
@@ -175,7 +176,11 @@ final class TestCluster {
                             .setKeyHigh(scan.key().high())
                             .setKeyLow(scan.key().low())
                             .setPayload(scan.payload())));
-            onPage.accept(page.build());
+            if (readDelayNanos == 0) {
+                onPage.accept(page.build());
+            } else {
+                node.getLoop().schedule(readDelayNanos, () -> onPage.accept(page.build()));
+            }
         }
 
         @Override

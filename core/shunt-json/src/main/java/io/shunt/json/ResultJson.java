@@ -5,6 +5,9 @@ import io.shunt.api.FailedRow;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ResultRow;
 import io.shunt.api.Verdict;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -14,6 +17,13 @@ public final class ResultJson {
 
     /** Writes every field of a result except {@code rows} into the current object. A sweep has no {@code stored}. */
     public static void writeSummaryFields(JsonGenerator json, QueryResult result, @Nullable Boolean stored) {
+        startSummary(json, result, stored).forEachRemaining(count -> writeRuleCount(json, count));
+        finishSummary(json, result);
+    }
+
+    /** Returns the rule counts, which the caller writes with {@link #writeRuleCount} before {@link #finishSummary}. */
+    public static Iterator<Map.Entry<String, Long>> startSummary(
+            JsonGenerator json, QueryResult result, @Nullable Boolean stored) {
         json.writeStringProperty("query_id", result.queryId());
         json.writeNumberProperty("rule_version", result.ruleVersion());
         json.writeStringProperty("scorer_digest", result.scorerDigest());
@@ -30,7 +40,17 @@ public final class ResultJson {
             }
             json.writeEndObject();
             json.writeObjectPropertyStart("rule_counts");
-            result.ruleCounts().forEach((ruleId, count) -> json.writeNumberProperty(ruleId, count.longValue()));
+            return result.ruleCounts().entrySet().iterator();
+        }
+        return Collections.emptyIterator();
+    }
+
+    public static void writeRuleCount(JsonGenerator json, Map.Entry<String, Long> count) {
+        json.writeNumberProperty(count.getKey(), count.getValue().longValue());
+    }
+
+    public static void finishSummary(JsonGenerator json, QueryResult result) {
+        if (!result.verdictCounts().isEmpty()) {
             json.writeEndObject();
         }
         JsonOutput.writeArray(json, "failed_rows", result.failedRows(), ResultJson::writeFailedRow);

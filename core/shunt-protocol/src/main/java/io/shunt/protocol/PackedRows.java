@@ -11,6 +11,9 @@ import java.util.function.IntFunction;
 
 /** An immutable copy of a list of encoded rows in one buffer: their end offsets, and then their bytes. Thread-safe. */
 final class PackedRows extends AbstractList<ByteString> implements RandomAccess {
+    /** A row with many rule ids can have megabytes. */
+    private static final int MAX_COPIED_ROW_BYTES = 64 << 10;
+
     private final ByteBuffer buffer;
     private final int size;
 
@@ -34,6 +37,9 @@ final class PackedRows extends AbstractList<ByteString> implements RandomAccess 
     public ByteString get(int index) {
         int end = buffer.getInt(Integer.BYTES * Objects.checkIndex(index, size));
         int start = index == 0 ? Integer.BYTES * size : buffer.getInt(Integer.BYTES * (index - 1));
+        if (end - start > MAX_COPIED_ROW_BYTES) {
+            return UnsafeByteOperations.unsafeWrap(buffer.slice(start, end - start));
+        }
         byte[] row = new byte[end - start];
         buffer.get(start, row);
         return UnsafeByteOperations.unsafeWrap(row);

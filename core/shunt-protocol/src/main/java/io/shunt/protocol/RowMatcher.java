@@ -3,6 +3,7 @@ package io.shunt.protocol;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Scan;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link RuleMatcher} that reads a scan's encoding directly, so that a join decodes no row. */
 public interface RowMatcher extends RuleMatcher {
@@ -10,6 +11,11 @@ public interface RowMatcher extends RuleMatcher {
     int MATCHING_VERSION = 3;
 
     Match match(ScanFields scan, int[] scores);
+
+    /** Like {@link #match}, but it may give up and return null once over {@code maxMatchCount} rules have matched. */
+    default @Nullable Match tryMatch(ScanFields scan, int[] scores, int maxMatchCount) {
+        return match(scan, scores);
+    }
 
     /** Returns how many of the rules with these distinct ids block. */
     int countBlockingRules(List<String> ruleIds);

@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable index of one rule version. Thread-safe.
@@ -155,8 +157,14 @@ public final class RuleIndex implements RowMatcher {
 
     @Override
     public Match match(ScanFields scan, int[] scores) {
+        return Objects.requireNonNull(tryMatch(scan, scores, Integer.MAX_VALUE));
+    }
+
+    @Override
+    public @Nullable Match tryMatch(ScanFields scan, int[] scores, int maxMatchCount) {
         ScanFeatures features = loadFeatures(scan, scores);
-        return addMatches(delta, NO_ORDINALS, features, addMatches(base, deletedBaseOrdinals, features, Match.CLEAR));
+        Match baseMatch = addMatches(base, deletedBaseOrdinals, features, Match.CLEAR, maxMatchCount);
+        return baseMatch == null ? null : addMatches(delta, NO_ORDINALS, features, baseMatch, maxMatchCount);
     }
 
     @Override
@@ -193,8 +201,9 @@ public final class RuleIndex implements RowMatcher {
         return features;
     }
 
-    /** Returns {@code match} with the matching rules of {@code segment} added. */
-    private static Match addMatches(Segment segment, BitSet deletedOrdinals, ScanFeatures scan, Match match) {
+    /** Returns {@code match} with the matching rules of {@code segment} added, or null if that has over {@code maxMatchCount}. */
+    private static @Nullable Match addMatches(
+            Segment segment, BitSet deletedOrdinals, ScanFeatures scan, Match match, int maxMatchCount) {
         IntList ordinals = segment.findCandidates(scan);
         if (ordinals.size() == 0) {
             return match;
@@ -204,6 +213,9 @@ public final class RuleIndex implements RowMatcher {
         for (int index = 0; index < ordinals.size(); index++) {
             int ordinal = ordinals.get(index);
             if (!deletedOrdinals.get(ordinal) && segment.rules.matches(ordinal, scan)) {
+                if (ruleIds.size() == maxMatchCount) {
+                    return null;
+                }
                 ruleIds.add(segment.rules.getId(ordinal));
                 blocks |= segment.rules.isBlocking(ordinal);
             }

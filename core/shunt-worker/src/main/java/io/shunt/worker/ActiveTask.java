@@ -41,6 +41,9 @@ final class ActiveTask {
     /** The rule ids in the output. */
     int matchCount;
 
+    /** The join has met a row with over {@link #MAX_MATCH_COUNT} matches, and must continue on a thread of its own. */
+    boolean hasLargeRow;
+
     ActiveTask(Peer coordinator, Task request, long arrivalNanos, long delayNanos, long sequence) {
         this.key = new Key(coordinator, request.getId());
         this.request = request;

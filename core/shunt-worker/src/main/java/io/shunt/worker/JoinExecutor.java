@@ -9,6 +9,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Joins the rows of tasks in slices, the earliest due first. */
 final class JoinExecutor {
@@ -26,6 +27,10 @@ final class JoinExecutor {
     private final Predicate<ActiveTask> isActive;
     private final Consumer<ActiveTask> onEnded;
     private final NavigableSet<ActiveTask> queue = new TreeSet<>(ActiveTask::compareDueTimes);
+
+    /** A large row cannot be preempted, so it takes neither the event loop nor a slice's thread. Null in that executor. */
+    private final @Nullable JoinExecutor largeRowExecutor;
+
     private int runningSliceCount;
     private int screenSliceCount;
     private boolean startScheduled;
@@ -38,6 +43,25 @@ final class JoinExecutor {
             long joinCostNanos,
             Predicate<ActiveTask> isActive,
             Consumer<ActiveTask> onEnded) {
+        this(
+                loop,
+                processor,
+                estimator,
+                joinCostNanos,
+                isActive,
+                onEnded,
+                new JoinExecutor(loop, processor, estimator, joinCostNanos, isActive, onEnded, null));
+    }
+
+    private JoinExecutor(
+            EventLoop loop,
+            Processor processor,
+            LoadEstimator estimator,
+            long joinCostNanos,
+            Predicate<ActiveTask> isActive,
+            Consumer<ActiveTask> onEnded,
+            @Nullable JoinExecutor largeRowExecutor) {
+        this.largeRowExecutor = largeRowExecutor;
         this.loop = loop;
         this.processor = processor;
         this.estimator = estimator;
@@ -52,6 +76,9 @@ final class JoinExecutor {
     }
 
     void remove(ActiveTask task) {
+        if (largeRowExecutor != null) {
+            largeRowExecutor.remove(task);
+        }
         queue.remove(task);
     }
 
@@ -79,6 +106,15 @@ final class JoinExecutor {
                     Math.clamp((long) (SLICE_WALL_NANOS * estimator.getJoinSpeed(nowNanos)), 1, MAX_SLICE_CPU_NANOS);
             var slice = new JoinSlice(task, processor, joinCostNanos, targetCpuNanos);
             runningSliceCount++;
+            if (largeRowExecutor == null) {
+                processor.runIsolated(
+                        _ -> {
+                            slice.run();
+                            return false;
+                        },
+                        () -> finishSlice(task, slice, runnableSinceNanos));
+                continue;
+            }
             processor.run(
                     slice,
                     Math.min(MAX_SLICE_CPU_NANOS, task.getUnjoinedRowCount() * task.request.getRowJoinWorkNanos()),
@@ -105,7 +141,10 @@ final class JoinExecutor {
         long nowNanos = loop.nanoTime();
         estimator.recordJoin(slice.getWorkNanos(), slice.getCpuNanos(), nowNanos - runnableSinceNanos, nowNanos);
         task.joinNanos += nowNanos - runnableSinceNanos;
-        if (isActive.test(task) && !task.isJoinOver()) {
+        if (isActive.test(task) && task.hasLargeRow && largeRowExecutor != null) {
+            largeRowExecutor.submit(task);
+            scheduleStart();
+        } else if (isActive.test(task) && !task.isJoinOver()) {
             // The loop has just polled for input, and has nothing to flush.
             queue.add(task);
             startSlices(nowNanos);

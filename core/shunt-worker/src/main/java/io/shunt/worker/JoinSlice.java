@@ -28,6 +28,9 @@ final class JoinSlice implements Runnable {
     private long cpuNanos;
     private double workNanos;
 
+    /** The slice has ended before a large row. */
+    private boolean isStopped;
+
     JoinSlice(ActiveTask task, Processor processor, long joinCostNanos, long targetCpuNanos) {
         this.task = task;
         this.processor = processor;
@@ -41,7 +44,8 @@ final class JoinSlice implements Runnable {
         long startCpuNanos = processor.getCpuTimeNanos();
         long rowCpuNanos = task.request.getRowJoinWorkNanos();
         try {
-            while (task.getUnjoinedRowCount() > 0
+            while (!isStopped
+                    && task.getUnjoinedRowCount() > 0
                     && cpuNanos < targetCpuNanos
                     && task.matchCount < ActiveTask.MAX_MATCH_COUNT) {
                 int maxRowCount = Math.min(
@@ -50,17 +54,22 @@ final class JoinSlice implements Runnable {
                 int blockRowCount = 0;
                 int matchCount = 0;
                 while (blockRowCount < maxRowCount && matchCount < MAX_BLOCK_MATCH_COUNT) {
-                    matchCount += joinRow(output.getJoinedRowCount() + blockRowCount++);
+                    int rowMatchCount = joinRow(output.getJoinedRowCount() + blockRowCount);
+                    if (isStopped) {
+                        break;
+                    }
+                    matchCount += rowMatchCount;
+                    blockRowCount++;
                 }
                 long blockCpuNanos = processor.getCpuTimeNanos() - startCpuNanos - cpuNanos;
-                rowCpuNanos = blockCpuNanos / blockRowCount;
+                rowCpuNanos = blockCpuNanos / Math.max(1, blockRowCount);
                 for (int index = 0; index < blockRowCount; index++) {
                     output.addJoinCpuNanos(rowCpuNanos);
                 }
                 output.setJoinedRowCount(output.getJoinedRowCount() + blockRowCount);
                 cpuNanos += blockCpuNanos;
                 // The time of so many matches is the rows' cost, and must not count as this worker's slowness.
-                workNanos += matchCount >= MAX_BLOCK_MATCH_COUNT
+                workNanos += isStopped || matchCount >= MAX_BLOCK_MATCH_COUNT
                         ? blockCpuNanos
                         : blockRowCount * task.request.getRowJoinWorkNanos();
                 task.matchCount += matchCount;
@@ -77,8 +86,14 @@ final class JoinSlice implements Runnable {
             return 0;
         }
         ScanFields scan = parser.locateFields(task.payloads.get(rowIndex));
+        RuleMatcher.Match match = requireNonNull(task.matcher)
+                .tryMatch(scan, scores, task.hasLargeRow ? Integer.MAX_VALUE : ActiveTask.MAX_MATCH_COUNT);
+        if (match == null) {
+            task.hasLargeRow = true;
+            isStopped = true;
+            return 0;
+        }
         StandInScorer.burnRowCost(processor, joinCostNanos, scan.getCostFactor());
-        RuleMatcher.Match match = requireNonNull(task.matcher).match(scan, scores);
         if (match.verdict() != Verdict.CLEAR) {
             TaskOutput.Match encodedMatch = TaskOutput.Match.newBuilder()
                     .setBlocked(match.verdict() == Verdict.BLOCK)

@@ -6,15 +6,17 @@ import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
 import io.shunt.api.Scan;
+import io.shunt.protocol.ForwardingProcessor;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.wire.Task;
 import io.shunt.rules.RuleIndex;
-import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.TimerProcessor;
 import io.shunt.testkit.VirtualScheduler;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,18 +40,42 @@ class JoinSliceTest {
         assertThat(slice.getWorkNanos()).isEqualTo(expectedWorkNanos);
     }
 
-    /** The coordinator decodes, counts and encodes all matches of one row in one step of its event loop. */
     @Test
-    void boundsTheMatchesOfOneOutput() {
+    void stopsBeforeARowWithTooManyMatches() {
         ActiveTask task = createTask(3 * ActiveTask.MAX_MATCH_COUNT);
 
         new JoinSlice(task, new TimerProcessor(scheduler, node.getLoop()), 0, 1).run();
 
-        KnownIssue.expectFailure(
-                "matches in one output",
-                () -> assertThat(task.matchCount)
-                        .as("matches in one output")
-                        .isLessThan(2 * ActiveTask.MAX_MATCH_COUNT));
+        assertThat(task.matchCount).as("matches in one output").isZero();
+        assertThat(task.getUnjoinedRowCount()).isOne();
+    }
+
+    @Test
+    void joinsOtherTasksWhileALargeRowRuns() {
+        ActiveTask largeTask = createTask(3 * ActiveTask.MAX_MATCH_COUNT);
+        ActiveTask smallTask = createTask(1);
+        List<ActiveTask> endedTasks = new ArrayList<>();
+        List<Runnable> isolatedRuns = new ArrayList<>();
+        var processor = new ForwardingProcessor(new TimerProcessor(scheduler, node.getLoop())) {
+            @Override
+            public IsolatedThread runIsolated(Steps steps, Runnable onFinished) {
+                isolatedRuns.add(() -> super.runIsolated(steps, onFinished));
+                return _ -> {};
+            }
+        };
+        var executor = new JoinExecutor(
+                node.getLoop(), processor, new LoadEstimator(node.getLoop(), 1, 1), 0, _ -> true, endedTasks::add);
+
+        executor.submit(largeTask);
+        scheduler.runFor(Duration.ofMillis(100));
+        executor.submit(smallTask);
+        scheduler.runFor(Duration.ofMillis(100));
+        assertThat(endedTasks).containsExactly(smallTask);
+
+        isolatedRuns.forEach(Runnable::run);
+        scheduler.runFor(Duration.ofMillis(100));
+        assertThat(endedTasks).containsExactly(smallTask, largeTask);
+        assertThat(largeTask.matchCount).isEqualTo(3 * ActiveTask.MAX_MATCH_COUNT);
     }
 
     private ActiveTask createTask(int ruleCount) {
@@ -59,6 +85,7 @@ class JoinSliceTest {
         Task request = Task.newBuilder()
                 .addPayloads(ScanCodec.encode(scan))
                 .setRowJoinWorkNanos(1_000)
+                .setTimeoutNanos(Duration.ofMinutes(1).toNanos())
                 .build();
         var task = new ActiveTask(node.getPeer("rule-0"), request, 0, 0, 0);
         Conditions conditions = Conditions.builder().minWeightG(1L).build();

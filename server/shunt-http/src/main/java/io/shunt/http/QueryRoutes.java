@@ -2,12 +2,14 @@ package io.shunt.http;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.FailedRow;
+import io.shunt.api.Limits;
 import io.shunt.api.QueryResult;
 import io.shunt.api.RecallRequest;
 import io.shunt.api.ResultRow;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.ShuntException;
 import io.shunt.api.SweepRequest;
+import io.shunt.protocol.EncodedRows;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.wire.TokenRole;
 import java.time.Duration;
@@ -23,6 +25,11 @@ final class QueryRoutes {
 
     private static final int MAX_SAMPLED_ROW_COUNT = 32;
     private static final int RULE_ID_OVERHEAD_BYTES = 48;
+
+    /** Decoding longer rows would stall the event loop. They count as encoded, and the longest also as decoded. */
+    private static final int MAX_SAMPLED_ROW_BYTES = 16 << 10;
+
+    private static final int MIN_ENCODED_RULE_ID_BYTES = 3;
 
     private QueryRoutes() {}
 
@@ -78,7 +85,17 @@ final class QueryRoutes {
         List<ResultRow> rows = result.rows();
         int stride = Math.max(1, rows.size() / MAX_SAMPLED_ROW_COUNT);
         long bytes = 0;
+        long decodedBytes = 0;
         for (int index = 0; index < rows.size(); index += stride) {
+            int encodedBytes = rows instanceof EncodedRows encodedRows
+                    ? encodedRows.getEncodedRow(index).size()
+                    : 0;
+            if (encodedBytes > MAX_SAMPLED_ROW_BYTES) {
+                bytes += (long) encodedBytes * stride;
+                long maxRuleIdCount = Math.min(encodedBytes / MIN_ENCODED_RULE_ID_BYTES, Limits.MAX_RULE_COUNT);
+                decodedBytes = Math.max(decodedBytes, encodedBytes + RULE_ID_OVERHEAD_BYTES * maxRuleIdCount);
+                continue;
+            }
             ResultRow row = rows.get(index);
             long rowBytes = (long) Reply.ESTIMATED_ITEM_BYTES
                     + row.id().length()
@@ -95,6 +112,6 @@ final class QueryRoutes {
                     + row.parcel().length()
                     + row.message().length();
         }
-        return bytes;
+        return bytes + decodedBytes;
     }
 }

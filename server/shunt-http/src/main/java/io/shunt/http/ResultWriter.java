@@ -8,12 +8,16 @@ import io.shunt.protocol.EncodedRows;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes a query result as JSON, in parts. */
 final class ResultWriter {
+    private final QueryResult result;
+    private final Iterator<Map.Entry<String, Long>> ruleCounts;
     private final List<ResultRow> rows;
     private final OutputStream target;
     /** Writes everything but the rows, which go to the target directly. */
@@ -23,20 +27,37 @@ final class ResultWriter {
     /** Writes the rows that the transcoder declines. */
     private @Nullable JsonGenerator rowJson;
 
+    private boolean hasWrittenSummary;
     private int nextIndex;
 
     ResultWriter(QueryResult result, @Nullable Boolean stored, OutputStream target) {
+        this.result = result;
         this.rows = result.rows();
         this.target = target;
         json = JsonOutput.createGenerator(target);
         json.writeStartObject();
-        ResultJson.writeSummaryFields(json, result, stored);
-        json.writeArrayPropertyStart("rows");
+        ruleCounts = ResultJson.startSummary(json, result, stored);
+    }
+
+    /** Returns whether the summary is complete. */
+    private boolean writeRuleCounts() {
+        for (int count = 0; count < Reply.ITEMS_PER_PART && ruleCounts.hasNext(); count++) {
+            ResultJson.writeRuleCount(json, ruleCounts.next());
+        }
+        hasWrittenSummary = !ruleCounts.hasNext();
+        if (hasWrittenSummary) {
+            ResultJson.finishSummary(json, result);
+            json.writeArrayPropertyStart("rows");
+        }
         json.flush();
+        return hasWrittenSummary;
     }
 
     /** Writes the next part, and returns whether more parts follow. */
     boolean writePart() {
+        if (!hasWrittenSummary && !writeRuleCounts()) {
+            return true;
+        }
         try {
             for (int endIndex = Math.min(rows.size(), nextIndex + Reply.ITEMS_PER_PART);
                     nextIndex < endIndex;
@@ -46,6 +67,8 @@ final class ResultWriter {
                 }
                 if (!tryTranscodeRow(nextIndex)) {
                     writeDecodedRow(rows.get(nextIndex));
+                    // Such a row can have megabytes of rule ids.
+                    endIndex = nextIndex + 1;
                 }
             }
         } catch (IOException e) {

@@ -1,7 +1,6 @@
 package io.shunt.query.admission;
 
 import io.shunt.api.ErrorCode;
-import io.shunt.api.RuleMatcher;
 import io.shunt.api.ShuntException;
 import io.shunt.query.cost.Lane;
 import java.util.ArrayList;
@@ -18,8 +17,6 @@ public final class MemoryBudget {
 
     /** Every sweep counts as large, and so does a screen that holds more than this. */
     public static final int MAX_SMALL_SCREEN_BYTES = 1 << 20;
-
-    private static final int RULE_ID_OVERHEAD_BYTES = 48;
 
     private final long limitBytes;
     private final HeapBudget.Account account;
@@ -104,15 +101,6 @@ public final class MemoryBudget {
     /** A query is too large, and not merely refused for now, if all reservations with its {@code queryKey} do not fit. */
     public Reservation createReservation(Lane lane, Object queryKey) {
         return new Reservation(lane, queryKey);
-    }
-
-    /** Returns the heap that the rule ids of one row hold. Broad rules can make that far more than the row itself. */
-    public static long estimateMatchBytes(RuleMatcher.Match match) {
-        long bytes = 0;
-        for (int index = 0; index < match.ruleIds().size(); index++) {
-            bytes += RULE_ID_OVERHEAD_BYTES + match.ruleIds().get(index).length();
-        }
-        return bytes;
     }
 
     public long getUsedBytes() {

@@ -13,7 +13,9 @@ import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
+import io.shunt.query.cost.Estimates;
 import io.shunt.query.cost.NodeModel;
+import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.replan.TaskStatus;
 import io.shunt.rules.ScanFilter;
 import java.util.ArrayList;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Reads a sweep's rows from one replica group. They are known only when R distinct replicas have each sent a list with
  * its end mark, because only then must one of them belong to every write quorum. Rows from unfinished lists are kept:
  * they are stored scans, and the row key makes each count once.
+ *
+ * <p>A list can be too slow although none of its pages is late, so the lists are also compared with each other.
  */
 final class GroupRead {
 
@@ -41,6 +45,7 @@ final class GroupRead {
     private @Nullable Replica scoringReplica;
     private @Nullable Attempt replacedAttempt;
     private boolean complete;
+    private boolean hasStartedTrial;
     private long startNanos;
 
     private enum State {
@@ -91,11 +96,14 @@ final class GroupRead {
     }
 
     private void startReads(int spareCount, long nowNanos) {
-        int missingCount = group.getReadQuorum() + spareCount - count(State.COMPLETE) - count(State.READING);
+        int missingCount = group.getReadQuorum() + spareCount - countActiveLists(/* includesFailing= */ true);
         for (Replica replica : replicas) {
             if (missingCount > 0 && replica.state == State.IDLE && nowNanos >= replica.retryAtNanos) {
                 missingCount--;
                 replica.isBusy = false;
+                replica.isPaused = false;
+                replica.pageCount = 0;
+                replica.readNanos = 0;
                 replica.cursor = ByteString.EMPTY;
                 replica.state = State.READING;
                 replica.task = scan.sendRead(replica, range, replica.equals(scoringReplica), replacedAttempt, nowNanos);
@@ -125,6 +133,37 @@ final class GroupRead {
             }
         }
         heldRows.clear();
+    }
+
+    private int countActiveLists(boolean includesFailing) {
+        int count = 0;
+        for (Replica replica : replicas) {
+            boolean isFailing = replica.hasFailed || replica.isBusy || replica.node.isSuspect();
+            boolean isReading = replica.state == State.READING && !replica.isPaused && (includesFailing || !isFailing);
+            count += isReading || replica.state == State.COMPLETE ? 1 : 0;
+        }
+        return count;
+    }
+
+    /**
+     * Replaces an unfinished list that is far slower than another. In case all are slow, a long read also tries one page of a
+     * further replica, whose list continues only if it is far faster.
+     */
+    private void reviewSpeed(Replica replica, long nowNanos) {
+        if (replica.isPaused) {
+            return;
+        }
+        if (replicas.stream().anyMatch(replica::isFarSlowerThan)) {
+            replica.isPaused = true;
+            startReads(0, nowNanos);
+        } else if (hasStartedTrial) {
+            replica.isPaused = replica.pageCount == 1
+                    && countActiveLists(/* includesFailing= */ false) > group.getReadQuorum()
+                    && replicas.stream().noneMatch(other -> other.isFarSlowerThan(replica));
+        } else if (replica.readNanos > scan.getConfig().getStepNanos(pipeline.getTimeoutNanos())) {
+            hasStartedTrial = true;
+            startReads(1, nowNanos);
+        }
     }
 
     private int count(State state) {
@@ -195,8 +234,24 @@ final class GroupRead {
         /** The last read was refused for load, which is no failure. */
         private boolean isBusy;
 
+        /** The list keeps its position, and continues only while the others are too few. */
+        private boolean isPaused;
+
+        private int pageCount;
+        /** The sum of the pages' latencies. */
+        private long readNanos;
+
         private Replica(NodeModel node) {
             this.node = node;
+        }
+
+        /** Returns whether this list has lost far more time than {@code other} would take to repeat it. */
+        private boolean isFarSlowerThan(Replica other) {
+            SchedulerConfig config = scan.getConfig();
+            long noiseNanos = Math.min(config.memoryNanos, config.getStepNanos(pipeline.getTimeoutNanos()) / 2);
+            return other.pageCount > 0
+                    && !other.isPaused
+                    && readNanos > noiseNanos + Estimates.OUTLIER_RATIO * pageCount * other.readNanos / other.pageCount;
         }
 
         /** Returns whether the group no longer needs this list. */
@@ -205,7 +260,10 @@ final class GroupRead {
         }
 
         private void continueRead(long nowNanos) {
-            if (isBetweenPages && (!isBusy || nowNanos >= retryAtNanos) && scan.mayReadPage()) {
+            if (isBetweenPages
+                    && (!isBusy || nowNanos >= retryAtNanos)
+                    && (!isPaused || countActiveLists(/* includesFailing= */ false) < group.getReadQuorum())
+                    && scan.mayReadPage()) {
                 task = scan.sendRead(
                         this, range.toBuilder().setCursor(cursor).build(), false, replacedAttempt, nowNanos);
                 isBetweenPages = false;
@@ -227,6 +285,11 @@ final class GroupRead {
             isBetweenPages = state == State.READING;
             cursor = page.getNextCursor();
             complete = count(State.COMPLETE) >= group.getReadQuorum();
+            pageCount++;
+            readNanos += attempt.task.getElapsedNanos(nowNanos);
+            if (isBetweenPages) {
+                reviewSpeed(this, nowNanos);
+            }
             if (complete || scoringReplica == null || equals(scoringReplica)) {
                 startHeldRows(nowNanos);
             }

@@ -3,6 +3,7 @@ package io.shunt.query.execution;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.RuleMatcher;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds the matches that one query retains. Equal matches and equal rule ids are shared, so a collection has few objects to copy. */
 final class MatchPool {
+    private static final int MAX_DECODED_BYTES = 32 << 10;
+    private static final int RULE_ID_OVERHEAD_BYTES = 48;
     private static final DeltaIndex.CountedMatch NO_MATCH = new DeltaIndex.CountedMatch(RuleMatcher.Match.CLEAR, 0);
 
     private final MemoryBudget.Reservation memory;
@@ -36,15 +39,19 @@ final class MatchPool {
     DeltaIndex.CountedMatch decodeMatch(@Nullable ByteString encoding) {
         DeltaIndex.CountedMatch match = encoding == null ? NO_MATCH : matchByEncoding.get(encoding);
         if (match == null) {
-            TaskOutput.Match decoded = CatalogCodec.parse(TaskOutput.Match.parser(), requireNonNull(encoding));
-            Verdict verdict = decoded.getBlocked() ? Verdict.BLOCK : Verdict.INSPECT;
-            match = new DeltaIndex.CountedMatch(
-                    shareMatch(new RuleMatcher.Match(verdict, decoded.getRuleIdsList())),
-                    decoded.getBlockingRuleCount());
             // The encoding shares the buffer of its whole output.
-            matchByEncoding.put(ByteString.copyFrom(encoding.asReadOnlyByteBuffer()), match);
+            byte[] copy = requireNonNull(encoding).toByteArray();
+            match = copy.length > MAX_DECODED_BYTES ? PackedRuleIds.wrapMatch(copy) : decodeRuleIds(encoding);
+            matchByEncoding.put(UnsafeByteOperations.unsafeWrap(copy), match);
         }
         return match;
+    }
+
+    private DeltaIndex.CountedMatch decodeRuleIds(ByteString encoding) {
+        TaskOutput.Match decoded = CatalogCodec.parse(TaskOutput.Match.parser(), encoding);
+        Verdict verdict = decoded.getBlocked() ? Verdict.BLOCK : Verdict.INSPECT;
+        return new DeltaIndex.CountedMatch(
+                shareMatch(new RuleMatcher.Match(verdict, decoded.getRuleIdsList())), decoded.getBlockingRuleCount());
     }
 
     /** Returns the equal of {@code match} that a row retains instead of {@code previous}, or throws {@link ShuntException}. */
@@ -57,8 +64,20 @@ final class MatchPool {
                     "the rows have over %d rule matches in total; select fewer rows or narrow the rules"
                             .formatted(Limits.MAX_MATCHES_PER_QUERY));
         }
-        memory.reserve(MemoryBudget.estimateMatchBytes(match) - MemoryBudget.estimateMatchBytes(released));
-        return match.ruleIds().isEmpty() ? match : shareMatch(match);
+        memory.reserve(estimateHeapBytes(match) - estimateHeapBytes(released));
+        return match.ruleIds().isEmpty() || match.ruleIds() instanceof PackedRuleIds ? match : shareMatch(match);
+    }
+
+    /** Returns the heap that the rule ids of one row hold. Broad rules can make that far more than the row itself. */
+    static long estimateHeapBytes(RuleMatcher.Match match) {
+        long bytes = (long) RULE_ID_OVERHEAD_BYTES * match.ruleIds().size();
+        if (match.ruleIds() instanceof PackedRuleIds packed) {
+            return bytes + packed.getTextBytes();
+        }
+        for (int index = 0; index < match.ruleIds().size(); index++) {
+            bytes += match.ruleIds().get(index).length();
+        }
+        return bytes;
     }
 
     private RuleMatcher.Match shareMatch(RuleMatcher.Match match) {

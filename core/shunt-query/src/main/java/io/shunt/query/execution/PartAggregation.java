@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.FailedRows;
+import io.shunt.protocol.PackedRuleCounts;
 import io.shunt.protocol.ResultPages;
 import io.shunt.protocol.RowVerdictCodec;
 import io.shunt.protocol.wire.ResultSummary;
@@ -13,7 +14,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,9 @@ final class PartAggregation implements Aggregation {
 
     private final List<FlaggedPage> flaggedPages = new ArrayList<>();
     private final long resultBytes;
+    private final DeltaService deltas;
+    private final boolean hasManyRuleCounts;
+    private ResultSummary.@Nullable PackedCounts packedCounts;
 
     /** {@code scans} has one item for each of {@code rows} that is not clear. */
     private record FlaggedPage(List<ByteString> rows, List<ByteString> scans) {
@@ -45,7 +51,8 @@ final class PartAggregation implements Aggregation {
         }
     }
 
-    PartAggregation(List<ResultPages> results, long resultBytes) {
+    PartAggregation(List<ResultPages> results, long resultBytes, DeltaService deltas) {
+        this.deltas = deltas;
         this.resultBytes = resultBytes;
 
         for (ResultPages result : results) {
@@ -61,11 +68,39 @@ final class PartAggregation implements Aggregation {
             }
             failedRowPages.addAll(result.listFailedRows());
         }
+        hasManyRuleCounts = summaries.stream()
+                        .mapToLong(part -> PackedRuleCounts.getRuleCounts(part).size())
+                        .sum()
+                > PackedRuleIds.MAX_INLINE_COUNT;
     }
 
     @Override
     public boolean isFinished() {
         return pages.isEmpty();
+    }
+
+    @Override
+    public boolean preparePage(ResultSender sender) {
+        if (packedCounts != null || !hasManyRuleCounts) {
+            return true;
+        }
+        deltas.runInBackground(
+                () -> PackedRuleCounts.encodeCounts(sumRuleCounts()),
+                counts -> {
+                    packedCounts = counts;
+                    sender.resume();
+                },
+                sender::fail);
+        return false;
+    }
+
+    private Map<String, Long> sumRuleCounts() {
+        Map<String, Long> countByRuleId = new LinkedHashMap<>();
+        for (ResultSummary part : summaries) {
+            PackedRuleCounts.getRuleCounts(part)
+                    .forEach((ruleId, count) -> countByRuleId.merge(ruleId, count, Long::sum));
+        }
+        return countByRuleId;
     }
 
     @Override
@@ -83,6 +118,11 @@ final class PartAggregation implements Aggregation {
         }
         if (pages.isEmpty()) {
             summaries.forEach(part -> addCounts(part, summary));
+            if (packedCounts == null) {
+                summary.putAllRuleCounts(sumRuleCounts());
+            } else {
+                summary.setPackedRuleCounts(packedCounts);
+            }
         }
         return page;
     }
@@ -91,9 +131,6 @@ final class PartAggregation implements Aggregation {
         total.setRowCount(total.getRowCount() + part.getRowCount())
                 .setInspectCount(total.getInspectCount() + part.getInspectCount())
                 .setBlockCount(total.getBlockCount() + part.getBlockCount());
-        part.getRuleCountsMap()
-                .forEach((ruleId, count) ->
-                        total.putRuleCounts(ruleId, total.getRuleCountsOrDefault(ruleId, 0) + count));
     }
 
     @Override

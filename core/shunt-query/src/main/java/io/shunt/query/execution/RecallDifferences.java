@@ -37,6 +37,10 @@ final class RecallDifferences {
         return !differences.isEmpty();
     }
 
+    RecallComparison.Difference peekNext() {
+        return differences.element();
+    }
+
     /** Returns the difference of the next joined row. */
     RecallComparison.Difference takeNext() {
         return differences.remove();

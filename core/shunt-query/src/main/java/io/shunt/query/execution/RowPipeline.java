@@ -36,6 +36,7 @@ final class RowPipeline implements AdmissionController.Candidate {
     private final RowScheduler scheduler;
     private final PlanHistory history;
     private final MemoryBudget.Reservation memory;
+    private final DeltaService deltas;
     private final ScanParser parser;
     private final Listener listener;
     private final List<StageExecution> stages;
@@ -83,6 +84,7 @@ final class RowPipeline implements AdmissionController.Candidate {
         this.scheduler = scheduler;
         this.memory = memory;
         this.matches = new MatchPool(memory);
+        this.deltas = deltas;
         this.parser = parser;
         this.plan = plan;
         this.timeoutNanos = request.getTimeoutNanos();
@@ -442,6 +444,10 @@ final class RowPipeline implements AdmissionController.Candidate {
 
     Lane getLane() {
         return scheduler.getLane();
+    }
+
+    DeltaService getDeltaService() {
+        return deltas;
     }
 
     RowLedger getLedger() {

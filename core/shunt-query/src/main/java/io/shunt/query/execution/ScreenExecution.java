@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
-import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Pin;
@@ -34,7 +33,7 @@ public final class ScreenExecution extends QueryExecution {
 
     /**
      * A larger screen can exceed a limit while it runs, and must then have stored nothing. Its write waits for its verdicts,
-     * for at most half of its remaining time.
+     * or for any other end.
      */
     private static final int MAX_IMMEDIATE_WRITE_SCAN_COUNT = 1_000;
 
@@ -58,8 +57,8 @@ public final class ScreenExecution extends QueryExecution {
 
     private boolean decoded;
     private boolean writeStarted;
-    /** Present while the write has started, but its scans are held back. */
-    private @Nullable Cancellable deferredWrite;
+    /** The write has started, but its scans are held back. */
+    private boolean isWriteDeferred;
 
     private boolean writeEnded;
     private @Nullable Failure writeFailure;
@@ -205,8 +204,7 @@ public final class ScreenExecution extends QueryExecution {
         if (!writeStarted) {
             writeStarted = true;
             if (scans.size() > MAX_IMMEDIATE_WRITE_SCAN_COUNT) {
-                deferredWrite =
-                        tracker.getLoop().schedule((request.deadlineNanos() - nowNanos) / 2, this::sendDeferredWrite);
+                isWriteDeferred = true;
             } else {
                 sendWrite(nowNanos);
             }
@@ -230,12 +228,9 @@ public final class ScreenExecution extends QueryExecution {
 
     /** Returns whether a write was held back. */
     private boolean cancelDeferredWrite() {
-        if (deferredWrite == null) {
-            return false;
-        }
-        deferredWrite.cancel();
-        deferredWrite = null;
-        return true;
+        boolean wasDeferred = isWriteDeferred;
+        isWriteDeferred = false;
+        return wasDeferred;
     }
 
     private ScreenGroup selectGroup(Plan plan, @Nullable PlanHistory history) {
@@ -294,7 +289,7 @@ public final class ScreenExecution extends QueryExecution {
         if (pipeline.isShared() && !request.message().getScreen().getListFailedRows()) {
             pipeline.getScoreFailures().requireNoFailure(rows);
         }
-        if (deferredWrite != null && pipeline.hasFinished(rows)) {
+        if (isWriteDeferred && pipeline.hasFinished(rows)) {
             sendDeferredWrite();
             writeFlushNanos = nowNanos;
         }

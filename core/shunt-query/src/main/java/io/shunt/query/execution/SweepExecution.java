@@ -43,6 +43,7 @@ public final class SweepExecution extends QueryExecution {
     private final SweepQuery query;
     private final PinRounds pins;
     private final PartRouter router;
+    private final DeltaService deltas;
     private final PlanHistory history;
     private final List<ExchangeSource> sources = new ArrayList<>();
     private final MemoryBudget.Reservation memory;
@@ -58,6 +59,7 @@ public final class SweepExecution extends QueryExecution {
         this.query = request.message().getSweep();
         this.pins = pins;
         this.router = router;
+        this.deltas = pipelines.getDeltaService();
         this.history = tracker.createHistory();
         this.memory = pipelines.createReservation(getQueryId());
         Instant from = ScanCodec.decodeTime(query.getFrom());
@@ -172,7 +174,7 @@ public final class SweepExecution extends QueryExecution {
         }
         if (results.size() == sources.size()) {
             reserveResultBytes();
-            respond(ResultSummary.newBuilder(), new PartAggregation(results, reservedBytes));
+            respond(ResultSummary.newBuilder(), new PartAggregation(results, reservedBytes, deltas));
         } else {
             stopResponding();
         }

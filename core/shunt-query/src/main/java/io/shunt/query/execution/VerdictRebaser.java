@@ -196,7 +196,7 @@ final class VerdictRebaser {
                     if (!forms.isEmpty()) {
                         DeltaIndex.CountedMatch match =
                                 row.getCountedMatch().translate(forms, cohort.version, target.ruleVersion());
-                        changes.add(new Change(row, match));
+                        changes.add(new Change(row, PackedRuleIds.packIfLarge(match)));
                         batchSize +=
                                 Math.max(forms.size(), match.match().ruleIds().size());
                     }
