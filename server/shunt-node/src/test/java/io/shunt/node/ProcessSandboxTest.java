@@ -20,12 +20,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 
 @Isolated
 class ProcessSandboxTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
     @TempDir
     private Path directory;
 
@@ -36,6 +40,34 @@ class ProcessSandboxTest {
             return new CompletableFuture<Integer>()
                     .completeOnTimeout(7, Long.parseLong(scan.parcel()), SECONDS)
                     .join();
+        }
+    }
+
+    /** Returns the first byte that its model had at its start. */
+    public static final class ModelScorer implements Scorer {
+        private final int score;
+
+        public ModelScorer(Map<String, String> settings) throws IOException {
+            score = Files.readAllBytes(Path.of(settings.get("model")))[0];
+        }
+
+        @Override
+        public int score(Scan scan) {
+            return score;
+        }
+    }
+
+    @Test
+    void usesNoProcessThatLoadedADamagedFile() throws IOException {
+        Path model = Files.write(directory.resolve("model.bin"), new byte[] {100});
+        try (ProcessSandbox sandbox = openSandbox(ScorerConfig.createForClass(
+                "risk", ModelScorer.class.getName(), List.of("model.bin"), Map.of("model", model.toString())))) {
+            Files.write(model, new byte[] {0});
+            assertThat(waitUntil(sandbox::prepareIsolatedProcess, Duration.ofSeconds(3)))
+                    .isFalse();
+
+            Files.write(model, new byte[] {100});
+            assertThat(waitUntil(sandbox::prepareIsolatedProcess, TIMEOUT)).isTrue();
         }
     }
 
@@ -73,7 +105,21 @@ class ProcessSandboxTest {
     }
 
     private ProcessSandbox openSandbox() throws IOException {
-        var config = ScorerConfig.createForClass("risk", SlowScorer.class.getName(), List.of(), Map.of());
+        return openSandbox(ScorerConfig.createForClass("risk", SlowScorer.class.getName(), List.of(), Map.of()));
+    }
+
+    private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                return false;
+            }
+            LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+        }
+        return true;
+    }
+
+    private ProcessSandbox openSandbox(ScorerConfig config) throws IOException {
         return new ProcessSandbox(
                 ScorerDigests.describeVersion(List.of(config), directory),
                 null,

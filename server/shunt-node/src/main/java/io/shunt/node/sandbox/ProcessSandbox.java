@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
 import io.shunt.node.ScorerArchive;
+import io.shunt.node.ScorerDigests;
 import io.shunt.node.Scorers;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.protocol.Processor;
@@ -16,6 +17,7 @@ import io.shunt.worker.scoring.ScoreException;
 import io.shunt.worker.scoring.ScorerSandbox;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +51,7 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
     /** Each call that exits leaves a thread behind. */
     private static final int MAX_ISOLATED_FATAL_CALL_COUNT = 256;
 
+    private final ScorerArchive.Version version;
     private final List<ScorerConfig> classConfigs;
     private final Path crashReportFile;
     private final Slot shared = new Slot();
@@ -83,6 +86,7 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
     public ProcessSandbox(
             ScorerArchive.Version version, Processor processor, UnaryOperator<Scorer> decorator, Path crashReportFile)
             throws IOException {
+        this.version = version;
         this.crashReportFile = crashReportFile;
         classConfigs = new ArrayList<>();
         for (ScorerConfig config : version.scorers()) {
@@ -106,6 +110,7 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
         var process = new ScorerProcess(crashReportFile);
         try {
             process.loadScorers(classConfigs);
+            verifyFiles();
         } catch (IOException e) {
             process.kill();
             throw e;
@@ -153,6 +158,18 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
     public void close() {
         isClosed = true;
         LockSupport.unpark(supervisor);
+    }
+
+    /** Called after a process has read the class path, which may have been damaged since the worker started. */
+    private void verifyFiles() throws IOException {
+        try {
+            if (ScorerDigests.computeDigest(version.scorers(), version.baseDirectory()) != version.digest()) {
+                throw new IOException(version.baseDirectory()
+                        + " does not match its digest; restart the worker to copy the scorers again");
+            }
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
     }
 
     private void superviseProcesses() {
@@ -287,6 +304,7 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
                     // Control rows decide whether the scorers work.
                 }
             }
+            verifyFiles();
             return process;
         }
 
