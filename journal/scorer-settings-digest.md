@@ -12,8 +12,16 @@ configured scorers under the old digest if they are the same. It loads them once
 Keeping the old digest for settings without `, ` or `=` was rejected. The corrected settings above are of that kind, so on an upgraded
 cluster they would still take the stored digest and replace its copy.
 
-**What remains.** A worker on an empty disk has no manifest, and takes the old digest to mean its own settings if they hash to it. A mix
-thus needs a digest from 0.2.0, such an edit, and an emptied disk before the next activation. Refusing instead would keep every new worker of an upgraded cluster from scoring.
+**An empty disk** has no manifest, and at first took the old digest to mean its own settings if they hashed to it, which still mixed scores. If its settings
+print with more than one `=`, the worker now asks the others in turn for an exact hash of their copy, and scores only if that equals its own. A damaged copy is replaced in the same way.
+
+| Option | Result |
+| --- | --- |
+| Refuse on every empty disk | Rejected: any two settings print like one, so no new worker of such a cluster would score |
+| Replace the digest in the catalog at the upgrade | Rejected: it would also give data files their names, and so can change scores without an activation |
+
+On real processes upgraded from 0.2.0, an emptied worker scored with unchanged settings, and not with edited ones. All 2,000 scans stayed `clear` until the activation.
+If no worker has a copy, nothing scores until `shunt scorers activate`. The wire protocol has two more messages.
 
 **Test.** `ScorerVersionsTest`, with a directory that 0.2.0 wrote.
 

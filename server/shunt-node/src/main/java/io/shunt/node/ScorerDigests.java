@@ -7,6 +7,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
@@ -41,17 +42,33 @@ public final class ScorerDigests {
     public static ScorerArchive.Version describeVersion(List<ScorerConfig> scorers, Path baseDirectory)
             throws IOException {
         long legacyDigest = computeLegacyDigest(scorers, baseDirectory);
-        return new ScorerArchive.Version(
-                extendDigest(legacyDigest, scorers, baseDirectory), legacyDigest, scorers, baseDirectory);
-    }
-
-    /** Adds the names of data files, and the settings with their lengths: in {@code legacyDigest}, a value can imitate further settings. */
-    private static long extendDigest(long legacyDigest, List<ScorerConfig> scorers, Path baseDirectory)
-            throws IOException {
         List<String> resourceNames = scorers.stream()
                 .flatMap(scorer -> scorer.classPath().stream())
                 .map(entry -> Objects.toString(findResourceName(baseDirectory.resolve(entry)), ""))
                 .toList();
+        return new ScorerArchive.Version(
+                extendDigest(legacyDigest, scorers, resourceNames), legacyDigest, scorers, baseDirectory);
+    }
+
+    /** Returns a digest that tells apart the settings which share a legacy digest. Like that, it omits the names of data files. */
+    static long computeExactDigest(ScorerArchive.Version version) {
+        try {
+            return extendDigest(version.legacyDigest(), version.scorers(), List.of());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns whether other settings print like those of {@code version}, and so have its legacy digest. */
+    static boolean hasAmbiguousSettings(ScorerArchive.Version version) {
+        return version.scorers().stream()
+                .map(scorer -> scorer.settings().toString())
+                .anyMatch(text -> text.indexOf('=') != text.lastIndexOf('='));
+    }
+
+    /** Adds the names of data files, and the settings with their lengths: in {@code legacyDigest}, a value can imitate further settings. */
+    private static long extendDigest(long legacyDigest, List<ScorerConfig> scorers, List<String> resourceNames)
+            throws IOException {
         if (resourceNames.stream().allMatch(String::isEmpty)
                 && scorers.stream().allMatch(scorer -> scorer.settings().isEmpty())) {
             return legacyDigest;

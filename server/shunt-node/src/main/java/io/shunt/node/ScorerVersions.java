@@ -1,8 +1,10 @@
 package io.shunt.node;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.shunt.api.Scorer;
+import io.shunt.catalog.CatalogMessages;
 import io.shunt.catalog.ScorerRegistration;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.protocol.BackgroundExecutor;
@@ -10,8 +12,13 @@ import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Component;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.HeldScorers;
+import io.shunt.protocol.wire.LegacySettings;
+import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeReport;
 import io.shunt.protocol.wire.ScorerReport;
 import io.shunt.worker.scoring.ScorerSandbox;
@@ -38,6 +45,8 @@ final class ScorerVersions implements Component, ScorerSource {
     /** The first topology can come from a replica that lags behind an activation. */
     private static final long DELETION_DELAY_NANOS = MINUTES.toNanos(10);
 
+    private static final long SETTINGS_REQUEST_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
     /** Instantiates scorers. Their constructors may block. */
     @FunctionalInterface
     interface Loader {
@@ -53,6 +62,7 @@ final class ScorerVersions implements Component, ScorerSource {
         }
     }
 
+    private final NodeContext context;
     private final EventLoop loop;
     private final ScorerArchive archive;
     private final ScorerArchive.Version configuredVersion;
@@ -63,6 +73,10 @@ final class ScorerVersions implements Component, ScorerSource {
     private @Nullable Long activeDigest;
     private int loadingCount;
     private Cancellable deletionTimer = () -> {};
+    private List<Member> workers = List.of();
+
+    /** Present while other workers are asked for the settings of the active digest. */
+    private @Nullable Cancellable settingsRequestTimer;
 
     ScorerVersions(
             NodeContext context,
@@ -71,6 +85,7 @@ final class ScorerVersions implements Component, ScorerSource {
             Loader loader,
             BackgroundExecutor background)
             throws IOException {
+        this.context = context;
         this.loop = context.loop();
         this.archive = archive;
         this.configuredVersion = configuredVersion;
@@ -127,6 +142,7 @@ final class ScorerVersions implements Component, ScorerSource {
     @Override
     public void onTopology(Topology topology) {
         long digest = topology.getState().getScorerDigest();
+        workers = topology.getWorkers();
         if (topology.getEpoch() == 0
                 || ScorerRegistration.isPending(describeScorers(), topology.getState())
                 || Objects.equals(activeDigest, digest)) {
@@ -134,16 +150,28 @@ final class ScorerVersions implements Component, ScorerSource {
         }
         activeDigest = digest;
         deletionTimer.cancel();
+        cancelSettingsRequests();
         if (scorersByDigest.containsKey(digest)) {
             finishActivation(digest);
-            return;
+        } else {
+            startLoading(digest, !ScorerDigests.hasAmbiguousSettings(configuredVersion));
         }
+    }
+
+    /** {@code isLegacyConfirmed} says whether the legacy digest of the configured scorers stands for their settings. */
+    private void startLoading(long digest, boolean isLegacyConfirmed) {
         loadingCount++;
         background.submit(
-                () -> loadArchivedScorers(digest),
+                () -> loadArchivedScorers(digest, isLegacyConfirmed),
                 scorers -> {
                     loadingCount--;
                     scorers.ifPresent(loaded -> scorersByDigest.put(digest, loaded));
+                    if (scorers.isEmpty()
+                            && !isLegacyConfirmed
+                            && digest == configuredVersion.legacyDigest()
+                            && Objects.equals(activeDigest, digest)) {
+                        requestSettings(loop.random().nextInt(Math.max(1, workers.size())));
+                    }
                     finishActivation(digest);
                 },
                 exception -> {
@@ -153,9 +181,59 @@ final class ScorerVersions implements Component, ScorerSource {
                 });
     }
 
-    private Optional<LoadedScorers> loadArchivedScorers(long digest) throws IOException {
-        Optional<ScorerArchive.Version> version = archive.findVersion(digest);
-        if (version.isEmpty() && digest == configuredVersion.legacyDigest()) {
+    /** Asks one worker after another until one answers. Only a copy of the scorers has the settings of a legacy digest. */
+    private void requestSettings(int workerIndex) {
+        cancelSettingsRequests();
+        int nextIndex = (workerIndex + 1) % Math.max(1, workers.size());
+        settingsRequestTimer = loop.schedule(SETTINGS_REQUEST_INTERVAL_NANOS, () -> requestSettings(nextIndex));
+        if (workerIndex < workers.size() && !workers.get(workerIndex).getId().equals(context.nodeId())) {
+            CatalogMessages.send(
+                    context.network().getPeer(workers.get(workerIndex).getId()),
+                    CatalogMessage.newBuilder().setLegacySettingsRequest(configuredVersion.legacyDigest()));
+        }
+    }
+
+    private void cancelSettingsRequests() {
+        if (settingsRequestTimer != null) {
+            settingsRequestTimer.cancel();
+            settingsRequestTimer = null;
+        }
+    }
+
+    @Override
+    public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
+        CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
+        if (message.hasLegacySettingsRequest()) {
+            LoadedScorers held = scorersByDigest.get(message.getLegacySettingsRequest());
+            if (held != null) {
+                CatalogMessages.send(
+                        sender,
+                        CatalogMessage.newBuilder()
+                                .setLegacySettings(LegacySettings.newBuilder()
+                                        .setLegacyDigest(message.getLegacySettingsRequest())
+                                        .setExactDigest(ScorerDigests.computeExactDigest(held.version()))));
+            }
+        } else if (message.hasLegacySettings()
+                && settingsRequestTimer != null
+                && message.getLegacySettings().getLegacyDigest() == configuredVersion.legacyDigest()) {
+            cancelSettingsRequests();
+            if (message.getLegacySettings().getExactDigest() == ScorerDigests.computeExactDigest(configuredVersion)) {
+                LOG.info(
+                        "Worker {} holds the configured scorers under the active digest, so this worker scores too",
+                        sender.getId());
+                startLoading(configuredVersion.legacyDigest(), /* isLegacyConfirmed= */ true);
+            }
+        }
+    }
+
+    private Optional<LoadedScorers> loadArchivedScorers(long digest, boolean isLegacyConfirmed) throws IOException {
+        Optional<ScorerArchive.Version> version = Optional.empty();
+        try {
+            version = archive.findVersion(digest);
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Cannot read the copy of the active scorer_digest={}: {}", formatDigest(digest), e.toString());
+        }
+        if (version.isEmpty() && digest == configuredVersion.legacyDigest() && isLegacyConfirmed) {
             archive.addLegacyVersion(configuredVersion);
             version = archive.findVersion(digest);
         }

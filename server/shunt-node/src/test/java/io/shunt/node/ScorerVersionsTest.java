@@ -6,8 +6,9 @@ import io.shunt.node.config.ScorerConfig;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.HeldScorers;
+import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeReport;
-import io.shunt.testkit.KnownIssue;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
@@ -15,6 +16,7 @@ import io.shunt.testkit.VirtualScheduler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -38,6 +40,9 @@ class ScorerVersionsTest {
     private ScorerArchive.Version lastLoadedVersion;
     private VirtualScheduler scheduler;
 
+    /** Whether another worker runs on the disk that 0.2.0 wrote. */
+    private boolean hasPeer = true;
+
     @Test
     void settingsThatPrintAlikeHaveDifferentDigests() throws IOException {
         assertThat(computeDigest(JOINED_SETTINGS)).isNotEqualTo(computeDigest(SPLIT_SETTINGS));
@@ -48,7 +53,7 @@ class ScorerVersionsTest {
     @ValueSource(booleans = {true, false})
     void keepsScoringUnderTheLegacyDigestAndIgnoresALaterEdit(boolean hasArchive) throws IOException {
         if (hasArchive) {
-            copyFixture();
+            copyFixture("scorers");
         }
         ScorerVersions versions = startWorker(JOINED_SETTINGS);
 
@@ -63,7 +68,7 @@ class ScorerVersionsTest {
 
     @Test
     void settingsThatAreEditedAtTheUpgradeStayInactive() throws IOException {
-        copyFixture();
+        copyFixture("scorers");
         ScorerVersions versions = startWorker(SPLIT_SETTINGS);
 
         assertThat(computeActiveScore(versions)).isEqualTo(100);
@@ -78,9 +83,25 @@ class ScorerVersionsTest {
     void emptyDiskDoesNotScoreEditedSettingsUnderTheLegacyDigest() throws IOException {
         List<?> scorers = startWorker(SPLIT_SETTINGS).findScorers(HexFormat.fromHexDigitsToLong(LEGACY_DIGEST));
 
-        KnownIssue.expectFailure(
-                "scorers under the legacy digest",
-                () -> assertThat(scorers).as("scorers under the legacy digest").isNull());
+        assertThat(scorers).as("scorers under the legacy digest").isNull();
+    }
+
+    @Test
+    void emptyDiskWithoutAPeerOffersItsAmbiguousSettingsOnlyUnderTheirNewDigest() throws IOException {
+        hasPeer = false;
+        ScorerVersions versions = startWorker(JOINED_SETTINGS);
+
+        assertThat(createReport(versions).getHeldScorersList())
+                .extracting(HeldScorers::getDigest)
+                .containsExactly(HexFormat.of().toHexDigits(computeDigest(JOINED_SETTINGS)));
+    }
+
+    @Test
+    void replacesADamagedCopyOfTheLegacyVersion() throws IOException {
+        copyFixture("scorers");
+        Files.writeString(directory.resolve("scorers", LEGACY_DIGEST, "0-0"), "damaged");
+
+        assertThat(computeActiveScore(startWorker(JOINED_SETTINGS))).isEqualTo(100);
     }
 
     @Test
@@ -113,18 +134,30 @@ class ScorerVersionsTest {
 
     private ScorerVersions startWorker(List<ScorerConfig> scorers) throws IOException {
         scheduler = new VirtualScheduler(1);
-        SimulatedNode node = new SimulatedNetwork(scheduler).addNode("rule-0");
-        var archive = new FileScorerArchive(directory.resolve("scorers"));
+        var network = new SimulatedNetwork(scheduler);
+        SimulatedNode peer = network.addNode("rule-1");
+        if (hasPeer) {
+            copyFixture("peer-scorers");
+            startNode(peer, "peer-scorers", scorers);
+            loadCount = 0;
+        }
+        return startNode(network.addNode("rule-0"), "scorers", scorers);
+    }
+
+    private ScorerVersions startNode(SimulatedNode node, String archiveName, List<ScorerConfig> scorers)
+            throws IOException {
+        var archive = new FileScorerArchive(directory.resolve(archiveName));
         var versions = new ScorerVersions(
                 node.getContext(),
                 archive,
                 archive.addVersion(scorers, directory),
                 this::loadScorers,
                 new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000));
-        versions.onTopology(new Topology(ClusterState.newBuilder()
-                .setEpoch(2)
-                .setScorerDigest(HexFormat.fromHexDigitsToLong(LEGACY_DIGEST))
-                .build()));
+        ClusterState.Builder state =
+                ClusterState.newBuilder().setEpoch(2).setScorerDigest(HexFormat.fromHexDigitsToLong(LEGACY_DIGEST));
+        List.of("rule-0", "rule-1")
+                .forEach(id -> state.addMembers(Member.newBuilder().setId(id).setRole(NodeRole.RULE)));
+        node.start(new Topology(state.build()), versions);
         scheduler.runFor(Duration.ofSeconds(1));
         return versions;
     }
@@ -160,11 +193,11 @@ class ScorerVersionsTest {
         return List.of(ScorerConfig.createForClass("risk", "a.B", List.of("model.jar"), settings));
     }
 
-    private void copyFixture() throws IOException {
-        Path target = Files.createDirectories(directory.resolve("scorers", LEGACY_DIGEST));
+    private void copyFixture(String archiveName) throws IOException {
+        Path target = Files.createDirectories(directory.resolve(archiveName, LEGACY_DIGEST));
         for (String name : List.of("scorers.yaml", "0-0")) {
             try (var input = getClass().getResourceAsStream("scorers-0.2.0/" + LEGACY_DIGEST + "/" + name)) {
-                Files.copy(input, target.resolve(name));
+                Files.copy(input, target.resolve(name), StandardCopyOption.REPLACE_EXISTING);
             }
         }
     }
