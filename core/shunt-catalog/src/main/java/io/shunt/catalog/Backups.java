@@ -3,6 +3,7 @@ package io.shunt.catalog;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.Sha256;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.CatalogCommand;
@@ -22,6 +23,7 @@ import java.util.List;
 /** Splits the catalog into backup pages, and turns pages into commands. */
 public final class Backups {
     private static final int TARGET_PAGE_BYTES = 4 << 20;
+    private static final int FIRST_CHECKSUM_FORMAT_VERSION = 3;
 
     /** Far below the largest integer that JSON readers represent exactly. */
     private static final long MAX_SKIPPED_VERSION_COUNT = 1_000_000_000_000L;
@@ -96,6 +98,22 @@ public final class Backups {
             Lineages.republishIfSuperseded(command, backupHead, wallTimeMillis);
         }
         return command;
+    }
+
+    /** Returns {@code page} as a file stores it. A version's content hash covers only its rules. */
+    public static BackupPage addChecksum(BackupPage page) {
+        return page.toBuilder().setChecksum(Sha256.hash(page.toByteString())).build();
+    }
+
+    /** Reverses {@link #addChecksum}, or throws {@link ShuntException}. */
+    public static BackupPage removeChecksum(BackupPage stored) {
+        BackupPage page = stored.toBuilder().clearChecksum().build();
+        boolean hasChecksum = stored.getFormatVersion() >= FIRST_CHECKSUM_FORMAT_VERSION
+                || !stored.getChecksum().isEmpty();
+        if (hasChecksum && !stored.getChecksum().equals(Sha256.hash(page.toByteString()))) {
+            throw ShuntException.invalidArgument("the backup is corrupt: a page does not match its checksum");
+        }
+        return page;
     }
 
     /** Throws {@link ShuntException} unless {@code stored} is intact and directly follows {@code previous}. */

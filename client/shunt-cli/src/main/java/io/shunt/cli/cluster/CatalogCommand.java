@@ -67,7 +67,7 @@ public final class CatalogCommand {
                 CatalogResponse response =
                         client.callCatalog(request.build(), PAGE_TIMEOUT).join();
                 page = BackupPage.parseFrom(response.getPayload());
-                page.writeDelimitedTo(output);
+                Backups.addChecksum(page).writeDelimitedTo(output);
                 version = response.getVersion();
             } while (!page.getIsLast());
             return version;
@@ -184,6 +184,7 @@ public final class CatalogCommand {
                 if (page == null || page.getVersionsCount() == 0) {
                     throw new IOException(file + " ends before the last page of a backup");
                 }
+                page = Backups.removeChecksum(page);
                 for (StoredVersion stored : page.getVersionsList()) {
                     // Only the catalog can expand a mask.
                     if (page.getDeletionMask().isEmpty()) {

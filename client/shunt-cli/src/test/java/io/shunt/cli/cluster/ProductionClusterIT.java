@@ -1,5 +1,6 @@
 package io.shunt.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -138,6 +139,8 @@ class ProductionClusterIT {
                 .isZero();
         byte[] bytes = Files.readAllBytes(backup);
         Path truncatedBackup = Files.write(directory.resolve("truncated"), Arrays.copyOf(bytes, bytes.length - 1));
+        bytes[new String(bytes, ISO_8859_1).indexOf("admin")] ^= 1;
+        Path corruptBackup = Files.write(directory.resolve("corrupt"), bytes);
 
         CLUSTER.getProcesses().stopAll();
         DirectoryTrees.delete(CLUSTER.getDirectory().getDataDirectory("catalog-0"));
@@ -145,6 +148,8 @@ class ProductionClusterIT {
 
         assertThat(CLUSTER.run("catalog", "restore", truncatedBackup.toString()).errors())
                 .contains("truncated");
+        assertThat(CLUSTER.run("catalog", "restore", corruptBackup.toString()).errors())
+                .contains("checksum");
         assertThat(CLUSTER.run("catalog", "restore", backup.toString()).errors())
                 .isEmpty();
         assertThat(CLUSTER.getClient().getRules(TestCluster.TIMEOUT).join()).isEqualTo(expectedRules);
