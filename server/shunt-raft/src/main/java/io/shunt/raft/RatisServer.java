@@ -7,11 +7,13 @@ import com.google.protobuf.ByteString;
 import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.wire.LogPosition;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -27,6 +29,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
@@ -43,6 +46,7 @@ final class RatisServer implements AutoCloseable {
     private final RatisDirectory directory;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final @Nullable Thread cacheEvictionThread;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong lastCallId = new AtomicLong();
 
@@ -78,10 +82,32 @@ final class RatisServer implements AutoCloseable {
             server.start();
             division = server.getDivision(GROUP_ID);
             directory.syncSnapshotDirectories();
+            cacheEvictionThread = detachCacheEvictionThread(division.getRaftLog());
         } catch (IOException | RuntimeException e) {
             server.close();
             throw e;
         }
+    }
+
+    /**
+     * Ratis 3.3.1 joins this thread while it closes the log, under a lock that the thread may be waiting for. Ratis also closes
+     * itself, so it must not know the thread any more. See journal/close-deadlock.md.
+     */
+    private static @Nullable Thread detachCacheEvictionThread(RaftLog log) {
+        try {
+            @SuppressWarnings("unchecked")
+            AtomicReference<@Nullable Thread> thread =
+                    (AtomicReference<@Nullable Thread>) readField(readField(log, "cacheEviction"), "daemon");
+            return thread.getAndSet(null);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot find the cache eviction thread of this version of Ratis", e);
+        }
+    }
+
+    private static Object readField(Object owner, String name) throws ReflectiveOperationException {
+        Field field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(owner);
     }
 
     /** A node halts on an uncaught exception, but Ratis's threads throw one whenever a failed write has closed the log. */
@@ -205,6 +231,9 @@ final class RatisServer implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        if (cacheEvictionThread != null) {
+            cacheEvictionThread.interrupt();
+        }
         server.close();
     }
 }

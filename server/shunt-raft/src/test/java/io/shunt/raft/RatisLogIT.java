@@ -1,10 +1,12 @@
 package io.shunt.raft;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RuleSet;
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -14,11 +16,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.util.AwaitToRun;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +63,43 @@ class RatisLogIT {
         List<String> syncedPaths = recordSyncedPaths(root, () -> catalog.addRules("import", 5_000));
 
         assertThat(syncedPaths).anyMatch(path -> path.endsWith("/current"));
+    }
+
+    /** The read lock makes the closing thread, and then the eviction of cached segments, wait for the write lock. */
+    @Test
+    void closesWhileTheLogEvictsItsCache() throws Exception {
+        startCatalog(1);
+        var stateMachine =
+                FieldSupport.EXTRACTION.fieldValue("session.stateMachine", RatisStateMachine.class, catalog.getLog(0));
+        var log = (RaftLogBase) stateMachine.getDivision().getRaftLog();
+        var lock = FieldSupport.EXTRACTION.fieldValue("lock", ReentrantReadWriteLock.class, log);
+        var eviction = FieldSupport.EXTRACTION.fieldValue("cacheEviction", AwaitToRun.class, log);
+        var evictionThread = Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().equals(eviction.toString()))
+                .findFirst()
+                .orElseThrow();
+        var cache = FieldSupport.EXTRACTION.fieldValue("cache", Object.class, log);
+        var stop = new FutureTask<Void>(() -> {
+            // Ratis closes itself this way after a failed write.
+            stateMachine.getDivision().close();
+            catalog.stop(0);
+            return null;
+        });
+
+        try (var _ = log.readLock()) {
+            Field limit = cache.getClass().getDeclaredField("maxCachedSegments");
+            limit.setAccessible(true);
+            Thread.ofPlatform().daemon().start(stop);
+            catalog.waitUntil(lock::hasQueuedThreads);
+            limit.setInt(cache, -1);
+            eviction.signal();
+            catalog.waitUntil(() -> lock.hasQueuedThread(evictionThread));
+        }
+
+        stop.get(30, SECONDS);
+        catalog.waitUntil(() -> !evictionThread.isAlive());
+        catalog.start(0);
+        assertRules(1, 1);
     }
 
     @Test

@@ -161,6 +161,10 @@ final class TestCatalog implements AutoCloseable {
                 new CatalogReplica(node.context, log, node.background, node::setTopology));
     }
 
+    RatisLog getLog(int index) {
+        return replicaByIndex.get(index).log();
+    }
+
     void stop(int... indexes) throws IOException {
         for (int index : indexes) {
             replicaByIndex.remove(index).close();
