@@ -161,10 +161,9 @@ final class RejoinGuard {
                 && (hasCaughtUp || LogPositions.coversEntry(getCandidatePosition(request), floor));
     }
 
-    /** Under the override, two empty replicas would otherwise elect each other and discard the log of a third. */
+    /** Under the override, two empty replicas would otherwise discard the log of a third, which may still be opening it. */
     private boolean acceptsEmptyLog() {
-        return (hasCheckTimedOut || logEndByPeer.size() == peerIds.size())
-                && getPeerIdsWithLog().isEmpty();
+        return logEndByPeer.size() == peerIds.size() && getPeerIdsWithLog().isEmpty();
     }
 
     private List<String> getPeerIdsWithLog() {
@@ -219,6 +218,10 @@ final class RejoinGuard {
             return ("waiting for a catalog leader; this disk is empty, so its vote counts only if most nodes outside the"
                             + " catalog confirm the log of one of %s (override on that replica: --trust-catalog-disk)")
                     .formatted(getPeerIdsWithLog());
+        }
+        if (marker == null && longestLogEnd.getEntryIndex() < 0 && !silentIds.isEmpty()) {
+            return "the replicas that answer have empty disks; start %s, on an empty disk if its own is lost"
+                    .formatted(silentIds);
         }
         return marker == null ? "waiting for a catalog leader" : "catching up to log index " + marker.getEntryIndex();
     }

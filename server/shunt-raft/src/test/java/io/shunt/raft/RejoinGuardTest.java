@@ -7,6 +7,8 @@ import java.util.List;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replica R has restarted, in a group with A, B, C and the leader L. */
 class RejoinGuardTest {
@@ -87,19 +89,20 @@ class RejoinGuardTest {
         assertThat(guard.onApplied(2, 50)).isFalse();
     }
 
-    @Test
-    void overrideElectsAnEmptyLogOnlyIfNoPeerReportsEntries() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void overrideElectsAnEmptyLogOnlyIfEveryPeerReportsOne(boolean isLastLogEmpty) {
         RequestVoteRequestProto request =
                 RequestVoteRequestProto.newBuilder().setCandidateTerm(101).build();
         guard.override(100);
-        guard.onLogEnd("A", LogPositions.LOWEST);
-        assertThat(guard.acceptsCandidate(request)).isFalse();
-
+        List.of("A", "B", "C").forEach(peerId -> guard.onLogEnd(peerId, LogPositions.LOWEST));
         guard.onCheckTimeout();
-        assertThat(guard.acceptsCandidate(request)).isTrue();
-
-        guard.onLogEnd("L", LogPositions.create(1, 1, 6));
         assertThat(guard.acceptsCandidate(request)).isFalse();
+        assertThat(guard.getUnreadyReason()).contains("start [L]");
+
+        guard.onLogEnd("L", isLastLogEmpty ? LogPositions.LOWEST : LogPositions.create(1, 1, 6));
+
+        assertThat(guard.acceptsCandidate(request)).isEqualTo(isLastLogEmpty);
     }
 
     @Test
