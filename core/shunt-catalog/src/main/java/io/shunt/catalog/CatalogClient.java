@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * a majority of replicas has, so no other coordinator can later pin an older one.
  */
 public final class CatalogClient implements Component, VersionPinner, CatalogGateway, DeltaSource {
+    static final String OTHER_CATALOG_REASON = "the catalog was created anew after this node started; restart the node";
+
     /** An idle coordinator pins this often, to learn of topology changes and of its own isolation. */
     private static final long REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
@@ -164,7 +166,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
             return null;
         }
         return pinner != null && pinner.hasSeenOtherCatalog()
-                ? "the catalog was created anew after this node started; restart the node"
+                ? OTHER_CATALOG_REASON
                 : "waiting for a majority of catalog replicas";
     }
 

@@ -16,6 +16,7 @@ import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -233,15 +234,14 @@ final class CatalogRecovery {
         long discardedVersion = findFirstUnprovenVersion(state, summary);
         CatalogState remaining = discardedVersion == 0 ? state : state.discardVersions(discardedVersion);
         ClusterState.Builder topology = newest.toBuilder()
-                .clearMembers()
-                .addAllMembers(newest.getMembersList().stream()
-                        .map(this::resolveMember)
-                        .toList())
                 .setEpoch(Math.max(newest.getEpoch(), state.topology().getEpoch()));
         if (summary.getHasConflict()) {
-            RevokedTokens.mergeTokens(
+            TopologyMerger.mergeTopology(
                     topology, Set.copyOf(state.topology().getRevokedTokenIdsList()), state.topology());
         }
+        List<Member> members =
+                topology.getMembersList().stream().map(this::resolveMember).toList();
+        topology.clearMembers().addAllMembers(members);
         Lineages.continueLineage(
                 topology, topology.build(), Math.max(summary.getHighestVersion(), state.getPublishedVersion()));
         topology.getLineageBuilder()

@@ -44,6 +44,9 @@ final class Lineages {
                         .addAllEarlierHighestEpochs(
                                 lost.getHighestEpoch() == 0 ? List.of() : List.of(lost.getHighestEpoch()))
                         .setVersionFloor(version == 0 ? 0 : version + SAFETY_MARGIN));
+        if (lost.getUnsurveyedNodeIdsCount() == 0) {
+            topology.clearSubjectsChangedSinceRecovery();
+        }
         // A group may have started in a lost epoch.
         topology.clearEmptyGroupIds();
     }

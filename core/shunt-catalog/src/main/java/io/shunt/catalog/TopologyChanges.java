@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 
 /** Applies an operator's request to the topology. A refusal is a {@link ShuntException}. */
 final class TopologyChanges {
+    static final String SCORERS_SUBJECT = "the scorers";
+
     private static final int MAX_MEMBER_COUNT = 4_096;
     private static final int MAX_TOKEN_COUNT = 1_000;
     private static final int MAX_SCORER_COUNT = 1_000;
@@ -55,23 +57,31 @@ final class TopologyChanges {
             case REVOKE_TOKEN -> changes.revokeToken(request.getRevokeToken());
             default -> throw new IllegalArgumentException("kind=" + request.getKindCase());
         }
+        TopologyMerger.recordChange(changes.topology, request);
         return changes.topology.build();
     }
 
     /** Names the members or the token that {@code request} changes. The catalog stores these texts and compares them. */
     static List<String> listSubjects(CatalogRequest request) {
         return switch (request.getKindCase()) {
-            case ADD_MEMBER -> List.of("member " + request.getAddMember().getId());
+            case ADD_MEMBER ->
+                List.of(formatMemberSubject(request.getAddMember().getId()));
             case SET_DRAINING ->
-                listNodeIds(request.getSetDraining()).map(id -> "member " + id).toList();
-            case REMOVE_MEMBER -> List.of("member " + request.getRemoveMember());
+                listNodeIds(request.getSetDraining())
+                        .map(TopologyChanges::formatMemberSubject)
+                        .toList();
+            case REMOVE_MEMBER -> List.of(formatMemberSubject(request.getRemoveMember()));
             case REPLACE_MEMBER ->
-                List.of("member " + request.getReplaceMember().getId());
+                List.of(formatMemberSubject(request.getReplaceMember().getId()));
             case CREATE_TOKEN -> List.of("token " + request.getCreateToken().getName());
-            case ACTIVATE_SCORERS -> List.of("the scorers");
+            case ACTIVATE_SCORERS -> List.of(SCORERS_SUBJECT);
             case REVOKE_TOKEN -> List.of("token " + request.getRevokeToken());
             default -> throw new IllegalArgumentException("kind=" + request.getKindCase());
         };
+    }
+
+    static String formatMemberSubject(String nodeId) {
+        return "member " + nodeId;
     }
 
     private static Stream<String> listNodeIds(SetDraining request) {

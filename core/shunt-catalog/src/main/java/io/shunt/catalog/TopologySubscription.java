@@ -37,6 +37,7 @@ public final class TopologySubscription implements Component {
     private boolean isReplicaCurrent;
     private boolean isDisconnected;
     private boolean hasCaughtUp;
+    private boolean hasSeenOtherCatalog;
 
     public TopologySubscription(NodeContext context, Consumer<Topology> onNewTopology) {
         this(context, onNewTopology, _ -> false);
@@ -74,7 +75,11 @@ public final class TopologySubscription implements Component {
         CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
         Announcement announcement = message.getAnnouncement();
         CatalogPosition position = announcement.getPosition();
-        if (!message.hasAnnouncement() || !Positions.isSameCatalog(topology, position)) {
+        boolean isSameCatalog = Positions.isSameCatalog(topology, position);
+        if (announcement.getIsCurrent()) {
+            hasSeenOtherCatalog = !isSameCatalog;
+        }
+        if (!message.hasAnnouncement() || !isSameCatalog) {
             return;
         }
         if (position.getTopology().getEpoch() > topology.getEpoch()
@@ -102,6 +107,9 @@ public final class TopologySubscription implements Component {
 
     @Override
     public @Nullable String getUnreadyReason() {
+        if (hasSeenOtherCatalog) {
+            return CatalogClient.OTHER_CATALOG_REASON;
+        }
         return hasCaughtUp ? null : "waiting for the topology from a catalog replica";
     }
 

@@ -137,6 +137,11 @@ final class WitnessSurvey {
         }
         addNodes(summary.getTopology())
                 .forEach(member -> context.network().setAddress(member.getId(), member.getAddress()));
+        if (summary.getHasConflict()) {
+            Set<String> removedIds = TopologyMerger.findRemovedIds(nodeIds, newestTopology);
+            nodeIds.removeAll(removedIds);
+            unansweredIds.removeAll(removedIds);
+        }
     }
 
     /**
@@ -210,7 +215,7 @@ final class WitnessSurvey {
         if (summary.getHasConflict()) {
             ClusterState.Builder merged = summary.getTopologyBuilder()
                     .setEpoch(Math.max(summary.getTopology().getEpoch(), newestTopology.getEpoch()));
-            RevokedTokens.mergeTokens(merged, revokedTokenIds, newestTopology);
+            TopologyMerger.mergeTopology(merged, revokedTokenIds, newestTopology);
         }
         isFinished = true;
         onFinished.run();

@@ -443,6 +443,51 @@ class CatalogRecoveryTest {
         assertThat(pinTopology().getTokensList()).containsExactly(TestCluster.ADMIN, BELT_GRANT);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedRecoveryKeepsTheMembersAndScorersThatChangedMeanwhile(boolean isOverridden) {
+        Member removed = TestCluster.createMember("rule-1", NodeRole.RULE, 0);
+        call(CatalogRequest.newBuilder().setAddMember(removed));
+        cluster.clusterFile.clearMembers().addAllMembers(pinTopology().getMembersList());
+        List.of("rule-1", "intake-4", "intake-5").forEach(cluster::start);
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        List<ByteString> disk = List.copyOf(cluster.log.commands);
+        recordOnlyOn("intake-0", BELT_GRANT);
+        cluster.log.trustedIds = isOverridden ? REPLICA_IDS : List.of();
+        restartCluster(isOverridden ? disk : List.of(), List.of("intake-0"));
+        cluster.scheduler.runFor(Duration.ofSeconds(15));
+        call(CatalogRequest.newBuilder().setAddMember(TestCluster.createMember("intake-6", NodeRole.INTAKE, 2)));
+        call(CatalogRequest.newBuilder().setRemoveMember("rule-1"));
+        call(CatalogRequest.newBuilder()
+                .setReplaceMember(Member.newBuilder().setId("rule-0").setAddress("new:7000")));
+        call(CatalogRequest.newBuilder()
+                .setActivateScorers(ActivateScorers.newBuilder().setDigest(7).addNames("risk")));
+        ClusterState changed = pinTopology();
+        cluster.clusterFile.clearMembers().addAllMembers(changed.getMembersList());
+        cluster.nodeById.get("rule-1").crash();
+        cluster.start("intake-6");
+        cluster.start("intake-0");
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+
+        restartCluster(isOverridden ? List.copyOf(cluster.log.commands) : List.of(), List.of());
+
+        assertThat(pinTopology().getMembersList()).isEqualTo(changed.getMembersList());
+        assertThat(pinTopology().getGroupsList()).isEqualTo(changed.getGroupsList());
+        assertThat(pinTopology().getScorerDigest()).isEqualTo(7);
+        assertThat(pinTopology().getTokensList()).containsExactly(TestCluster.ADMIN, BELT_GRANT);
+    }
+
+    @Test
+    void nodeThatOutlivesItsCatalogAsksForARestart() {
+        REPLICA_IDS.forEach(id -> cluster.nodeById.get(id).crash());
+        cluster.log.commands.clear();
+
+        REPLICA_IDS.forEach(cluster::start);
+        cluster.scheduler.runFor(Duration.ofSeconds(15));
+
+        assertThat(cluster.subscriptionById.get("rule-0").getUnreadyReason()).contains("restart the node");
+    }
+
     @Test
     void newClusterStartsWhileOneNodeIsDown() {
         cluster.witnessStoreById.clear();
@@ -634,8 +679,13 @@ class CatalogRecoveryTest {
 
     /** Restarts the cluster on an empty log, apart from {@code deadIds}. */
     private void loseCatalog(List<String> deadIds) {
+        restartCluster(List.of(), deadIds);
+    }
+
+    private void restartCluster(List<ByteString> disk, List<String> deadIds) {
         cluster.nodeById.values().forEach(SimulatedNode::crash);
         cluster.log.commands.clear();
+        cluster.log.commands.addAll(disk);
         cluster.clusterFile.getMembersList().stream()
                 .map(Member::getId)
                 .filter(id -> !deadIds.contains(id))

@@ -58,6 +58,7 @@ final class TestCluster {
     final Map<String, SimulatedNode> nodeById = new TreeMap<>();
     final Map<String, Topology> topologyById = new TreeMap<>();
     final Map<String, RuleSubscription> workerById = new TreeMap<>();
+    final Map<String, TopologySubscription> subscriptionById = new TreeMap<>();
     final Map<String, CatalogClient> clientById = new TreeMap<>();
     final Map<String, CatalogReplica> replicaById = new TreeMap<>();
     final Map<String, WitnessStore> witnessStoreById = new TreeMap<>();
@@ -200,7 +201,10 @@ final class TestCluster {
                 clientById.put(nodeId, new CatalogClient(context, onTopology));
                 components.add(clientById.get(nodeId));
             }
-            default -> components.add(new TopologySubscription(context, onTopology));
+            default -> {
+                subscriptionById.put(nodeId, new TopologySubscription(context, onTopology));
+                components.add(subscriptionById.get(nodeId));
+            }
         }
         if (role != NodeRole.CATALOG) {
             components.add(createWitness(context));
