@@ -23,3 +23,17 @@ At 1 Mbit/s one chunk delays the reports by more than the election timeout, whic
 **Tests.** `RaftRulesIT.followerOnASlowLinkRequestsEachChunkOnceAndReportsProgress`. `RatisLogIT.largeChangeCommitsOverSlowLinksBetweenReplicas` guards against the additional round trips, and passes on 0.2.0.
 
 **Cost.** One field in the wire protocol. A large entry takes eight round trips instead of two. If a leader dies during a transfer, the election starts up to 800 ms later.
+
+## Below 2 Mbit/s
+
+**Cause.** A chunk had 800 ms, and two followers share the leader's link. At 1 Mbit/s their chunks of 64 KiB take over a second, so every transfer failed and started again.
+
+**Fix.** The receiver asks for the size that has taken 150 ms, from 2 to 64 KiB, and waits 5 s for it. It still stands for election 800 ms after the last chunk. A longer timeout alone was rejected, because heartbeats
+wait behind a chunk.
+
+With each replica's uplink limited by `tc`, one run each, a change of 1 MiB at 1 Mbit/s failed for 70 s before, and takes 15.6 s. One of 0.4 MiB at 0.25 Mbit/s takes 31.4 s. The leader stayed the same. Both are close
+to the time for two copies, and the caller repeats the request with its idempotency key.
+
+**Tests.** `RaftRulesIT.followerReceivesAnAppendAtAQuarterMegabitPerSecond` and `RequestForwardingTest.chunksBetweenReplicasFollowTheSpeedOfTheLink`.
+
+**Cost.** One field in the wire protocol. A replica's first large transfer takes five more round trips. Where a round trip takes over 150 ms, chunks stay at 2 KiB.

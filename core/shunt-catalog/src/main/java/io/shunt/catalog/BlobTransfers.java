@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -42,6 +41,14 @@ public final class BlobTransfers {
     private static final long CHUNK_TIMEOUT_NANOS = MILLISECONDS.toNanos(800);
 
     private static final int MAX_CHUNK_ATTEMPTS = 8;
+
+    /** For a chunk that is requested only once. */
+    private static final long SINGLE_ATTEMPT_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+    /** Such chunks shrink when they take longer, because the sender's heartbeats wait behind them. */
+    private static final long TARGET_CHUNK_NANOS = MILLISECONDS.toNanos(150);
+
+    private static final int MIN_CHUNK_BYTES = 2 << 10;
     private static final long OFFER_LIFETIME_NANOS = SECONDS.toNanos(3);
     private static final int MAX_OFFER_COUNT = 256;
 
@@ -52,10 +59,13 @@ public final class BlobTransfers {
     private final Map<Long, Offer> offerById = new LinkedHashMap<>();
     private final Map<Long, Download> downloadById = new HashMap<>();
 
-    /** The requested offset of each transfer, in order of arrival. A repeated request keeps its position. */
-    private final SequencedMap<Upload, Integer> offsetByUpload = new LinkedHashMap<>();
+    /** The request of each transfer, in order of arrival. A repeated request keeps its position. */
+    private final SequencedMap<Upload, ChunkRequest> requestByUpload = new LinkedHashMap<>();
 
     private int intervalSentBytes;
+
+    /** The size that downloads request, or 0 for the sender's. */
+    private int requestedChunkBytes;
 
     private record Offer(ByteString content, Cancellable expiry) {}
 
@@ -76,10 +86,11 @@ public final class BlobTransfers {
         this.loop = loop;
         this.chunkBytes = chunkBytes;
         this.attemptCount = attemptCount;
+        requestedChunkBytes = attemptCount == 1 ? MIN_CHUNK_BYTES : 0;
     }
 
     /**
-     * For callers that repeat a failed transfer themselves. It sends smaller chunks and requests each only once, because
+     * For callers that repeat a failed transfer themselves. It sizes chunks by the link and requests each only once, because
      * on a slow link the copies of one chunk make the next one time out.
      */
     public static BlobTransfers createWithoutRetries(EventLoop loop) {
@@ -156,22 +167,24 @@ public final class BlobTransfers {
         }
         renewOffer(request.getBlobId(), offer.content());
         Upload upload = new Upload(receiver, request.getBlobId());
-        if (Objects.equals(offsetByUpload.put(upload, offset), offset)) {
+        if (request.equals(requestByUpload.put(upload, request))) {
             sendChunk(upload, offset, ByteString.EMPTY);
         }
         sendQueuedChunks();
     }
 
     private void sendQueuedChunks() {
-        while (intervalSentBytes < CHUNK_BYTES && !offsetByUpload.isEmpty()) {
-            Map.Entry<Upload, Integer> request = offsetByUpload.pollFirstEntry();
+        while (intervalSentBytes < CHUNK_BYTES && !requestByUpload.isEmpty()) {
+            Map.Entry<Upload, ChunkRequest> request = requestByUpload.pollFirstEntry();
             Offer offer = offerById.get(request.getKey().blobId());
             if (offer == null) {
                 continue;
             }
-            int offset = request.getValue();
+            int offset = request.getValue().getOffset();
+            int maxBytes = request.getValue().getMaxBytes();
+            int byteCount = maxBytes > 0 ? Math.min(maxBytes, chunkBytes) : chunkBytes;
             ByteString data =
-                    offer.content().substring(offset, Math.min(offer.content().size(), offset + chunkBytes));
+                    offer.content().substring(offset, Math.min(offer.content().size(), offset + byteCount));
             sendChunk(request.getKey(), offset, data);
             if (intervalSentBytes == 0) {
                 loop.schedule(SEND_INTERVAL_NANOS, () -> {
@@ -200,6 +213,7 @@ public final class BlobTransfers {
         private final Runnable onFailure;
         private ByteString content = ByteString.EMPTY;
         private Cancellable timeout = () -> {};
+        private long requestNanos;
 
         Download(Peer source, Blob blob, Consumer<ByteString> onContent, Runnable onFailure) {
             this.source = source;
@@ -213,7 +227,18 @@ public final class BlobTransfers {
                 timeout.cancel();
                 timeout = loop.schedule(QUEUED_TIMEOUT_NANOS, () -> requestChunk(1));
             } else {
+                resizeChunks(data.size());
                 append(data);
+            }
+        }
+
+        /** A short last chunk says nothing about a larger one. */
+        private void resizeChunks(int receivedBytes) {
+            long elapsedNanos = Math.max(1, loop.nanoTime() - requestNanos);
+            if (attemptCount == 1 && receivedBytes >= requestedChunkBytes) {
+                long affordableBytes = receivedBytes * TARGET_CHUNK_NANOS / elapsedNanos;
+                requestedChunkBytes =
+                        Math.clamp(Math.min(affordableBytes, 2L * receivedBytes), MIN_CHUNK_BYTES, chunkBytes);
             }
         }
 
@@ -229,11 +254,14 @@ public final class BlobTransfers {
         }
 
         void requestChunk(int attempt) {
-            ChunkRequest.Builder request =
-                    ChunkRequest.newBuilder().setBlobId(blob.getId()).setOffset(content.size());
+            ChunkRequest.Builder request = ChunkRequest.newBuilder()
+                    .setBlobId(blob.getId())
+                    .setOffset(content.size())
+                    .setMaxBytes(requestedChunkBytes);
+            requestNanos = loop.nanoTime();
             CatalogMessages.send(source, CatalogMessage.newBuilder().setChunkRequest(request));
             timeout = loop.schedule(
-                    CHUNK_TIMEOUT_NANOS / attemptCount,
+                    attemptCount == 1 ? SINGLE_ATTEMPT_TIMEOUT_NANOS : CHUNK_TIMEOUT_NANOS / attemptCount,
                     attempt < attemptCount ? () -> requestChunk(attempt + 1) : this::fail);
         }
 

@@ -13,16 +13,21 @@ import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ChunkRequest;
+import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.GetDelta;
 import io.shunt.protocol.wire.GetRules;
+import io.shunt.testkit.SimulatedEventLoop;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -32,6 +37,60 @@ import org.junit.jupiter.api.Test;
 class RequestForwardingTest {
     private final TestCluster cluster = new TestCluster(3, 1);
     private boolean areReadsAbandoned;
+
+    /** The follower that comes next in order may be unable to lead. */
+    @Test
+    void everyFollowerHearsOfAnUnreachableLeader() {
+        Set<String> informedIds = new HashSet<>();
+        cluster.network.drop((sender, receiver, envelope) -> {
+            if (!envelope.getCatalog()
+                    .getForwardedRequest()
+                    .getUnreachableLeaderId()
+                    .isEmpty()) {
+                informedIds.add(receiver);
+            }
+            return sender.equals("coordinator-0") && receiver.equals("catalog-0");
+        });
+
+        cluster.call(TestCluster.createUpsert("ivory"));
+
+        assertThat(informedIds).contains("catalog-1", "catalog-2");
+    }
+
+    /** The link carries 250 kbit/s, and then has no limit. */
+    @Test
+    void chunksBetweenReplicasFollowTheSpeedOfTheLink() {
+        SimulatedEventLoop loop = cluster.getLoop("catalog-1");
+        BlobTransfers sender = BlobTransfers.createWithoutRetries(loop);
+        BlobTransfers receiver = BlobTransfers.createWithoutRetries(loop);
+        List<Integer> chunkSizes = new ArrayList<>();
+        AtomicInteger nanosPerByte = new AtomicInteger(32_000);
+        Peer link = (Peer) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Peer.class}, (self, method, arguments) -> {
+                    if (method.getName().equals("send")) {
+                        CatalogMessage message = ((Envelope) arguments[0]).getCatalog();
+                        int byteCount = message.getChunk().getData().size();
+                        if (message.hasChunk()) {
+                            chunkSizes.add(byteCount);
+                        }
+                        loop.schedule(
+                                (long) byteCount * nanosPerByte.get(),
+                                () -> (message.hasChunk() ? receiver : sender).onMessage((Peer) self, message));
+                    }
+                    return method.getName().equals("hashCode") ? (Object) 0 : true;
+                });
+        ByteString content = ByteString.copyFrom(new byte[500_000]);
+        CompletableFuture<ByteString> download = new CompletableFuture<>();
+        loop.execute(() ->
+                receiver.download(link, sender.offer(1, content), download::complete, () -> download.cancel(false)));
+
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        assertThat(chunkSizes).isNotEmpty().allMatch(size -> size < 5_000);
+        nanosPerByte.set(0);
+
+        assertThat(cluster.await(download)).isEqualTo(content);
+        assertThat(chunkSizes).contains(64 << 10);
+    }
 
     @Test
     void secondLargeImportWaitsAtTheLeaderOrIsRefusedByTheSameCoordinator() {

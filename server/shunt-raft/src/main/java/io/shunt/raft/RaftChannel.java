@@ -49,6 +49,10 @@ final class RaftChannel implements AutoCloseable {
     static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
     private static final long PROGRESS_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+    /** After this long without a chunk, the sender may be dead. */
+    private static final long MAX_CHUNK_INTERVAL_NANOS = MILLISECONDS.toNanos(800);
+
     private static final int MAX_QUEUED_REQUEST_COUNT = 16;
 
     private final NodeContext context;
@@ -64,6 +68,7 @@ final class RaftChannel implements AutoCloseable {
     private final Map<String, ExecutorService> executorByPeer = new HashMap<>();
 
     private final AtomicInteger downloadCount = new AtomicInteger();
+    private volatile long lastReceiptNanos;
     private Topology topology;
 
     private record Call(Peer peer, CompletableFuture<ByteString> reply, Runnable onProgress) {}
@@ -115,7 +120,7 @@ final class RaftChannel implements AutoCloseable {
 
     /** Whether a large request of a peer is arriving. Any thread may call it. */
     boolean isDownloading() {
-        return downloadCount.get() > 0;
+        return downloadCount.get() > 0 && System.nanoTime() - lastReceiptNanos < MAX_CHUNK_INTERVAL_NANOS;
     }
 
     /**
@@ -169,6 +174,9 @@ final class RaftChannel implements AutoCloseable {
     /** Returns the Raft message that is not a reply to a call, if it comes from the current machine of a replica. */
     @Nullable
     RaftMessage receive(Peer sender, CatalogMessage message) {
+        if (message.hasChunk()) {
+            lastReceiptNanos = System.nanoTime();
+        }
         blobs.onMessage(sender, message);
         RaftMessage raft = message.getRaft();
         if (!message.hasRaft()
@@ -203,6 +211,9 @@ final class RaftChannel implements AutoCloseable {
         CompletableFuture<RaftMessage.Builder> reply = new CompletableFuture<>();
         var _ = reply.thenAcceptAsync(message -> send(caller, message.setCallId(callId)), loop::execute);
         scheduleProgressReport(caller, callId, reply);
+        if (request.getInlineContent().size() < request.getSize()) {
+            lastReceiptNanos = System.nanoTime();
+        }
         downloadCount.incrementAndGet();
         blobs.download(
                 caller,

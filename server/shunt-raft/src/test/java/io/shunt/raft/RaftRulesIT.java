@@ -4,7 +4,6 @@ import static io.shunt.raft.ScriptedGroup.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.raft.ScriptedGroup.ScriptedPeer;
-import io.shunt.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -201,9 +200,7 @@ class RaftRulesIT {
 
         boolean isAcknowledged = oldLeader.append(1, null, -1, createEntry(1, 0, "x".repeat(64_000)));
 
-        KnownIssue.expectFailure(
-                "acknowledged",
-                () -> assertThat(isAcknowledged).as("acknowledged").isTrue());
+        assertThat(isAcknowledged).isTrue();
     }
 
     @Test
