@@ -22,7 +22,7 @@ Seconds from the death of the leader, and with five replicas of one follower, to
 | 500 ms | 20.6 to 27.4, six runs | 24.4 and 26.4 |
 
 **What failed.** The first election after a start reads another setting, so it did not back off. At 500 ms, both survivors could stay candidates for minutes: each pre-vote synced the directory,
-and its timeout interrupted that sync. Pre-votes no longer sync. No test covers that, because it needs a slow fsync.
+and its timeout interrupted that sync. Pre-votes no longer sync. `RaftRulesIT.preVoteSyncsNothing` covers that.
 
 **Test.** `RaftRulesIT.candidateWinsAlthoughEveryVoteTakesLongerThanTheInitialTimeout`.
 

@@ -11,7 +11,7 @@ if it has led for 2 s and has no append in progress.
 each import twice, and leave an isolated leader without the workers' reports.
 
 **What failed.** The report at first reached only the next replica in order. Another tester (a model) stalled that replica's disk, and every change failed. The follower is now chosen at random.
-Only a run on real processes with a stalled fsync has checked that.
+`RequestForwardingTest.everyFollowerHearsOfAnUnreachableLeader` covers that.
 
 **Test.** `RatisLogIT.changeSucceedsWhileTheLeaderReachesItsPeersButNotTheCoordinator`.
 

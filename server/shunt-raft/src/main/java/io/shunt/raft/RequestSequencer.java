@@ -157,7 +157,13 @@ final class RequestSequencer {
         // An installation drops the queued writes, which a former leader can have.
         TermIndex last = getLog().getLastEntryTermIndex();
         awaitFlush(last == null ? INVALID_LOG_INDEX : last.getIndex());
-        return submitChunk(request);
+        // Ratis would write and sync the group's configuration after every chunk.
+        return submitChunk(
+                request.getSnapshotChunk().getDone()
+                        ? request
+                        : request.toBuilder()
+                                .clearLastRaftConfigurationLogEntryProto()
+                                .build());
     }
 
     private synchronized InstallSnapshotReplyProto submitChunk(InstallSnapshotRequestProto request) throws IOException {

@@ -2,14 +2,24 @@ package io.shunt.raft;
 
 import static io.shunt.raft.ScriptedGroup.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.raft.ScriptedGroup.ScriptedPeer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -217,5 +227,129 @@ class RaftRulesIT {
         }
 
         group.waitUntil(group::isLeader);
+    }
+
+    @Test
+    void preVoteSyncsNothing() throws IOException {
+        oldLeader.replicate(1, null, 0, BASE);
+        group.getSessionField("environment.directory", RatisDirectory.class).invalidateSync();
+
+        assertThat(group.recordSyncedPaths(() -> group.waitUntil(() -> newLeader.requestVote(1, BASE, true))))
+                .isEmpty();
+    }
+
+    @Test
+    void syncsASegmentThatReplacesOneOfTheSameName() throws IOException {
+        oldLeader.replicate(1, null, -1, BASE);
+        assertThat(newLeader.requestVote(2, createEntry(2, 0, ""))).isTrue();
+
+        List<String> syncedPaths =
+                group.recordSyncedPaths(() -> newLeader.replicate(2, null, 0, createEntry(2, 0, "replacement")));
+
+        assertThat(group.listFileNames()).containsExactly("current/log_inprogress_0");
+        assertThat(syncedPaths).anyMatch(path -> path.endsWith("/current"));
+    }
+
+    @Test
+    void snapshotWaitsForQueuedWrites() throws IOException {
+        LogEntryProto snapshotEnd = createEntry(2, 5, "");
+        oldLeader.replicate(1, null, -1, BASE);
+        group.restartWithBlockedDisk();
+        assertThat(oldLeader.append(1, BASE, 0, STALE)).isFalse();
+
+        assertThat(newLeader.installSnapshot(snapshotEnd, "base", "ban")).isFalse();
+
+        assertThat(group.listFileNames()).noneMatch(name -> name.contains("snapshot"));
+    }
+
+    @Test
+    void snapshotWaitsUntilThePreviousOneIsLoaded() throws IOException {
+        CompletableFuture<Boolean> applyStart = group.blockStateMachine();
+        assertThat(oldLeader.installSnapshot(BASE, "base")).isTrue();
+        group.waitUntil(applyStart::isDone);
+
+        assertThat(newLeader.installSnapshot(BAN, "base", "ban")).isFalse();
+
+        assertThat(group.getSessionField("sequencer", RequestSequencer.class).hasUnfinishedAppend())
+                .as("the log has failed")
+                .isFalse();
+    }
+
+    @Test
+    void onlyTheLastChunkOfASnapshotWritesTheConfiguration() throws IOException {
+        LogEntryProto.Builder configuration = LogEntryProto.newBuilder().setTerm(1);
+        IntStream.range(0, 3)
+                .forEach(index -> configuration
+                        .getConfigurationEntryBuilder()
+                        .addPeers(RaftPeer.newBuilder()
+                                .setId(TestCatalog.getId(index))
+                                .build()
+                                .getRaftPeerProto()));
+        oldLeader.configurationEntry = configuration.build();
+        Path configurationFile = group.resolvePath("current/raft-meta.conf");
+
+        assertThat(oldLeader.sendFirstChunk(STALE, new byte[8], false)).isTrue();
+        assertThat(configurationFile).doesNotExist();
+
+        assertThat(oldLeader.installSnapshot(STALE, "base", "stale")).isTrue();
+        assertThat(configurationFile).exists();
+    }
+
+    @Test
+    void leaderSendsNoEntriesWithoutThePreviousOne() throws IOException {
+        group.electReplica();
+        var request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(createHeader())
+                .setLeaderTerm(1)
+                .addEntries(createEntry(1, 5, "after a purged entry"));
+
+        AppendEntriesReplyProto reply = getRpc().appendEntries(request.build());
+
+        assertThat(reply.getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.INCONSISTENCY);
+    }
+
+    @Test
+    void leaderSendsNoSnapshotInATermThatItDidNotWin() {
+        group.electReplica();
+        var request = InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(createHeader())
+                .setLeaderTerm(1_000);
+
+        assertThatThrownBy(() -> getRpc().installSnapshot(request.build())).hasMessageContaining("does not lead");
+    }
+
+    @Test
+    void termWithoutCountedVotesGetsNoAppender() throws IOException {
+        oldLeader.replicate(1, null, 0, BASE);
+        RaftServer.Division division =
+                group.getSessionField("stateMachine", RatisStateMachine.class).getDivision();
+
+        assertThatThrownBy(() -> getRpc().newLogAppender(division, null, null)).hasMessageContaining("term changed");
+
+        group.waitUntilUnready("term changed");
+    }
+
+    @Test
+    void candidateThatCouldNotStoreItsTermStandsAgain() throws IOException {
+        oldLeader.replicate(1, null, 0, BASE);
+        // The next write of the term goes to a full device.
+        Path link = Files.createSymbolicLink(group.resolvePath("current/raft-meta.tmp"), Path.of("/dev/full"));
+        for (ScriptedPeer peer : List.of(group.firstPeer, group.secondPeer)) {
+            peer.onRequest = request -> peer.grantRequest(request, 0);
+        }
+
+        group.waitUntilUnready("the Raft server stopped");
+        Files.deleteIfExists(link);
+
+        group.waitUntil(group::isLeader);
+    }
+
+    private GuardedRpc getRpc() {
+        return group.getSessionField("rpc", GuardedRpc.class);
+    }
+
+    private static RaftRpcRequestProto.Builder createHeader() {
+        return RaftRpcRequestProto.newBuilder()
+                .setReplyId(RaftPeerId.valueOf(TestCatalog.getId(1)).toByteString());
     }
 }

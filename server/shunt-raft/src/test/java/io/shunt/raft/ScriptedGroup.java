@@ -54,6 +54,7 @@ import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.ProtoUtils;
+import org.assertj.core.util.introspection.FieldSupport;
 
 /** One real replica of the log, whose commands are strings, and two peers whose every message the test writes. */
 final class ScriptedGroup implements AutoCloseable {
@@ -140,6 +141,24 @@ final class ScriptedGroup implements AutoCloseable {
         }
     }
 
+    /** Returns a private field of the replica's current session. */
+    <T> T getSessionField(String name, Class<T> type) {
+        return FieldSupport.EXTRACTION.fieldValue("session." + name, type, log);
+    }
+
+    /** Returns the paths of this replica that are synced while {@code action} runs. */
+    List<String> recordSyncedPaths(Runnable action) throws IOException {
+        return RatisLogIT.recordSyncedPaths(root, action).stream()
+                .filter(path -> path != null && path.startsWith(root.toString()))
+                .toList();
+    }
+
+    /** Makes both peers grant every request, and waits until the replica leads. */
+    void electReplica() {
+        List.of(firstPeer, secondPeer).forEach(peer -> peer.onRequest = request -> peer.grantRequest(request, 0));
+        waitUntil(this::isLeader);
+    }
+
     boolean isLeader() {
         return REPLICA_ID.equals(node.callOnLoop(log::getLeaderId));
     }
@@ -207,6 +226,9 @@ final class ScriptedGroup implements AutoCloseable {
         /** If positive, the replica downloads this peer's requests in chunks. */
         volatile long chunkDelayMillis;
 
+        /** If set, each chunk of a snapshot carries it. */
+        volatile LogEntryProto configurationEntry;
+
         final List<ChunkRequest> chunkRequests = new CopyOnWriteArrayList<>();
         final AtomicLong progressReportCount = new AtomicLong();
 
@@ -246,9 +268,14 @@ final class ScriptedGroup implements AutoCloseable {
         }
 
         boolean requestVote(long term, LogEntryProto lastEntry) {
+            return requestVote(term, lastEntry, false);
+        }
+
+        boolean requestVote(long term, LogEntryProto lastEntry, boolean isPreVote) {
             RequestVoteRequestProto request = RequestVoteRequestProto.newBuilder()
                     .setServerRequest(createHeader())
                     .setCandidateTerm(term)
+                    .setPreVote(isPreVote)
                     .setCandidateLastEntry(TermIndex.valueOf(lastEntry).toProto())
                     .build();
             return decode(RequestVoteReplyProto.parser(), call(RaftMessage.Builder::setRequestVote, request))
@@ -264,6 +291,9 @@ final class ScriptedGroup implements AutoCloseable {
             InstallSnapshotRequestProto.Builder request = InstallSnapshotRequestProto.newBuilder()
                     .setServerRequest(createHeader())
                     .setLeaderTerm(lastEntry.getTerm());
+            if (configurationEntry != null) {
+                request.setLastRaftConfigurationLogEntryProto(configurationEntry);
+            }
             request.getSnapshotChunkBuilder()
                     .setRequestId(UUID.randomUUID().toString())
                     .setTermIndex(TermIndex.valueOf(lastEntry).toProto())
@@ -327,7 +357,7 @@ final class ScriptedGroup implements AutoCloseable {
                 if (message.getRejoin()) {
                     send(reply.setMarker(LogPositions.LOWEST));
                 }
-            } else if (message.hasRequestVote() || message.hasAppendEntries()) {
+            } else if (message.hasRequestVote() || message.hasAppendEntries() || message.hasInstallSnapshot()) {
                 onRequest.accept(message);
             } else if (message.hasReply()
                     || message.hasLogEnd()
