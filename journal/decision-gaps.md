@@ -20,8 +20,7 @@
 
 **Cost.** Loops encode small screens' records under one lock. Gaps in files of format 2 extend to the start of their run. A coordinator that cannot create the marker does not start.
 
-**Left.** Deleted files are assumed to be older than the remaining ones, which a backward step of the clock can falsify. A search that times out inside a file of format 2 continues from the start of its run, and so does not advance. Any later bound would be a guess, since a stalled loop
-could hold its batch for any time.
+**Left.** Deleted files are assumed to be older than the remaining ones, which a backward step of the clock can falsify.
 
 **Tests.** `DecisionGapTest`, whose cases failed before, except the one on rotation. `DecisionLogTest` searches open logs offline, so its helper now omits the new gap.
 

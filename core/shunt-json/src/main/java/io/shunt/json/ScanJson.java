@@ -3,6 +3,7 @@ package io.shunt.json;
 import io.shunt.api.Scan;
 import io.shunt.api.ShuntException;
 import java.time.Instant;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -11,6 +12,10 @@ public final class ScanJson {
     private ScanJson() {}
 
     public static Scan read(JsonInput input) {
+        return read(input, JsonInput::readTime);
+    }
+
+    public static Scan read(JsonInput input, Function<JsonInput, @Nullable Instant> timeReader) {
         String station = null;
         String scanner = null;
         String id = null;
@@ -32,7 +37,7 @@ public final class ScanJson {
                 case "station" -> station = input.readText();
                 case "scanner" -> scanner = input.readText();
                 case "id" -> id = input.readText();
-                case "scanned_at" -> scannedAt = input.readTime();
+                case "scanned_at" -> scannedAt = timeReader.apply(input);
                 case "parcel" -> parcel = input.readText();
                 case "shipper" -> shipper = input.readText();
                 case "consignee" -> consignee = input.readText();

@@ -127,7 +127,11 @@ public final class DecisionLog implements QueryObserver {
     }
 
     /** Opens a search between two writes, so that it sees whole lines, and the records of every query that has ended. */
-    void openSearch(DecisionsRequest request, Consumer<DecisionSearch> onOpened, Consumer<Exception> onFailure) {
+    void openSearch(
+            DecisionsRequest request,
+            LogReader.Shared shared,
+            Consumer<DecisionSearch> onOpened,
+            Consumer<Exception> onFailure) {
         loopLogs.awaitActions(
                 loop,
                 DecisionLog::addFollower,
@@ -137,7 +141,8 @@ public final class DecisionLog implements QueryObserver {
                                     nodeId,
                                     directory,
                                     request.getParcel(),
-                                    request.hasFrom() ? ScanCodec.decodeTime(request.getFrom()) : null);
+                                    request.hasFrom() ? ScanCodec.decodeTime(request.getFrom()) : null,
+                                    shared);
                             if (writer.hasFailed()) {
                                 search.addGap("the newest records are waiting for a disk that fails");
                             }

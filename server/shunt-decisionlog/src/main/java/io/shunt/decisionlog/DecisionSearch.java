@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -30,12 +31,17 @@ public final class DecisionSearch {
     /** A search continues by time. Past this many findings with one time, each further such group is a nanosecond later. */
     private static final int MAX_FINDINGS_PER_TIME = 100;
 
+    private static final int UNLIMITED_LINE_BYTES = 1 << 30;
+
     private final DecisionReport.Builder report = DecisionReport.newBuilder();
     private final String pattern;
     private final Instant from;
     private final LogReader reader;
     private final NavigableMap<Instant, List<DecisionReport.Entry>> entriesByTime = new TreeMap<>();
     private long maxEntryBytes = MAX_REPORT_BYTES;
+    /** The findings of one time are kept together, so they can exceed {@link #maxEntryBytes}, but not this. */
+    private long availableBytes = Long.MAX_VALUE;
+
     private long entryBytes;
     private long gapBytes;
 
@@ -44,12 +50,17 @@ public final class DecisionSearch {
 
     /** With a null {@code from}, it searches the whole log. */
     DecisionSearch(String coordinator, Path directory, String parcel, @Nullable Instant from) throws IOException {
+        this(coordinator, directory, parcel, from, new LogReader.Shared(UNLIMITED_LINE_BYTES, new HashMap<>()));
+    }
+
+    DecisionSearch(String coordinator, Path directory, String parcel, @Nullable Instant from, LogReader.Shared shared)
+            throws IOException {
         report.setCoordinator(coordinator);
         // Latin-1 maps bytes to characters one to one, so lines are filtered without being decoded.
         this.pattern = new String(
                 ("\"parcel\":" + JsonOutput.format(json -> json.writeString(parcel))).getBytes(UTF_8), ISO_8859_1);
         this.from = Objects.requireNonNullElse(from, Instant.MIN);
-        this.reader = new LogReader(directory, new Collector());
+        this.reader = new LogReader(directory, shared, new Collector());
         reader.skipFilesBefore(this.from.truncatedTo(ChronoUnit.MILLIS));
     }
 
@@ -78,9 +89,27 @@ public final class DecisionSearch {
         report.addGaps(DecisionCodec.encodeGap(null, null, reason));
     }
 
+    /** Returns the size of the findings so far. */
+    long getEntryBytes() {
+        return entryBytes;
+    }
+
+    /** Never takes away the memory of earlier findings. */
+    void setAvailableBytes(long byteCount) {
+        availableBytes = Math.max(Math.max(MAX_REPORT_BYTES, entryBytes), byteCount);
+    }
+
+    /** Returns whether reading on would let later searches of a log of format 2 name a time to continue from. */
+    boolean lacksEarliestTimes() {
+        return reader.lacksEarliestTimes();
+    }
+
     /** Searches one more block, and returns all findings so far. */
     DecisionReport searchBlock() {
         Instant unreadFrom = reader.readBlock() ? reader.getUnreadFrom() : Instant.MAX;
+        if (from.isAfter(Objects.requireNonNullElse(unreadFrom, Instant.MIN))) {
+            unreadFrom = from;
+        }
         boolean isComplete = unreadFrom != null && !unreadFrom.isBefore(omittedFrom);
         DecisionReport.Builder findings = createReport().setFinished(isComplete || gapBytes > MAX_REPORT_BYTES);
         if (!isComplete || omittedFrom.isBefore(Instant.MAX)) {
@@ -132,7 +161,30 @@ public final class DecisionSearch {
                         DecisionCodec.encode(decision).toBuilder()
                                 .setAt(ScanCodec.encodeTime(time))
                                 .build());
+                if (entryBytes > availableBytes) {
+                    // Only findings of this time are left.
+                    List<DecisionReport.Entry> entries =
+                            entriesByTime.firstEntry().getValue();
+                    entryBytes -= entries.removeLast().getSerializedSize();
+                    entriesByTime.values().removeIf(List::isEmpty);
+                    addRecordGap(time, line.length());
+                }
             }
+        }
+
+        @Override
+        public void onLongRecord(String tail, @Nullable Instant time, long length) {
+            if (tail.contains(pattern)) {
+                addRecordGap(time, length);
+            }
+        }
+
+        private void addRecordGap(@Nullable Instant time, long length) {
+            onGap(
+                    time,
+                    time,
+                    "a record of this parcel has %d bytes, which exceeds the free memory for searches; repeat the search later, or read the files with --log"
+                            .formatted(length));
         }
 
         @Override

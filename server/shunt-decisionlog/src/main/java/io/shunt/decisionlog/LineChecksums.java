@@ -25,6 +25,8 @@ final class LineChecksums {
     /** Hexadecimal digits. The array is replaced, and never modified. */
     private byte[] previousChecksum = {};
 
+    private boolean hasLineStart;
+
     LineChecksums() {}
 
     /** Continues after the last line of {@code predecessor}, which stays unchanged. */
@@ -57,10 +59,17 @@ final class LineChecksums {
         return line.startsWith(PREFIX, line.length() - FIELD_LENGTH) && line.endsWith(SUFFIX);
     }
 
+    /** Adds a further part of the next line, whose rest {@link #verifyLine} gets. */
+    void addLineStart(byte[] bytes, int length) {
+        addBytes(bytes, 0, length);
+        hasLineStart = true;
+    }
+
     /** Returns the Latin-1 text {@code line} without its checksum, or null if that is missing or wrong. */
     @Nullable
     String verifyLine(String line) {
         if (!hasChecksum(line)) {
+            hasLineStart = false;
             return null;
         }
         int length = line.length() - FIELD_LENGTH;
@@ -70,10 +79,17 @@ final class LineChecksums {
         return Arrays.equals(previousChecksum, expected) ? line.substring(0, length) + "}" : null;
     }
 
-    private byte[] computeChecksum(byte[] bytes, int start, int length) {
-        crc.reset();
-        crc.update(previousChecksum);
+    private void addBytes(byte[] bytes, int start, int length) {
+        if (!hasLineStart) {
+            crc.reset();
+            crc.update(previousChecksum);
+        }
         crc.update(bytes, start, length);
+    }
+
+    private byte[] computeChecksum(byte[] bytes, int start, int length) {
+        addBytes(bytes, start, length);
+        hasLineStart = false;
         byte[] digits = new byte[DIGIT_COUNT];
         for (int index = 0; index < DIGIT_COUNT; index++) {
             digits[index] =

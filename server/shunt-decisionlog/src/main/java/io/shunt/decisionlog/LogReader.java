@@ -5,10 +5,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.shunt.api.ShuntException;
 import io.shunt.json.Rfc3339;
 import io.shunt.protocol.RowMatcher;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -16,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
@@ -46,6 +45,9 @@ final class LogReader {
         /** Gets an intact line as Latin-1 text. A {@link ShuntException} becomes a gap. */
         void onRecord(String line, int matchingVersion);
 
+        /** Gets the end of an intact line that exceeds the reader's limit. */
+        void onLongRecord(String tail, @Nullable Instant time, long length);
+
         /** A bound is null where it is unknown. */
         void onGap(@Nullable Instant from, @Nullable Instant to, String reason);
     }
@@ -54,9 +56,18 @@ final class LogReader {
             Path path,
             long size,
             @Nullable Instant headerTime,
-            @Nullable Instant firstRecordTime) {}
+            @Nullable Instant firstRecordTime,
+            boolean isKnownOrdered) {}
+
+    /**
+     * What the readers of one log share.
+     *
+     * @param earliestTimeByFile of the files that may be out of order, once a reader has reached their end
+     */
+    record Shared(int maxLineBytes, Map<Path, Instant> earliestTimeByFile) {}
 
     private final Listener listener;
+    private final Shared shared;
     private final List<LogFile> files = new ArrayList<>();
     private int fileIndex;
     private long offset;
@@ -65,7 +76,10 @@ final class LogReader {
     private boolean hasChecksums;
     private int matchingVersion = RowMatcher.MATCHING_VERSION;
     private @Nullable Instant firstTime;
+    /** Only its start. */
     private String lastIntactLine = "";
+
+    private Instant earliestTimeOfFile = Instant.MAX;
     private boolean isFileOrdered;
     private boolean isLastLineOrdered;
     private @Nullable Instant runStartTime;
@@ -73,15 +87,19 @@ final class LogReader {
     /** The first problem since {@link #lastIntactLine}. */
     private @Nullable String gapReason;
 
-    LogReader(Path directory, Listener listener) throws IOException {
+    LogReader(Path directory, Shared shared, Listener listener) throws IOException {
+        this.shared = shared;
         this.listener = listener;
         for (Path file : LogFiles.list(directory)) {
-            List<Instant> times = readTimes(file, 0, HEAD_BYTES);
+            String head = readText(file, 0, HEAD_BYTES);
+            List<Instant> times = parseTimes(head);
+            Matcher header = HEADER.matcher(head);
             files.add(new LogFile(
                     file,
                     file.toFile().length(),
                     times.isEmpty() ? null : times.getFirst(),
-                    times.size() < 2 ? null : times.get(1)));
+                    times.size() < 2 ? null : times.get(1),
+                    header.lookingAt() && Integer.parseInt(header.group("format")) != UNORDERED_FORMAT));
         }
         if (files.isEmpty()) {
             gapReason = "there is no decision log file";
@@ -100,7 +118,8 @@ final class LogReader {
                 return;
             }
             LogFile file = files.get(fileIndex);
-            List<Instant> lastTimes = readTimes(file.path(), Math.max(0, file.size() - TAIL_BYTES), TAIL_BYTES);
+            List<Instant> lastTimes =
+                    parseTimes(readText(file.path(), Math.max(0, file.size() - TAIL_BYTES), TAIL_BYTES));
             // The clock may have stepped back before the next file.
             if (lastTimes.isEmpty() || Collections.max(lastTimes).isAfter(endTime)) {
                 return;
@@ -108,23 +127,29 @@ final class LogReader {
         }
     }
 
-    /** Returns the times of the lines that start in a range of {@code file}. */
-    private static List<Instant> readTimes(Path file, long offset, int byteCount) {
+    private static String readText(Path file, long offset, int byteCount) {
         try (InputStream input = Files.newInputStream(file)) {
             input.skipNBytes(offset);
-            return new String(input.readNBytes(byteCount), ISO_8859_1)
-                    .lines()
-                    .flatMap(line -> Stream.ofNullable(parseTime(line)))
-                    .toList();
+            return new String(input.readNBytes(byteCount), ISO_8859_1);
         } catch (IOException _) {
             // Reading the file's lines reports that as a gap.
-            return List.of();
+            return "";
         }
+    }
+
+    /** Returns the times of the lines that start in {@code text}. */
+    private static List<Instant> parseTimes(String text) {
+        return text.lines().flatMap(line -> Stream.ofNullable(parseTime(line))).toList();
     }
 
     /** Reads the next block, and returns whether more follow. */
     boolean readBlock() {
         if (fileIndex < files.size() && !readLines(files.get(fileIndex))) {
+            LogFile file = files.get(fileIndex);
+            if (!file.isKnownOrdered() && offset >= file.size()) {
+                shared.earliestTimeByFile().put(file.path(), earliestTimeOfFile);
+            }
+            earliestTimeOfFile = Instant.MAX;
             fileIndex++;
             offset = 0;
             lineNumber = 0;
@@ -151,6 +176,17 @@ final class LogReader {
     /** Returns a time that no unread record precedes, or null. */
     @Nullable
     Instant getUnreadFrom() {
+        if (!isLastLineOrdered && !lacksEarliestTimes()) {
+            return files.stream()
+                    .skip(fileIndex)
+                    .flatMap(file -> Stream.ofNullable(
+                            file.isKnownOrdered()
+                                    ? file.firstRecordTime()
+                                    : shared.earliestTimeByFile().get(file.path())))
+                    .min(Instant::compareTo)
+                    .filter(time -> time.isBefore(Instant.MAX))
+                    .orElse(getLastTime());
+        }
         Instant lastTime = getLastTime();
         return lastTime == null
                 ? null
@@ -158,6 +194,14 @@ final class LogReader {
                         .skip(lineNumber == 0 ? fileIndex : fileIndex + 1)
                         .flatMap(file -> Stream.ofNullable(file.firstRecordTime()))
                         .reduce(lastTime, BinaryOperator.minBy(Instant::compareTo));
+    }
+
+    /** Returns whether no reader has finished some unread file that may be out of order. */
+    boolean lacksEarliestTimes() {
+        return files.stream()
+                .skip(fileIndex)
+                .anyMatch(file ->
+                        !file.isKnownOrdered() && !shared.earliestTimeByFile().containsKey(file.path()));
     }
 
     boolean endsWithStop() {
@@ -169,9 +213,9 @@ final class LogReader {
         long endOffset = Math.min(file.size(), offset + BLOCK_BYTES);
         try (InputStream input = Files.newInputStream(file.path())) {
             input.skipNBytes(offset);
-            var reader = new BufferedReader(new InputStreamReader(input, ISO_8859_1));
+            var reader = new LineReader(input, shared.maxLineBytes());
             do {
-                String line = reader.readLine();
+                LineReader.Line line = reader.readLine(checksums::addLineStart);
                 lineNumber++;
                 if (line == null) {
                     openGap("the file is empty or truncated");
@@ -189,16 +233,18 @@ final class LogReader {
         return false;
     }
 
-    private void readLine(String line) throws IOException {
+    private void readLine(LineReader.Line input) throws IOException {
+        String line = input.tail();
         // The header that states the format can itself be damaged.
         hasChecksums = hasChecksums
                 || LineChecksums.hasChecksum(line)
                 || (lineNumber == 1 && line.contains("\"previous_file_bytes\":"));
-        String record = hasChecksums ? checksums.verifyLine(line) : verifyFormat1Line(line);
-        if (record == null) {
+        String tail = hasChecksums ? checksums.verifyLine(line) : verifyFormat1Line(input.head() + line);
+        if (tail == null) {
             openGap("the line is damaged, or the line before it is damaged or missing");
             return;
         }
+        String record = input.isShortened() ? input.head() : tail;
         if (lineNumber == 1) {
             Matcher header = HEADER.matcher(record);
             // A header bounds no gap, since it is later than the records that follow it in the same write.
@@ -219,8 +265,16 @@ final class LogReader {
         if (startsRun(record)) {
             runStartTime = parseTime(record);
         }
-        lastIntactLine = record;
+        Instant time = files.get(fileIndex).isKnownOrdered() ? null : parseTime(record);
+        if (time != null && time.isBefore(earliestTimeOfFile)) {
+            earliestTimeOfFile = time;
+        }
+        lastIntactLine = record.substring(0, Math.min(record.length(), HEAD_BYTES));
         isLastLineOrdered = isFileOrdered || isStopRecord(record);
+        if (input.isShortened()) {
+            listener.onLongRecord(tail, parseTime(record), input.length());
+            return;
+        }
         try {
             listener.onRecord(record, matchingVersion);
         } catch (ShuntException e) {

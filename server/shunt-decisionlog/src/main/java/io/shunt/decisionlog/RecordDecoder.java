@@ -8,6 +8,7 @@ import io.shunt.json.JsonInput;
 import io.shunt.json.ResultJson;
 import io.shunt.json.ScanJson;
 import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,7 +44,7 @@ final class RecordDecoder {
             scorerDigest = input.readRequiredString();
             field = input.nextField();
         }
-        Scan scan = ScanJson.read(requireName(input, field, "scan"));
+        Scan scan = ScanJson.read(requireName(input, field, "scan"), RecordDecoder::readScanTime);
         if (input.nextField() != null) {
             throw input.createUnknownFieldError();
         }
@@ -58,6 +59,15 @@ final class RecordDecoder {
                 scores,
                 scorerDigest,
                 scan);
+    }
+
+    /** A screen judges a scan of any year, and RFC 3339 has only the years 0 to 9999. */
+    private static Instant readScanTime(JsonInput input) {
+        try {
+            return Instant.parse(input.readRequiredString());
+        } catch (DateTimeParseException _) {
+            throw input.createTypeError("an ISO 8601 time");
+        }
     }
 
     /** The format fixes the order of the fields. */

@@ -11,9 +11,11 @@ import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.wire.DecisionReport;
 import io.shunt.protocol.wire.DecisionsRequest;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Runs the searches of a coordinator's log in the background, a block of each in turn. It pauses between blocks, so
@@ -24,12 +26,16 @@ public final class SearchScheduler implements DecisionSource {
     static final long POLL_TIMEOUT_NANOS = SECONDS.toNanos(4);
     private static final double CPU_SHARE = 0.25;
 
+    /** A report must fit into one message. */
+    private static final int MAX_FINDING_BYTES = 48 << 20;
+
     /** A longer step has waited for the disk or through a stall, which used no CPU time. */
     private static final long MAX_STEP_NANOS = MILLISECONDS.toNanos(20);
 
     private static final class Job {
         DecisionReport report;
         long polledAtNanos;
+        long entryBytes;
 
         Job(DecisionReport report) {
             this.report = report;
@@ -45,9 +51,19 @@ public final class SearchScheduler implements DecisionSource {
     private final double pauseRatio;
     private final Map<DecisionsRequest, Job> jobByRequest = new HashMap<>();
     private final Queue<Step> steps = new ArrayDeque<>();
+    private final LogReader.Shared shared;
+    /** For the longest line, and for the findings of all searches together. Either takes several times that in the heap. */
+    private final int maxBytes;
+
     private boolean isRunning;
 
     public SearchScheduler(NodeContext context, BackgroundExecutor executor, DecisionLog log, double cores) {
+        this(context, executor, log, cores, (int) Math.min(Runtime.getRuntime().maxMemory() / 32, MAX_FINDING_BYTES));
+    }
+
+    SearchScheduler(NodeContext context, BackgroundExecutor executor, DecisionLog log, double cores, int maxBytes) {
+        this.maxBytes = maxBytes;
+        this.shared = new LogReader.Shared(maxBytes, new ConcurrentHashMap<>());
         this.nodeId = context.nodeId();
         this.loop = context.loop();
         this.executor = executor;
@@ -77,6 +93,7 @@ public final class SearchScheduler implements DecisionSource {
                 .build());
         log.openSearch(
                 request,
+                shared,
                 search -> {
                     steps.add(new Step(job, search));
                     if (!isRunning) {
@@ -89,17 +106,32 @@ public final class SearchScheduler implements DecisionSource {
 
     private void runNextStep() {
         removeAbandonedJobs();
-        steps.removeIf(step -> step.job().report.getFinished() || !jobByRequest.containsValue(step.job()));
+        steps.removeIf(step -> step.job().report.getFinished());
+        // One abandoned search reads on through a log of format 2, so that the next one can name a time to continue
+        // from.
+        Step indexingStep = steps.stream()
+                .filter(step ->
+                        !jobByRequest.containsValue(step.job()) && step.search().lacksEarliestTimes())
+                .min(Comparator.comparingLong(step -> step.job().polledAtNanos))
+                .orElse(null);
+        steps.removeIf(step -> !jobByRequest.containsValue(step.job()) && !step.equals(indexingStep));
         isRunning = !steps.isEmpty();
         if (!isRunning) {
             return;
         }
         Step step = steps.remove();
+        step.search()
+                .setAvailableBytes(maxBytes
+                        + step.job().entryBytes
+                        - jobByRequest.values().stream()
+                                .mapToLong(job -> job.entryBytes)
+                                .sum());
         long startNanos = loop.nanoTime();
         executor.submit(
                 step.search()::searchBlock,
                 report -> {
                     step.job().report = report;
+                    step.job().entryBytes = step.search().getEntryBytes();
                     steps.add(step);
                     long stepNanos = Math.min(loop.nanoTime() - startNanos, MAX_STEP_NANOS);
                     loop.schedule((long) (stepNanos * pauseRatio), this::runNextStep);

@@ -1,15 +1,18 @@
 package io.shunt.decisionlog;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Decision;
 import io.shunt.api.DecisionHistory;
 import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Scan;
+import io.shunt.api.Verdict;
+import io.shunt.json.JsonBuffer;
 import io.shunt.protocol.DecisionCodec;
+import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.wire.DecisionReport;
-import io.shunt.testkit.KnownIssue;
+import io.shunt.protocol.wire.DecisionsRequest;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.SimulatedNetwork;
@@ -17,15 +20,21 @@ import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.VirtualScheduler;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A search returns each verdict, or a gap that covers its time. */
 class DecisionGapTest {
@@ -33,6 +42,7 @@ class DecisionGapTest {
     private Path directory;
     private SimulatedEventLoop loop;
     private DecisionLog log;
+    private NodeContext context;
 
     @BeforeEach
     void setDirectory(@TempDir Path temporaryDirectory) {
@@ -168,26 +178,152 @@ class DecisionGapTest {
                 .containsExactly(history.logs().getFirst().from());
     }
 
+    /** Each search times out after four of the ten files, whose records are out of order. */
     @Test
-    void knownIssueUnfinishedSearchOfARotatedFormat2LogCannotContinue() throws IOException {
+    void continuedSearchesOfARotatedFormat2LogAdvanceAndReturnEveryRecord() throws IOException {
         Files.createDirectory(directory);
-        List<String> lines;
-        try (InputStream content = getClass().getResourceAsStream("format-2.jsonl")) {
-            lines = new String(content.readAllBytes(), UTF_8)
-                    .lines()
-                    .filter(line -> !line.contains("\"start\""))
-                    .toList();
+        List<Instant> times = new ArrayList<>();
+        for (int index = 0; index < 10; index++) {
+            Instant time = Instant.EPOCH.plusSeconds(100L * (index + 1));
+            List<Instant> fileTimes = List.of(time.plusSeconds(9), index == 7 ? time.minusSeconds(30) : time);
+            writeFormat2File(index + 7, time.plusSeconds(10), fileTimes);
+            times.addAll(fileTimes);
         }
-        Files.write(directory.resolve("decisions-0000000007.jsonl"), lines);
-        Files.write(directory.resolve("decisions-0000000008.jsonl"), lines);
+        startRun(1 << 30);
+        SearchScheduler searches = createSearches(1 << 20);
 
-        DecisionReport report = new DecisionSearch("coordinator-0", directory, "LF1", null).searchBlock();
+        Set<Instant> foundTimes = new HashSet<>();
+        DecisionsRequest.Builder request = DecisionsRequest.newBuilder().setParcel("P");
+        DecisionReport report;
+        do {
+            assertThat(request.setSearchId(request.getSearchId() + 1).getSearchId())
+                    .as("search count")
+                    .isLessThan(12);
+            searches.pollSearch(request.build());
+            runFor(145);
+            report = searches.pollSearch(request.build());
+            report.getEntriesList().forEach(entry -> foundTimes.add(ScanCodec.decodeTime(entry.getAt())));
+            if (!report.getFinished() && report.getGapsList().getLast().hasFrom()) {
+                request.setFrom(report.getGapsList().getLast().getFrom());
+            }
+            runFor(5_000);
+        } while (!report.getFinished());
 
-        DecisionReport.Gap gap = report.getGapsList().getLast();
-        assertThat(gap.getReason()).contains("did not finish in time");
-        KnownIssue.expectFailure(
-                "has a start",
-                () -> assertThat(gap.hasFrom()).as("the gap has a start").isTrue());
+        assertThat(request.getSearchId()).isGreaterThan(2);
+        assertThat(foundTimes).containsExactlyInAnyOrderElementsOf(times);
+    }
+
+    @Test
+    void coversEachDamagedLineOfTwoLoops() throws IOException {
+        startRun(1 << 30);
+        var otherLoop = new SimulatedEventLoop(scheduler);
+        var otherLog = new DecisionLog(log, otherLoop, new SimulatedBackgroundExecutor(otherLoop, () -> 0));
+        List<Instant> times = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            times.add(logScreen(index % 2 == 0 ? log : otherLog, "P" + index));
+            runFor(15);
+        }
+        stopRun();
+        Path file = LogFiles.list(directory).getLast();
+        String content = Files.readString(file);
+
+        for (int index = 0; index < times.size(); index++) {
+            Files.writeString(file, content.replace("\"P" + index + "\"", "\"damaged\""));
+            assertCovered("P" + index, times.get(index));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"-0001-12-31T23:00:00Z", "+10000-01-01T00:59:59.5Z", "+1000000000-12-31T23:59:59.999999999Z"})
+    void returnsAScanOfAnyYear(Instant scannedAt) throws IOException {
+        startRun(1 << 30);
+        Scan scan = Scan.builder("intake-0", "1", scannedAt, "P").build();
+        log.onQueryEnded(new DecisionLogTest.Query(false, scan, Match.CLEAR, 1));
+        stopRun();
+
+        assertThat(searchOffline("P").decisions()).extracting(Decision::scan).containsExactly(scan);
+    }
+
+    @Test
+    void concurrentSearchesShareTheMemoryForALargeRecord() throws IOException {
+        startRun(1 << 30);
+        Instant time = logLargeRecord("P", 600_000);
+
+        List<DecisionHistory> histories = searchConcurrently(createSearches(1 << 20), "P", "P", "P");
+
+        assertThat(histories).extracting(history -> history.decisions().size()).containsExactly(1, 0, 0);
+        assertThat(histories.getLast().gaps())
+                .extracting(DecisionHistory.Gap::from)
+                .containsExactly(time);
+    }
+
+    @Test
+    void reportsARecordPastTheMemoryLimitAsAGapOfItsParcelUnlessItIsDamaged() throws IOException {
+        startRun(1 << 30);
+        Instant time = logLargeRecord("P", 5_000_000);
+        logScreen(log, "later");
+
+        List<DecisionHistory> histories = searchConcurrently(createSearches(1 << 20), "P", "later");
+
+        assertThat(histories.getFirst().gaps())
+                .singleElement()
+                .matches(gap -> time.equals(gap.from()) && time.equals(gap.to()));
+        assertThat(histories.getLast().decisions()).hasSize(1);
+        assertThat(histories.getLast().gaps()).isEmpty();
+        assertThat(searchOffline("P").decisions()).hasSize(1);
+        Path file = LogFiles.list(directory).getLast();
+        Files.writeString(file, Files.readString(file).replace("\"2000-", "\"2OOO-"));
+        assertThat(searchConcurrently(createSearches(1 << 20), "later")
+                        .getFirst()
+                        .gaps())
+                .hasSize(1);
+    }
+
+    private Instant logLargeRecord(String parcel, int byteCount) {
+        List<String> ruleIds = IntStream.range(0, byteCount / 100)
+                .mapToObj(index -> index + "-" + "x".repeat(92))
+                .toList();
+        log.onQueryEnded(new DecisionLogTest.Query(false, createScan(parcel), new Match(Verdict.BLOCK, ruleIds), 1));
+        Instant time = Instant.ofEpochMilli(loop.wallTimeMillis());
+        runFor(200);
+        return time;
+    }
+
+    /** A block takes 10 ms. */
+    private SearchScheduler createSearches(int maxBytes) {
+        return new SearchScheduler(context, new SimulatedBackgroundExecutor(loop, () -> 10_000_000), log, 4, maxBytes);
+    }
+
+    private List<DecisionHistory> searchConcurrently(SearchScheduler searches, String... parcels) {
+        List<DecisionsRequest> requests = IntStream.range(0, parcels.length)
+                .mapToObj(index -> DecisionsRequest.newBuilder()
+                        .setSearchId(index)
+                        .setParcel(parcels[index])
+                        .build())
+                .toList();
+        requests.forEach(searches::pollSearch);
+        runFor(1_000);
+        return requests.stream()
+                .map(request -> DecisionCodec.mergeReports(List.of(searches.pollSearch(request))))
+                .toList();
+    }
+
+    private void writeFormat2File(int sequenceNumber, Instant headerTime, List<Instant> recordTimes)
+            throws IOException {
+        var encoder = new RecordEncoder();
+        recordTimes.forEach(time -> new DecisionLogTest.Query(false, createScan("P"), Match.CLEAR, 1)
+                .encodeInto(encoder, time.toEpochMilli()));
+        var checksums = new LineChecksums();
+        var output = new JsonBuffer();
+        checksums.addChecksums(
+                ByteBuffer.wrap(RecordEncoder.encodeEvent("header", headerTime.toEpochMilli(), json -> {
+                    json.writeNumberProperty("format", 2);
+                    json.writeStringProperty("coordinator", "coordinator-0");
+                })),
+                output);
+        checksums.addChecksums(encoder.takeLines(), output);
+        Files.write(directory.resolve("decisions-%010d.jsonl".formatted(sequenceNumber)), output.takeBytes());
     }
 
     /** The previous run ends as in a crash, unless it was stopped. */
@@ -197,6 +333,7 @@ class DecisionGapTest {
         }
         SimulatedNode node = new SimulatedNetwork(scheduler).addNode("coordinator-0");
         loop = node.getLoop();
+        context = node.getContext();
         log = new DecisionLog(
                 node.getContext(), new SimulatedBackgroundExecutor(loop, () -> 0), directory, maxBytes, 1 << 20);
         runFor(200);
