@@ -59,13 +59,14 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     private boolean hasRuleVersion;
 
     /**
-     * Creates a replica that touches {@code disk} only from the two executors.
+     * Creates a replica that touches {@code baseDisk} only from the two executors.
      *
      * @param readExecutor separate from {@code writeExecutor}, so that a slow sync delays no read
      */
     public ScanReplica(
-            NodeContext context, Disk disk, BackgroundExecutor writeExecutor, BackgroundExecutor readExecutor) {
+            NodeContext context, Disk baseDisk, BackgroundExecutor writeExecutor, BackgroundExecutor readExecutor) {
         this.context = context;
+        var disk = new OverlayDisk(baseDisk);
         this.store = new ScanStore(context, disk, writeExecutor, readExecutor, new ScanStore.Listener() {
             @Override
             public void onOpened() {

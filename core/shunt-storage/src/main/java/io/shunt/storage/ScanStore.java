@@ -110,7 +110,7 @@ final class ScanStore implements SegmentWriter.Owner {
 
     ScanStore(
             NodeContext context,
-            Disk disk,
+            OverlayDisk disk,
             BackgroundExecutor writeExecutor,
             BackgroundExecutor readExecutor,
             Listener listener) {

@@ -1,6 +1,7 @@
 package io.shunt.storage;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,6 +19,7 @@ final class SegmentLog {
     /** The last segment, or 0, and the length up to which its commits may have been acknowledged. */
     record Tail(int segmentId, int committedLength) {}
 
+    private final OverlayDisk overlayDisk;
     private final Disk disk;
     private final Journal journal;
     /** The segment that has no seal yet, or 0. */
@@ -28,8 +30,9 @@ final class SegmentLog {
     /** After a failed sync, the kernel may have discarded any page that was written since the previous one. */
     private boolean needsReplay;
 
-    SegmentLog(Disk disk) {
-        this.disk = disk;
+    SegmentLog(OverlayDisk overlayDisk) {
+        this.overlayDisk = overlayDisk;
+        this.disk = overlayDisk.getBaseDisk();
         this.journal = new Journal(disk);
     }
 
@@ -58,15 +61,26 @@ final class SegmentLog {
             committedLength = last.segmentOffset() + last.blocks().length;
         }
         var tail = new Tail(segmentId, committedLength);
-        replay(entries);
         String fileName = Segment.formatFileName(segmentId);
-        if (disk.listFiles().contains(fileName)) {
-            // A killed process can leave its last commit in the page cache, and the index must hold durable rows only.
-            disk.sync(fileName);
-            nextOffset = Blocks.alignToPage(Math.max(committedLength, disk.getLength(fileName)));
-        } else {
-            segmentId = 0;
+        try {
+            replay(entries);
+            if (disk.listFiles().contains(fileName)) {
+                // A killed process can leave its last commit in the page cache, and the index must hold durable rows
+                // only.
+                disk.sync(fileName);
+                nextOffset = Blocks.alignToPage(Math.max(committedLength, disk.getLength(fileName)));
+            } else {
+                segmentId = 0;
+            }
+        } catch (IOException exception) {
+            if (listUnsyncedEntries(entries).isEmpty()) {
+                throw exception;
+            }
+            LOG.error("Cannot restore segment {} from the journal; reading it from memory", fileName, exception);
+            restoreInMemory(fileName, entries);
+            return tail;
         }
+        overlayDisk.clearOverlay();
         if (!entries.isEmpty()) {
             journal.appendCheckpoint(tail.segmentId(), committedLength);
         }
@@ -81,6 +95,7 @@ final class SegmentLog {
         needsReplay = true;
         if (id != segmentId) {
             sealSegment();
+            overlayDisk.clearOverlay();
             segmentId = id;
             committedLength = 0;
             nextOffset = 0;
@@ -107,7 +122,7 @@ final class SegmentLog {
             journal.delete();
             segmentId = 0;
         }
-        disk.delete(Segment.formatFileName(id));
+        overlayDisk.delete(Segment.formatFileName(id));
     }
 
     private void sealSegment() throws IOException {
@@ -118,13 +133,30 @@ final class SegmentLog {
         }
     }
 
+    /** Power loss can take back a segment's pages, and others can then fill the disk. The next commit repeats the replay. */
+    private void restoreInMemory(String fileName, List<Journal.Entry> entries) throws IOException {
+        int fileLength = disk.listFiles().contains(fileName) ? disk.getLength(fileName) : 0;
+        byte[] content =
+                Arrays.copyOf(fileLength == 0 ? new byte[0] : disk.read(fileName, 0, committedLength), committedLength);
+        for (Journal.Entry entry : listUnsyncedEntries(entries)) {
+            System.arraycopy(entry.blocks(), 0, content, entry.segmentOffset(), entry.blocks().length);
+        }
+        overlayDisk.setOverlay(fileName, content);
+        nextOffset = Blocks.alignToPage(Math.max(committedLength, fileLength));
+        needsReplay = true;
+    }
+
     /** Writes the commits since the segment's last sync again. */
     private void replay(List<Journal.Entry> entries) throws IOException {
-        for (Journal.Entry entry : entries.reversed()) {
-            if (entry.isCheckpoint() || entry.segmentId() != segmentId) {
-                return;
-            }
+        for (Journal.Entry entry : listUnsyncedEntries(entries)) {
             disk.write(Segment.formatFileName(segmentId), entry.segmentOffset(), entry.blocks());
         }
+    }
+
+    /** Returns the newest entry first. */
+    private List<Journal.Entry> listUnsyncedEntries(List<Journal.Entry> entries) {
+        return entries.reversed().stream()
+                .takeWhile(entry -> !entry.isCheckpoint() && entry.segmentId() == segmentId)
+                .toList();
     }
 }

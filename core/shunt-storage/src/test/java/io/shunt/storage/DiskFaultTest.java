@@ -339,6 +339,37 @@ class DiskFaultTest {
         assertThat(single.readKeys(0)).isEqualTo(keys);
     }
 
+    /** The journal has the only copy of the rows. They must survive a restart at each stage. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void answersReadsAfterPowerLossOnAFullDisk(boolean freesSpace) {
+        var single = new TestCluster(1, 1, 1);
+        single.waitUntilAllReady();
+        Set<RowKey> keys = new HashSet<>(single.store(single.createScans(5)));
+        keys.addAll(single.store(single.createScans(5)));
+        MemoryDisk disk = single.get(0).disk;
+        disk.delete(FIRST_SEGMENT);
+        disk.setCapacity(disk.getUsedBytes());
+
+        for (int startCount = 0; startCount < 2; startCount++) {
+            single.restartAll();
+            single.runFor(Duration.ofNanos(Scrubber.INTERVAL_NANOS).plusSeconds(1));
+            assertThat(single.readKeys(0)).isEqualTo(keys);
+        }
+
+        if (!freesSpace) {
+            single.runFor(TestCluster.RETENTION.plusMillis(RetentionWindow.MAX_FUTURE_MILLIS));
+            keys.clear();
+            assertThat(disk.listFiles()).containsExactly("state-0", "state-1");
+        }
+        disk.setCapacity(Long.MAX_VALUE);
+        keys.addAll(single.store(single.createScans(5)));
+        disk.losePower(new SplittableRandom(1));
+        single.restartAll();
+        assertThat(single.readKeys(0)).isEqualTo(keys);
+        assertThat(single.get(0).getMetric("storage_corruptions_total")).isZero();
+    }
+
     /** The missing rows share their second with rows on the disk, so the cache cannot hold them. */
     private Set<RowKey> restartOnFullDiskWithout(int rowCount) {
         Instant time = cluster.getTime();

@@ -52,18 +52,18 @@ public final class SearchScheduler implements DecisionSource {
     private final Map<DecisionsRequest, Job> jobByRequest = new HashMap<>();
     private final Queue<Step> steps = new ArrayDeque<>();
     private final LogReader.Shared shared;
-    /** For the longest line, and for the findings of all searches together. Either takes several times that in the heap. */
-    private final int maxBytes;
+    /** For the findings of all searches together, which take several times that in the heap. */
+    private final long maxBytes;
 
     private boolean isRunning;
 
     public SearchScheduler(NodeContext context, BackgroundExecutor executor, DecisionLog log, double cores) {
-        this(context, executor, log, cores, (int) Math.min(Runtime.getRuntime().maxMemory() / 32, MAX_FINDING_BYTES));
+        this(context, executor, log, cores, Runtime.getRuntime().maxMemory() / 32);
     }
 
-    SearchScheduler(NodeContext context, BackgroundExecutor executor, DecisionLog log, double cores, int maxBytes) {
+    SearchScheduler(NodeContext context, BackgroundExecutor executor, DecisionLog log, double cores, long maxBytes) {
         this.maxBytes = maxBytes;
-        this.shared = new LogReader.Shared(maxBytes, new ConcurrentHashMap<>());
+        this.shared = new LogReader.Shared((int) Math.min(maxBytes, MAX_FINDING_BYTES), new ConcurrentHashMap<>());
         this.nodeId = context.nodeId();
         this.loop = context.loop();
         this.executor = executor;
@@ -120,12 +120,9 @@ public final class SearchScheduler implements DecisionSource {
             return;
         }
         Step step = steps.remove();
-        step.search()
-                .setAvailableBytes(maxBytes
-                        + step.job().entryBytes
-                        - jobByRequest.values().stream()
-                                .mapToLong(job -> job.entryBytes)
-                                .sum());
+        long usedBytes =
+                jobByRequest.values().stream().mapToLong(job -> job.entryBytes).sum();
+        step.search().setAvailableBytes(Math.min(maxBytes - usedBytes + step.job().entryBytes, MAX_FINDING_BYTES));
         long startNanos = loop.nanoTime();
         executor.submit(
                 step.search()::searchBlock,
