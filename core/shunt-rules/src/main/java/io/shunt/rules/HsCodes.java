@@ -26,6 +26,9 @@ final class HsCodes {
     private static final Pattern SCIENTIFIC_NUMBER =
             Pattern.compile("(?<!\\d)\\d[.,]\\d{1,15}[eE]\\+?(?:0?\\d|1[01])(?!\\d)");
 
+    /** A heading, one separator and the further digits of its code, in a simplified field. */
+    private static final Pattern SPLIT_CODE = Pattern.compile("(?<!\\d\\.?)\\d{3,4}[-., ]\\d{2,6}(?!\\d)");
+
     private final Set<String> codes;
     private final boolean followsLetter;
     private final StringBuilder digits = new StringBuilder();
@@ -50,17 +53,27 @@ final class HsCodes {
     /** Returns the first {@link Terms#MAX_HS_DIGITS} digits of each reading of each code. */
     static Set<String> findCodes(String field) {
         Set<String> codes = new LinkedHashSet<>();
-        String[] segments = WrittenCodes.simplifyField(field).split(String.valueOf(LETTER), -1);
-        for (int index = 0; index < segments.length; index++) {
-            if (!segments[index].isBlank()) {
-                new HsCodes(segments[index], index > 0, codes).addSegment();
-            }
+        String simplified = WrittenCodes.simplifyField(field);
+        addSegments(simplified, codes);
+        String joined =
+                SPLIT_CODE.matcher(simplified).replaceAll(code -> code.group().replace(LIST_SEPARATOR, PERIOD));
+        if (!joined.equals(simplified)) {
+            addSegments(joined, codes);
         }
         for (Matcher number = SCIENTIFIC_NUMBER.matcher(field); number.find(); ) {
             long value = new BigDecimal(number.group().replace(',', '.')).longValue();
             new HsCodes(Long.toString(value), /* followsLetter= */ false, codes).addSegment();
         }
         return codes;
+    }
+
+    private static void addSegments(String simplified, Set<String> codes) {
+        String[] segments = simplified.split(String.valueOf(LETTER), -1);
+        for (int index = 0; index < segments.length; index++) {
+            if (!segments[index].isBlank()) {
+                new HsCodes(segments[index], index > 0, codes).addSegment();
+            }
+        }
     }
 
     /** Returns whether {@code value} can be the year of an edition of the Harmonized System or of a national tariff. */
@@ -101,6 +114,7 @@ final class HsCodes {
         for (int group = start; countDigits(group, end) >= CODE_LENGTH; group++) {
             if (group == start || (group == start + 1 && isLabel(start, end)) || startsLaterCode(group, start, end)) {
                 addCode(group, end);
+                addContinuedCode(group, end);
             }
             int groupEnd = offsets.get(group + 1);
             for (int offset = offsets.get(group) + SUBHEADING_LENGTH;
@@ -175,6 +189,15 @@ final class HsCodes {
                 && getLength(start + 1) % 2 == 1
                 && (followsPeriod(start + 1) || gaps.get(start + 1).equals(String.valueOf(LIST_SEPARATOR)))) {
             addReading("0".repeat(firstLength % 2) + code.substring(0, countDigits(start, start + 2)) + "0");
+        }
+    }
+
+    /** A code without national digits may continue in the next entry, as in {@code 9306 / 3010}. */
+    private void addContinuedCode(int start, int end) {
+        if (countDigits(start, end) <= SUBHEADING_LENGTH) {
+            int offset = offsets.get(start);
+            addReading("0".repeat(getLength(start) % 2)
+                    + digits.substring(offset, Math.min(digits.length(), offset + Terms.MAX_HS_DIGITS)));
         }
     }
 

@@ -92,10 +92,18 @@ final class Terms {
         if (digitCount % 2 != 0) {
             throw RuleField.HS_PREFIX.createError(
                     item,
-                    "has an odd number of digits, which suggests a lost leading zero (\"0%s\"); in a spreadsheet, format the column as text"
-                            .formatted(item.strip()));
+                    "has an odd number of digits, which suggests a lost %s; in a spreadsheet, format the column as text"
+                            .formatted(describeLostDigit(item.strip())));
         }
         return create(HS_PREFIX, value);
+    }
+
+    /** A number loses zeros before its integer part and after its fraction. */
+    private static String describeLostDigit(String prefix) {
+        if (prefix.chars().takeWhile(Terms::isDigit).count() % 2 == 1) {
+            return "leading zero (\"0%s\")".formatted(prefix);
+        }
+        return prefix.matches("\\d+\\.\\d+") ? "trailing zero (\"%s0\")".formatted(prefix) : "digit";
     }
 
     static long parseUnNumber(String item) {

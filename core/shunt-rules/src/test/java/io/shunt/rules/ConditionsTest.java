@@ -216,6 +216,8 @@ class ConditionsTest {
             "except_party": "a", "origin": "GB"  | except_party="a" requires party
             "except_party": ".", "party": "a"    | except_party="." has no letter or digit
             "hs_prefix": "507"                   | suggests a lost leading zero ("0507")
+            "hs_prefix": "9306.3"                | suggests a lost trailing zero ("9306.30")
+            "hs_prefix": "9306.3.10"             | suggests a lost digit;
             "hs_prefix": "05x7"                  | expected 2, 4, 6, 8 or 10 digits
             "hs_prefix": "050710000000"          | expected 2, 4, 6, 8 or 10 digits
             "origin": "UK"                       | origin="UK" is not an ISO 3166-1 alpha-2 code

@@ -23,7 +23,7 @@ final class CellText {
     private static final Pattern AMBIGUOUS_INTEGER = Pattern.compile("[+-]?\\d{1,3}([.,])\\d{3}");
 
     /** {@code 0507.10} after a spreadsheet made it a number: it has lost a zero at each end, so its length is even. */
-    private static final Pattern HS_PREFIX_AS_DECIMAL = Pattern.compile("\\d(\\d\\d)?\\.\\d(\\d\\d)*");
+    private static final Pattern HS_PREFIX_AS_DECIMAL = Pattern.compile("\\d(\\d\\d)*\\.\\d(\\d\\d)*");
 
     private CellText() {}
 

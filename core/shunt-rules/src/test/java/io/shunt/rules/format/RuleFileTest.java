@@ -77,6 +77,8 @@ class RuleFileTest {
             id,action,party/a,deny,x                      => line 2: action="deny" is invalid
             id,action,party,origin/a,block,|,GB           => line 2: party="|" has no item
             id,action,hs_prefix/a,block,507/b,block,701   => line 3: rule "b": hs_prefix="701" has an odd number
+            id,action,hs_prefix/a,block,50710.96011       => line 2: hs_prefix="50710.96011" suggests a lost leading zero
+            id,action,hs_prefix/a,block,50710.1           => line 2: hs_prefix="50710.1" suggests a lost leading zero
             id,action,hs_prefix/a,block,507.1             => line 2: hs_prefix="507.1" suggests a lost leading zero
             id;action;min_weight_g/a;block;1,200          => line 2: min_weight_g="1,200" is ambiguous
             id,action,min_weight_g/a,block,1.5            => line 2: min_weight_g="1.5" is invalid
