@@ -1,0 +1,30 @@
+# Caveats that the manual gained or lost
+
+A model that read the manual's history listed the limits that were added after a failing run, and those that were removed while the behavior stayed.
+
+| Added caveat | Outcome |
+| --- | --- |
+| 413 with stored scans | Fixed: [refused-store-is-stored.md](refused-store-is-stored.md) |
+| 429 without a catalog majority | Fixed: [overload-without-majority.md](overload-without-majority.md) |
+| 4 MiB of failed rows; a scorer that ends its worker | Fixed: [failed-rows-in-pages.md](failed-rows-in-pages.md), [scorer-processes.md](scorer-processes.md) |
+| All disks of a group emptied or rolled back | See [empty-disks-vouch.md](empty-disks-vouch.md) and [rolled-back-disks.md](rolled-back-disks.md) |
+| A script's stale import only warns | See [script-import-shared-token.md](script-import-shared-token.md) |
+| The 2 s after a majority's return exclude rule changes | Stays; see below |
+| A paused coordinator answers late over plain HTTP | No fix is possible, because no other process has the connection |
+| An ordered recall can time out | Stays. Every row must meet the last change, so the only alternative is to hold screens or acknowledgements: [recall.md](recall.md). P6 allows the timeout |
+| A gateway that stops loses unconfirmed scans | Stays. It answered `"stored": false`, and the contract has the HTTP caller resend |
+| The decision log has one copy, and a crash loses waiting records | Stays, because no query waits for the log. Each loss is a reported gap: [decision-gaps.md](decision-gaps.md) |
+| A coordinator without a majority serves status to a revoked token | Stays. It cannot learn of the revocation, so the alternative is no status in an outage. The case of a pause is [fixed](revoked-token-after-pause.md) |
+| P2 needs the other nodes' disks while one replica is dead and another old | Stays. With those disks old too, nothing that runs differs from a current majority, which P7 requires to answer |
+
+| Removed caveat | Outcome |
+| --- | --- |
+| A starved coordinator answers late | See [late-responses.md](late-responses.md) |
+| Workers drop a version that a query needs | Fixed: [dropped-rule-version.md](dropped-rule-version.md) |
+| A long sweep under rapid changes; activation after a timeout; serving without witnesses; a replaced machine that runs on; the age of `base_epoch`; the TCP timeout; `/v1/scans` without a majority | The manual states them again |
+| A frame with over 250,000 fields closes its connection | The Java client refuses such a request first: [oversized-sweep-request.md](oversized-sweep-request.md) |
+
+## Rule changes after a majority returns
+
+A default local cluster ran at f39710b2 on two cores, without load. A random catalog majority was paused for 3, 8 and 20 s, three times each.
+The first acknowledgement came 0.23 to 0.65 s after it resumed. The bound of 2 s was still not restored: earlier runs under load took up to 4.4 s, and an election with random timeouts has no upper bound.
