@@ -18,6 +18,7 @@ final class NaiveHsCodes {
     private static final int MAX_CODE_LENGTH = 10;
     private static final Pattern SEGMENT = Pattern.compile("[^x]+");
     private static final Pattern GROUP = Pattern.compile("(\\D*)(\\d+)");
+    private static final Pattern SPLIT_CODE = Pattern.compile("(?<!\\d|\\d\\.)\\d{3,4}[-., ]\\d{2,6}(?!\\d)");
     private static final Pattern SCIENTIFIC_NUMBER =
             Pattern.compile("(?<!\\d)\\d[.,]\\d{1,15}[Ee]\\+?(?:0?\\d|1[01])(?!\\d)");
 
@@ -25,27 +26,32 @@ final class NaiveHsCodes {
 
     /** Returns every string of digits with which an {@code hs_prefix} is compared. */
     static List<String> parseField(String field) {
-        List<MatchResult> segments = SEGMENT.matcher(NaiveCodes.classifyCharacters(field))
-                .results()
-                .filter(segment -> countDigits(segment.group()) > 0)
-                .toList();
-        Stream<String> firstSegment = segments.stream().limit(1).map(MatchResult::group);
-        Stream<String> codes =
-                segments.stream().flatMap(segment -> findCodes(segment.group(), segment.start() > 0).stream());
+        String text = NaiveCodes.classifyCharacters(field);
+        String dottedText =
+                SPLIT_CODE.matcher(text).replaceAll(code -> code.group().replace(',', '.'));
         Stream<String> numbers = SCIENTIFIC_NUMBER
                 .matcher(field)
                 .results()
                 .map(number -> new BigDecimal(number.group().replace(',', '.'))
                         .toBigInteger()
                         .toString());
-        return Stream.concat(firstSegment, Stream.concat(codes, numbers).filter(code -> countDigits(code) >= 4))
-                .distinct()
-                .flatMap(code -> expandCode(code).stream())
+        return Stream.concat(
+                        Stream.of(text, dottedText).distinct().flatMap(NaiveHsCodes::parseText), expandCodes(numbers))
                 .distinct()
                 .toList();
     }
 
-    private static List<String> findCodes(String segment, boolean followsLetter) {
+    private static Stream<String> parseText(String text) {
+        List<MatchResult> segments = SEGMENT.matcher(text)
+                .results()
+                .filter(segment -> countDigits(segment.group()) > 0)
+                .toList();
+        return Stream.concat(
+                segments.stream().limit(1).flatMap(segment -> expandCode(segment.group()).stream()),
+                segments.stream().flatMap(segment -> parseSegment(segment.group(), segment.start() > 0)));
+    }
+
+    private static Stream<String> parseSegment(String segment, boolean followsLetter) {
         List<String> codes = new ArrayList<>(List.of(segment));
         for (String part : splitText(segment, ",")) {
             codes.add(part);
@@ -54,18 +60,32 @@ final class NaiveHsCodes {
                     .forEach(codes::add);
         }
         boolean touchesLetter = followsLetter && Character.isDigit(segment.charAt(0));
+        List<String> extendedCodes = new ArrayList<>();
+        String laterDigits = keepDigits(segment);
         for (String entry : splitEntries(segment)) {
-            codes.add(entry);
+            laterDigits = laterDigits.substring(countDigits(entry));
+            List<String> entryCodes = new ArrayList<>(List.of(entry));
             List<Group> groups = splitGroups(entry);
             for (int index = 1; index < groups.size(); index++) {
                 if ((index == 1 && startsWithLabel(groups, followsLetter, touchesLetter))
                         || startsCode(groups, index)) {
-                    codes.add(entry.substring(groups.get(index).offset()));
+                    entryCodes.add(entry.substring(groups.get(index).offset()));
                 }
             }
+            for (String code : entryCodes) {
+                if (countDigits(code) >= 4 && countDigits(code) <= 6) {
+                    String zero = splitGroups(code).getFirst().hasOddLength() ? "0" : "";
+                    extendedCodes.add(zero + keepDigits(code) + laterDigits);
+                }
+            }
+            codes.addAll(entryCodes);
             touchesLetter = false;
         }
-        return codes;
+        return Stream.concat(expandCodes(codes.stream()), extendedCodes.stream());
+    }
+
+    private static Stream<String> expandCodes(Stream<String> codes) {
+        return codes.filter(code -> countDigits(code) >= 4).distinct().flatMap(code -> expandCode(code).stream());
     }
 
     private static List<String> splitEntries(String segment) {
