@@ -49,6 +49,9 @@ final class Activator {
 
     private static final long TIMEOUT_PER_RULE_NANOS = MICROSECONDS.toNanos(100);
 
+    /** Applies instead if it gives more, as for a few rules with long lists. */
+    private static final long TIMEOUT_PER_BYTE_NANOS = 800;
+
     /** How long after an activation stragglers are still announced to. Later they rely on their subscriptions. */
     private static final long FOLLOW_UP_NANOS = SECONDS.toNanos(1);
 
@@ -162,8 +165,10 @@ final class Activator {
         pendingByVersion.headMap(state.activeVersion(), true).clear();
         for (StoredVersion stored : state.listVersions(state.activeVersion(), state.headVersion())) {
             VersionInfo info = stored.getInfo();
-            long timeoutNanos =
-                    BASE_TIMEOUT_NANOS + TIMEOUT_PER_RULE_NANOS * (info.getAddedCount() + info.getModifiedCount());
+            long timeoutNanos = BASE_TIMEOUT_NANOS
+                    + Math.max(
+                            TIMEOUT_PER_RULE_NANOS * (info.getAddedCount() + info.getModifiedCount()),
+                            TIMEOUT_PER_BYTE_NANOS * stored.getDelta().size());
             pendingByVersion.putIfAbsent(info.getVersion(), new PendingVersion(tickCount, now + timeoutNanos));
         }
         announce(state, now);

@@ -59,14 +59,25 @@ public final class CatalogReplica implements Component {
     private long tableVersion;
 
     public CatalogReplica(
-            NodeContext context, ReplicatedLog log, BackgroundExecutor background, Consumer<Topology> onNewTopology) {
-        this(context, log, background, onNewTopology, Runtime.getRuntime().maxMemory());
+            NodeContext context,
+            ReplicatedLog log,
+            BackgroundExecutor background,
+            BackgroundExecutor compileExecutor,
+            Consumer<Topology> onNewTopology) {
+        this(
+                context,
+                log,
+                background,
+                compileExecutor,
+                onNewTopology,
+                Runtime.getRuntime().maxMemory());
     }
 
     CatalogReplica(
             NodeContext context,
             ReplicatedLog log,
             BackgroundExecutor background,
+            BackgroundExecutor compileExecutor,
             Consumer<Topology> onNewTopology,
             long maxHeapBytes) {
         this.log = log;
@@ -84,7 +95,7 @@ public final class CatalogReplica implements Component {
                 new DivergenceDetector(context, log, stateMachine, this::update),
                 new WitnessBarrier(context, log, stateMachine));
         lostStateDetector = new LostStateDetector(replica);
-        requestServer = new RequestServer(replica, maxHeapBytes);
+        requestServer = new RequestServer(replica, compileExecutor, maxHeapBytes);
         versionServer = new VersionServer(replica);
         activator = new Activator(replica);
         slowLeaderDetector = new SlowLeaderDetector(replica, requestServer::hasLargeRequest);

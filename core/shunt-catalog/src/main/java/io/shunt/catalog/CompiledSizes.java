@@ -30,24 +30,28 @@ final class CompiledSizes {
 
     private final RuleTable base;
     private final CompiledRules upserts;
+    private final ChangeCache cache;
     private final Set<String> removedIds = new HashSet<>();
+    private boolean hasSkippedUpsert;
     private long removedEncodedBytes;
     private long upsertedBytes;
     private long upsertedEncodedBytes;
 
-    CompiledSizes(RuleTable base, CompiledRules upserts) {
+    CompiledSizes(RuleTable base, CompiledRules upserts, ChangeCache cache) {
+        this.cache = cache;
         this.base = base;
         this.upserts = upserts;
     }
 
     /** Throws {@link ShuntException} if {@code rule} is invalid or past a limit. */
-    void addRule(Rule rule, int encodedBytes) {
-        long ruleBytes = upserts.add(rule, MAX_RULE_BYTES);
+    void addRule(Rule rule, ByteString encoded) {
+        hasSkippedUpsert |= cache.hasUpsert(encoded);
+        long ruleBytes = cache.measureUpsert(encoded, () -> upserts.add(rule, MAX_RULE_BYTES));
         if (ruleBytes > MAX_RULE_BYTES) {
             throw createError("rule id='%s'".formatted(rule.id()), MAX_RULE_BYTES);
         }
         upsertedBytes += ruleBytes;
-        upsertedEncodedBytes += encodedBytes;
+        upsertedEncodedBytes += encoded.size();
         long maxChangeBytes = Math.max(MAX_RULE_BYTES, MAX_EXPANSION * upsertedEncodedBytes);
         if (upsertedBytes > maxChangeBytes) {
             throw createError("the changed rules up to id='%s'".formatted(rule.id()), maxChangeBytes);
@@ -55,6 +59,11 @@ final class CompiledSizes {
         if (upsertedBytes > MAX_VERSION_BYTES + RESERVE_BYTES) {
             throw createError("the rules", MAX_VERSION_BYTES);
         }
+    }
+
+    /** Returns whether {@code upserts} lacks a rule, because an earlier evaluation compiled it. */
+    boolean hasSkippedUpsert() {
+        return hasSkippedUpsert;
     }
 
     /** Notes that the change replaces or deletes a rule of the base. */
@@ -90,8 +99,11 @@ final class CompiledSizes {
     }
 
     private long measureRules(Stream<String> ids) {
-        return ids.mapToLong(id -> CompiledRules.measureRule(
-                        CatalogCodec.decodeRule(base.findRule(id)), MAX_VERSION_BYTES + RESERVE_BYTES))
+        return ids.map(base::findRule)
+                .mapToLong(rule -> cache.measureStoredRule(
+                        rule,
+                        () -> CompiledRules.measureRule(
+                                CatalogCodec.decodeRule(rule), MAX_VERSION_BYTES + RESERVE_BYTES)))
                 .sum();
     }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Request {
     private final ForwardedRequest forwarded;
     private final ByteString payload;
+    private final ChangeCache changeCache = new ChangeCache();
     private @Nullable ByteString contentHash;
 
     Request(ForwardedRequest forwarded, ByteString payload) {
@@ -46,6 +47,10 @@ final class Request {
 
     ByteString getPayload() {
         return payload;
+    }
+
+    ChangeCache getChangeCache() {
+        return changeCache;
     }
 
     /** Returns the key under which a rule change takes effect at most once. */

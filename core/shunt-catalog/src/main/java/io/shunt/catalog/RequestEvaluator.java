@@ -20,6 +20,7 @@ import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TopologyChangeRecord;
 import io.shunt.protocol.wire.VersionList;
 import java.util.List;
+import java.util.concurrent.Callable;
 
 /** Evaluates a request against one state. It runs on the background executor, and changes nothing. */
 final class RequestEvaluator {
@@ -36,6 +37,9 @@ final class RequestEvaluator {
 
         /** The request is evaluated again after the command. */
         record Append(ByteString command) implements Decision {}
+
+        /** The request is evaluated again after {@link RequestEvaluator#createCompilation}, and other writes go first. */
+        record Compile() implements Decision {}
     }
 
     RequestEvaluator(RuleTable table, EventLoop clock, HistoryLimits limits) {
@@ -76,7 +80,17 @@ final class RequestEvaluator {
             };
         } catch (ShuntException e) {
             return respond(CatalogResponse.newBuilder().setFailure(Failures.fromException(e)));
+        } catch (ChangeCache.InlineLimitException _) {
+            return new Decision.Compile();
         }
+    }
+
+    /** Returns work for another thread, which fills the cache of a rule change. Its decision is not used. */
+    Callable<Decision> createCompilation(CatalogState state, Request request) {
+        request.getChangeCache().removeLimit();
+        var evaluator =
+                new RequestEvaluator(table.getTable(state, state.headVersion()).copy(), clock, limits);
+        return () -> evaluator.evaluate(state, request);
     }
 
     private Decision changeRules(CatalogState state, Request request) {

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.catalog.RequestEvaluator.Decision;
+import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.Failures;
@@ -44,12 +45,13 @@ final class RequestServer {
     /** Workers hold every version that is not active yet, so later writes wait when there are this many. */
     private static final int MAX_PENDING_VERSION_COUNT = 16;
 
-    /** A read that its coordinator has not polled for this long has ended. */
+    /** A request that its coordinator has not polled for this long has ended. */
     private static final long POLL_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
     private final ReplicaContext replica;
 
     private final RequestEvaluator evaluator;
+    private final BackgroundExecutor compileExecutor;
 
     /** Unlike the versions that workers fetch, responses take memory in addition to the history. */
     private final BlobTransfers responseBlobs;
@@ -62,6 +64,13 @@ final class RequestServer {
     private final Queue<Read> readQueue =
             new PriorityQueue<>(Comparator.comparing(Read::isBulk).thenComparingLong(Read::sequence));
 
+    /** Rule changes that are too large to compile while other writes wait. */
+    private final Queue<Write> compileQueue = new ArrayDeque<>();
+
+    /** The last one that left that queue. The next waits for its outcome, because it may replace the same rules. */
+    private @Nullable Call compiledCall;
+
+    private boolean isCompiling;
     private long readCount;
     private boolean isReading;
     private boolean isWriting;
@@ -99,7 +108,8 @@ final class RequestServer {
         }
     }
 
-    RequestServer(ReplicaContext replica, long maxHeapBytes) {
+    RequestServer(ReplicaContext replica, BackgroundExecutor compileExecutor, long maxHeapBytes) {
+        this.compileExecutor = compileExecutor;
         this.replica = replica;
         evaluator = new RequestEvaluator(replica.table(), replica.getLoop(), HistoryLimits.createForHeap(maxHeapBytes));
         responseBlobs = new BlobTransfers(replica.getLoop(), maxHeapBytes / 8);
@@ -154,6 +164,7 @@ final class RequestServer {
             }
         }
         writeQueue.removeIf(write -> !isUnfinished(write.call()));
+        compileQueue.removeIf(write -> !isUnfinished(write.call()));
         if (!isWriting
                 && replica.canPropose()
                 && !writeQueue.isEmpty()
@@ -161,6 +172,7 @@ final class RequestServer {
             isWriting = true;
             evaluateWrite(writeQueue.remove(), false);
         }
+        startCompilation();
     }
 
     boolean hasLargeRequest() {
@@ -199,11 +211,11 @@ final class RequestServer {
         unfinishedCallById.put(call.forwarded.getId(), call);
         Consumer<ByteString> onPayload = payload -> {
             Request request = new Request(call.forwarded, payload);
+            call.polledNanos = replica.getLoop().nanoTime();
             if (CatalogCodec.isWrite(request.getHeader())) {
                 writeQueue.add(new Write(call, request));
                 update();
             } else {
-                call.polledNanos = replica.getLoop().nanoTime();
                 readQueue.add(new Read(call, request, readCount++));
                 startRead();
             }
@@ -214,7 +226,7 @@ final class RequestServer {
     private void startRead() {
         while (!isReading && !readQueue.isEmpty()) {
             Read read = readQueue.remove();
-            if (replica.getLoop().nanoTime() - read.call().polledNanos > POLL_TIMEOUT_NANOS) {
+            if (isAbandoned(read.call())) {
                 forget(read.call());
                 continue;
             }
@@ -227,6 +239,35 @@ final class RequestServer {
         }
     }
 
+    private void startCompilation() {
+        while (!isCompiling
+                && !compileQueue.isEmpty()
+                && (compiledCall == null || compiledCall.heldResponse != null || !isUnfinished(compiledCall))) {
+            Write write = compileQueue.remove();
+            if (!isUnfinished(write.call()) || isAbandoned(write.call())) {
+                forget(write.call());
+                continue;
+            }
+            isCompiling = true;
+            compiledCall = write.call();
+            // The next evaluation repeats a failure, and reports it.
+            Runnable onEnd = () -> {
+                isCompiling = false;
+                writeQueue.add(write);
+                update();
+            };
+            replica.background()
+                    .submit(
+                            () -> evaluator.createCompilation(replica.getState(), write.request()),
+                            compilation -> compileExecutor.submit(compilation, _ -> onEnd.run(), _ -> onEnd.run()),
+                            _ -> onEnd.run());
+        }
+    }
+
+    private boolean isAbandoned(Call call) {
+        return replica.getLoop().nanoTime() - call.polledNanos > POLL_TIMEOUT_NANOS;
+    }
+
     /**
      * A refusal counts only after an append by this leader, which proves that the state is the newest: an earlier attempt
      * of the same request may have succeeded at another leader.
@@ -235,6 +276,10 @@ final class RequestServer {
         evaluate(write.request(), decision -> {
             switch (decision) {
                 case Decision.Append(ByteString command) -> append(write, command);
+                case Decision.Compile() -> {
+                    compileQueue.add(write);
+                    endWrite();
+                }
                 case Decision.Respond(CatalogResponse response)
                 when response.hasFailure() && !hasAppended -> append(write, ByteString.EMPTY);
                 case Decision.Respond(CatalogResponse response) -> {

@@ -52,18 +52,23 @@ final class RuleChanges {
         }
     }
 
-    private RuleChanges(CatalogState state, RuleTable table, int upsertCount) {
+    private RuleChanges(CatalogState state, RuleTable table, int upsertCount, ChangeCache cache) {
         upsertedIds = HashSet.newHashSet(upsertCount);
         base = table.getTable(state, state.headVersion());
         baseRuleCount = state.getVersion(state.headVersion()).getInfo().getRuleCount();
         byteCount = base.getByteCount();
         scorerNames = state.topology().getScorerNamesList();
         compiledRules = new CompiledRules(scorerNames, upsertCount);
-        sizes = new CompiledSizes(base, compiledRules);
+        sizes = new CompiledSizes(base, compiledRules, cache);
     }
 
     /** Returns the command for the version that follows {@code state.headVersion()}, or throws {@link ShuntException}. */
     static CatalogCommand.Builder createCommand(
+            CatalogState state, RuleTable table, Request request, long wallTimeMillis) {
+        return request.getChangeCache().getCommand(state, () -> evaluateChange(state, table, request, wallTimeMillis));
+    }
+
+    private static CatalogCommand.Builder evaluateChange(
             CatalogState state, RuleTable table, Request request, long wallTimeMillis) {
         ChangeRules options = request.getHeader().getChangeRules();
         checkLength("comment", options.getComment(), MAX_COMMENT_LENGTH);
@@ -80,10 +85,11 @@ final class RuleChanges {
                     ErrorCode.NO_RULE_VERSION,
                     "the catalog has lost its rules, so this change would become the whole catalog; restore a backup or import the rules first, or pass base_version=0");
         }
+        request.getChangeCache().checkLimit(request.getPayload().size());
         RuleDelta requested = CatalogCodec.parse(RuleDelta.parser(), request.getPayload());
         checkRuleCount(requested.getUpsertsCount(), Limits.MAX_RULE_COUNT);
         long head = state.headVersion();
-        RuleChanges changes = new RuleChanges(state, table, requested.getUpsertsCount());
+        RuleChanges changes = new RuleChanges(state, table, requested.getUpsertsCount(), request.getChangeCache());
         requested.getUpsertsList().forEach(changes::upsert);
         changes.changedRules.sort(null);
         changes.changedRules.forEach(rule -> changes.delta.addUpserts(rule.encoded()));
@@ -118,8 +124,10 @@ final class RuleChanges {
                 .setRequestHash(request.getContentHash())
                 .build();
         CatalogCommand.Builder command = CatalogState.createCommand().addVersions(version);
-        CompiledDelta compiled = CompiledDeltas.create(
-                state.getContentHash(head), contentHash, delta, changes.compiledRules, changes.scorerNames);
+        CompiledDelta compiled = changes.sizes.hasSkippedUpsert()
+                ? null
+                : CompiledDeltas.create(
+                        state.getContentHash(head), contentHash, delta, changes.compiledRules, changes.scorerNames);
         return compiled == null ? command : command.setCompiledDelta(compiled);
     }
 
@@ -137,7 +145,7 @@ final class RuleChanges {
         if (!previous.isEmpty() && canonical.equals(previous)) {
             return;
         }
-        sizes.addRule(rule, canonical.size());
+        sizes.addRule(rule, canonical);
         if (!previous.isEmpty()) {
             sizes.removeRule(rule.id(), previous);
         }

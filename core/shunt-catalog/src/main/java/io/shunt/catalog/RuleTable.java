@@ -91,7 +91,8 @@ final class RuleTable {
         return table;
     }
 
-    private RuleTable copy() {
+    /** Returns a table that another thread may use. */
+    RuleTable copy() {
         RuleTable table = new RuleTable();
         table.overlay.putAll(overlay);
         table.base = base;

@@ -4,6 +4,7 @@ import static io.shunt.catalog.CompiledSizes.MAX_VERSION_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
@@ -53,10 +54,12 @@ class CompiledSizesTest {
 
     @Test
     void refusesAChangeEarlyIfItExpandsFarMoreThanOrdinaryRules() {
-        var sizes = new CompiledSizes(new RuleTable(), new CompiledRules(List.of(), 2));
-        sizes.addRule(createRule("a", 800, 165), 400_000);
+        var cache = new ChangeCache();
+        cache.removeLimit();
+        var sizes = new CompiledSizes(new RuleTable(), new CompiledRules(List.of(), 2), cache);
+        sizes.addRule(createRule("a", 800, 165), ByteString.copyFromUtf8("a".repeat(400_000)));
 
-        assertThatThrownBy(() -> sizes.addRule(createRule("b", 800, 165), 400_000))
+        assertThatThrownBy(() -> sizes.addRule(createRule("b", 800, 165), ByteString.copyFromUtf8("b".repeat(400_000))))
                 .hasMessageContaining("the changed rules up to id='b'");
     }
 
@@ -117,8 +120,9 @@ class CompiledSizesTest {
         ForwardedRequest header = ForwardedRequest.newBuilder()
                 .setRequest(CatalogRequest.newBuilder().setChangeRules(ChangeRules.getDefaultInstance()))
                 .build();
-        return RuleChanges.createCommand(state, new RuleTable(), new Request(header, delta.toByteString()), 0)
-                .getVersions(0);
+        var request = new Request(header, delta.toByteString());
+        request.getChangeCache().removeLimit();
+        return RuleChanges.createCommand(state, new RuleTable(), request, 0).getVersions(0);
     }
 
     private void appendVersion(StoredVersion version, long compiledBytes) {

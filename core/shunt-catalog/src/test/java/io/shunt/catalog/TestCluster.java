@@ -69,6 +69,9 @@ final class TestCluster {
     /** The duration of each step on a replica's executor. */
     long evaluationNanos = 100_000;
 
+    /** The time that a replica takes to compile a large rule change. */
+    long compilationNanos = 100_000;
+
     /** Applies from a replica's next start. */
     long replicaHeapBytes = 4L << 30;
 
@@ -191,6 +194,7 @@ final class TestCluster {
                                 context,
                                 replicaLog,
                                 new SimulatedBackgroundExecutor(node.getLoop(), () -> evaluationNanos),
+                                new SimulatedBackgroundExecutor(node.getLoop(), () -> compilationNanos),
                                 onTopology,
                                 replicaHeapBytes));
                 components.add(replicaById.get(nodeId));

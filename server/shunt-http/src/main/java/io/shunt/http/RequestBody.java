@@ -58,6 +58,10 @@ final class RequestBody {
         return reservedBytes > 0;
     }
 
+    long getByteCount() {
+        return reservedBytes;
+    }
+
     /** Returns a stream that drops each chunk as it passes, so the text and its parsed form are never both whole. */
     @SuppressWarnings("JdkObsolete") // SequenceInputStream takes an Enumeration.
     InputStream openStream() {

@@ -35,7 +35,10 @@ import tools.jackson.core.JsonGenerator;
 /** Changing, reading, searching and comparing rule versions. */
 final class RuleRoutes {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration TIMEOUT_PER_CHANGED_RULE = Duration.ofNanos(50_000);
+
+    /** Compiling a change takes time for each list item, however few rules hold them. */
+    private static final long CHANGE_TIMEOUT_NANOS_PER_BYTE = 10_000;
+
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 1_000;
     private static final int MAX_CONCURRENT_VERSION_COUNT = 2;
@@ -64,6 +67,7 @@ final class RuleRoutes {
     }
 
     private static CompletableFuture<Reply> changeRules(Exchange exchange) {
+        long bodyBytes = exchange.getBody().getByteCount();
         RuleChange body = exchange.readBody(RequestJson::readRuleChange);
         var change = new RuleChange(
                 body.upsert(),
@@ -73,8 +77,8 @@ final class RuleRoutes {
                 body.baseVersion(),
                 body.idempotencyKey() != null ? body.idempotencyKey() : exchange.findIdempotencyKey(),
                 body.allowMassDelete());
-        Duration timeout = TIMEOUT.plus(
-                TIMEOUT_PER_CHANGED_RULE.multipliedBy(change.upsert().size()));
+        Duration timeout = Duration.ofNanos(
+                Math.min(TIMEOUT.toNanos() + CHANGE_TIMEOUT_NANOS_PER_BYTE * bodyBytes, Limits.MAX_DEADLINE.toNanos()));
         return exchange.call(client -> client.changeRules(change, timeout))
                 .thenApply(version -> Reply.ofObject(json -> json.writeNumberProperty("version", version.longValue())));
     }

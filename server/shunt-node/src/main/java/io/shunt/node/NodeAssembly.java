@@ -119,7 +119,12 @@ public final class NodeAssembly implements Component {
 
     private void assembleCatalog() throws IOException {
         ReplicatedLog log = resources.openLog(context);
-        var replica = new CatalogReplica(context, log, resources.createExecutor("catalog"), this::onTopology);
+        var replica = new CatalogReplica(
+                context,
+                log,
+                resources.createExecutor("catalog"),
+                resources.createExecutor("catalog-compile"),
+                this::onTopology);
         add(new GroupAdoption(context, log, replica::canPropose));
         add(new ProgressWitness(context.loop(), resources.openDisk(), resources.createExecutor("scan-write")));
         add(new ScorerAdoption(log, replica::canPropose));

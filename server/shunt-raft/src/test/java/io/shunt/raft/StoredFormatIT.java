@@ -41,7 +41,7 @@ class StoredFormatIT {
                 .build());
         try (TestNode node = new TestNode("catalog-0");
                 RatisLog log = new RatisLog(node.context, directory.resolve("catalog"), false)) {
-            CatalogReplica replica = new CatalogReplica(node.context, log, node.background, _ -> {});
+            CatalogReplica replica = new CatalogReplica(node.context, log, node.background, node.background, _ -> {});
             node.start(clusterFile, replica);
 
             RuleSet rules = CatalogCodec.decodeRuleSet(read(node, replica, TestCatalog.createRead()));

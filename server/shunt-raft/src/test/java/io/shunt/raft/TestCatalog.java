@@ -158,7 +158,7 @@ final class TestCatalog implements AutoCloseable {
         replicaByIndex.put(index, new Replica(node, log));
         node.start(
                 new Topology(clusterFile.build()),
-                new CatalogReplica(node.context, log, node.background, node::setTopology));
+                new CatalogReplica(node.context, log, node.background, node.background, node::setTopology));
     }
 
     RatisLog getLog(int index) {

@@ -1,0 +1,140 @@
+package io.shunt.catalog;
+
+import static io.shunt.catalog.TestCluster.createRule;
+import static io.shunt.catalog.TestCluster.createRules;
+import static io.shunt.catalog.TestCluster.editOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.Action;
+import io.shunt.api.Conditions;
+import io.shunt.api.Rule;
+import io.shunt.api.RuleChange;
+import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.CatalogResponse;
+import io.shunt.protocol.wire.GetRules;
+import io.shunt.protocol.wire.TokenRole;
+import io.shunt.testkit.KnownIssue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LargeChangeTest {
+    private static final Duration COMPILATION_TIME = Duration.ofSeconds(12);
+
+    private final TestCluster cluster = new TestCluster(3, 1);
+    private final List<Rule> rules = new ArrayList<>(createRules("rule", 5_000));
+
+    @BeforeEach
+    void publishFirstVersion() {
+        cluster.change(rules.subList(0, 2), List.of());
+        cluster.compilationNanos = COMPILATION_TIME.toNanos();
+    }
+
+    @Test
+    void smallChangesOvertakeALargeOneWhichThenAppliesToTheirResult() {
+        CompletableFuture<CatalogResponse> large = startChange(encodeUpserts(rules));
+
+        assertThat(cluster.measure(() -> cluster.upsert("ban"))).isLessThan(Duration.ofMillis(100));
+        cluster.change(List.of(createRule("rule0", "edited"), rules.get(2)), List.of("rule1"));
+
+        assertThat(cluster.await(large).getVersion()).isEqualTo(4);
+        rules.add(createRule("ban", "ban"));
+        rules.sort(Comparator.comparing(Rule::id));
+        assertThat(cluster.getRules(GetRules.newBuilder()).rules()).isEqualTo(rules);
+        assertThat(cluster.workerById.get("rule-0").getNewestVersion()).isEqualTo(4);
+    }
+
+    @Test
+    void banOvertakesTheDeletionOfALargeRule() {
+        cluster.change(List.of(createList("list"), createList("other")), List.of());
+        CompletableFuture<CatalogResponse> deletion =
+                startChange(CatalogCodec.encodeChange(RuleChange.of(List.of(), List.of("list"))));
+
+        assertThat(cluster.upsert("ban")).isEqualTo(3);
+        assertThat(cluster.await(deletion).getVersion()).isEqualTo(4);
+    }
+
+    @Test
+    void overtakenImportConflictsInsteadOfUndoingTheBan() {
+        CompletableFuture<CatalogResponse> large = startChange(editOptions(
+                encodeUpserts(rules), options -> options.setBaseVersion(1).setReplaceAll(true)));
+
+        cluster.upsert("ban");
+
+        assertThat(cluster.await(large).getFailure().getCode()).isEqualTo("VERSION_CONFLICT");
+    }
+
+    @Test
+    void repeatOfACompilingChangeGetsItsVersion() {
+        CatalogRequest request = editOptions(encodeUpserts(rules), options -> options.setIdempotencyKey("key"));
+        CompletableFuture<CatalogResponse> first = startChange(request);
+        CompletableFuture<CatalogResponse> repeat = startChange(request);
+
+        assertThat(cluster.await(first).getVersion()).isEqualTo(2);
+        assertThat(cluster.await(repeat).getVersion()).isEqualTo(2);
+    }
+
+    @Test
+    void refusesAChangeWhoseTokenWasRevokedWhileItCompiled() {
+        CompletableFuture<CatalogResponse> large = cluster.startCall(
+                "coordinator-1", encodeUpserts(rules), TestCluster.createGrant("analyst", TokenRole.ANALYST));
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+        cluster.callSuccessfully(
+                CatalogRequest.newBuilder().setRevokeToken("analyst").build());
+
+        assertThat(cluster.await(large).getFailure().getCode()).isEqualTo("UNAUTHENTICATED");
+    }
+
+    @Test
+    void waitsLongerForWorkersToIndexFewRulesWithLongLists() {
+        CompletableFuture<CatalogResponse> large = commitWithoutIndexing();
+
+        cluster.scheduler.runFor(Duration.ofMillis(9_500));
+
+        assertThat(large).isNotDone();
+        assertThat(cluster.await(large).getVersion()).isEqualTo(2);
+    }
+
+    @Test
+    void banDoesNotWaitForWorkersToIndexALargeChange() {
+        var _ = commitWithoutIndexing();
+
+        Duration latency = cluster.measure(() -> cluster.upsert("ban"));
+
+        KnownIssue.expectFailure(
+                "ban latency", () -> assertThat(latency).as("ban latency").isLessThan(Duration.ofSeconds(1)));
+    }
+
+    private CompletableFuture<CatalogResponse> commitWithoutIndexing() {
+        cluster.compilationNanos = 0;
+        cluster.network.drop((_, receiver, envelope) ->
+                receiver.equals("rule-0") && envelope.getCatalog().hasChunk());
+        return startChange(encodeUpserts(IntStream.range(0, 10)
+                .mapToObj(index -> createList("list" + index))
+                .toList()));
+    }
+
+    private CompletableFuture<CatalogResponse> startChange(CatalogRequest request) {
+        CompletableFuture<CatalogResponse> response = cluster.startCall(request);
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        return response;
+    }
+
+    private static CatalogRequest encodeUpserts(List<Rule> upserts) {
+        return CatalogCodec.encodeChange(RuleChange.of(upserts, List.of()));
+    }
+
+    private static Rule createList(String id) {
+        String[] keywords =
+                IntStream.range(0, 10_000).mapToObj(index -> "word" + index).toArray(String[]::new);
+        return new Rule(
+                id, Action.BLOCK, "", Conditions.builder().keyword(keywords).build());
+    }
+}
