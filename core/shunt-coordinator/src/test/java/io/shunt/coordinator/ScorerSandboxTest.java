@@ -94,6 +94,24 @@ class ScorerSandboxTest {
     }
 
     @Test
+    void crashingRowReachesOneSharedProcessAlthoughManyQueriesAlreadyHoldIt() {
+        sandboxById.values().forEach(sandbox -> sandbox.startDurationNanos = SECONDS.toNanos(2));
+        List<EncodedScan> badScans = createScans(SimulatedSandbox.CRASHES, 1);
+        List<EncodedScan> scans = Stream.concat(TestCluster.createScans(2_000).stream(), badScans.stream())
+                .toList();
+        List<Long> requestIds = Stream.generate(() -> screenListingFailures(scans, 30_000))
+                .limit(4)
+                .toList();
+        cluster.scheduler.runFor(Duration.ofMillis(10));
+        cluster.screen(badScans, 150);
+
+        assertThat(requestIds)
+                .allSatisfy(id -> assertThat(cluster.await(id).getResult().getFailedRowsCount())
+                        .isOne());
+        assertThat(countHarmfulSharedCalls()).isOne();
+    }
+
+    @Test
     void replacesAStalledProcessAndBlamesNoRowMeanwhile() {
         sandboxById
                 .values()

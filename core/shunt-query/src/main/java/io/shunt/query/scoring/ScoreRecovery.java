@@ -10,6 +10,7 @@ import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
+import io.shunt.protocol.wire.RowSuspicion;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.ScoreReply;
 import io.shunt.protocol.wire.ScoreRequest;
@@ -168,7 +169,7 @@ public final class ScoreRecovery implements Component {
         void onReply(String workerId, ScoreReply reply) {
             if (!reply.hasFailure()) {
                 cancel();
-                suspectedRows.removeRow(row.key());
+                setSuspected(false);
                 listener.onScores(
                         reply.getScoresList().stream()
                                 .mapToInt(Integer::intValue)
@@ -198,7 +199,7 @@ public final class ScoreRecovery implements Component {
             if (isSuspected
                     || hasCause(failure, ScoreFailure.Cause.FATAL)
                     || (isIsolated && hasCause(failure, ScoreFailure.Cause.OVERDUE))) {
-                suspectedRows.addRow(row.key());
+                setSuspected(true);
             }
             if (!countsAgainstRow(failure)) {
                 model.listWorkers().stream()
@@ -218,6 +219,22 @@ public final class ScoreRecovery implements Component {
             }
             failureByWorkerId.put(workerId, failure);
             return previous == null || previous.getCause() != failure.getCause();
+        }
+
+        /** Tells every worker of a change, because other event loops and coordinators may send them the row too. */
+        private void setSuspected(boolean isSuspected) {
+            if (suspectedRows.containsRow(row.key()) != isSuspected) {
+                ExecutionMessage.Builder message = ExecutionMessage.newBuilder()
+                        .setRowSuspicion(RowSuspicion.newBuilder()
+                                .setPayloadHash(row.payload().hashCode())
+                                .setIsSuspected(isSuspected));
+                model.listWorkers().forEach(worker -> sendMessage(worker.getId(), message));
+            }
+            if (isSuspected) {
+                suspectedRows.addRow(row.key());
+            } else {
+                suspectedRows.removeRow(row.key());
+            }
         }
 
         private void tryNextWorker() {

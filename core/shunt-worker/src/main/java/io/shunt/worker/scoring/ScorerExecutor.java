@@ -12,6 +12,7 @@ import io.shunt.protocol.Metrics;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Processor;
 import io.shunt.protocol.ScoreStage;
+import io.shunt.protocol.wire.RowSuspicion;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.worker.scoring.StageProfile.ControlOutcome;
 import java.util.AbstractList;
@@ -90,6 +91,7 @@ public final class ScorerExecutor {
     private boolean dispatchScheduled;
     private final ScorerHealth health;
     private final Map<Long, IsolatedExecutor> isolatedExecutorByDigest = new HashMap<>();
+    private final SuspectedPayloads suspectedPayloads = new SuspectedPayloads();
     private long activeDigest;
 
     public ScorerExecutor(NodeContext context, Processor processor, ScorerSource source, double cpuCores) {
@@ -146,6 +148,10 @@ public final class ScorerExecutor {
                         _ -> new IsolatedExecutor(
                                 loop, processor, sandbox, other -> requireNonNull(findProfile(other)).controlPayload))
                 .submitJob(new ScoreJob(stage, List.of(payload), dueNanos, deadlineNanos, listener, nextSequence++));
+    }
+
+    public void recordSuspicion(RowSuspicion suspicion) {
+        suspectedPayloads.recordSuspicion(suspicion, loop.nanoTime());
     }
 
     boolean isCongested() {
@@ -229,6 +235,7 @@ public final class ScorerExecutor {
     private List<ScoreJob.Row> takeRows(StageProfile profile) {
         long nowNanos = loop.nanoTime();
         long maxRowCount = Math.min(MAX_RUN_ROW_COUNT, profile.estimateRunRowCount(maxRunCpuNanos));
+        boolean checksSuspicion = suspectedPayloads.hasRows(nowNanos) && hasSandbox(profile.stage);
         List<ScoreJob.Row> rows = new ArrayList<>();
         while (rows.size() < maxRowCount
                 && !queue.isEmpty()
@@ -243,7 +250,13 @@ public final class ScorerExecutor {
             }
             while (rows.size() < maxRowCount && !job.unstartedRows.isEmpty()) {
                 ScoreJob.Row row = job.takeRow();
-                if (overdueCallByKey.isEmpty() || !attachToOverdueCall(row, profile)) {
+                if (checksSuspicion && suspectedPayloads.containsPayload(row.getPayload())) {
+                    reportFailure(
+                            row,
+                            job.createFailure(
+                                    ScoreFailure.Cause.SUSPECTED,
+                                    "the row may have ended or stalled another scorer process"));
+                } else if (overdueCallByKey.isEmpty() || !attachToOverdueCall(row, profile)) {
                     rows.add(row);
                 }
             }
