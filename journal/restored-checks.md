@@ -13,7 +13,7 @@ A model that read the history of the tests listed these. Each was put back as it
 | `ReplanTest`, 25 rejections to a range | The rebuilt engine gives up after 5 | Exactly 5 |
 | `InvariantMonitor`, a row twice in one task | 73 of 88 seeds fail. The check is wrong for the rebuilt engine, whose tasks hold rows of several queries, such as overlapping sweeps | `RowLedger.checkEveryRow` checks it for each query, after every event |
 | `SimulationTest`, stalls of coordinators' connections | Fails because the slowest query takes 89 ms and not over 100. It tests the fault, and the client now hedges around that one | Unchanged: it stalls a lone catalog replica, which nothing can avoid |
-| `TraceExportIT`, a screen of one scan | Passes, on the coordinator to which the screen is forwarded | Both a forwarded screen and a larger one |
+| `TraceExportIT`, a screen of one scan | It is exported, but by a coordinator that varies between runs, and two have unsupported settings | Not restored |
 | `RoutingTest`, a bound of 1.2 times the even share | Fails; see below | An expected failure, beside the weaker test |
 
 `VersionOrderTest` (108 ms is an answer of 8 ms plus the documented wait of 100 ms), `InputShedderTest` (240 requests are just under the scheduler's memory, as 190 were) and

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shunt.api.Rule;
 import io.shunt.api.RuleMatcher.Match;
+import io.shunt.api.Scan;
 import io.shunt.json.JsonInput;
 import io.shunt.json.ScanJson;
 import io.shunt.protocol.ScanCodec;
@@ -64,7 +65,8 @@ public class RuleIndexBenchmark {
     public Match matchJson(Fixture fixture) {
         byte[] json =
                 fixture.jsonScans.get(position++ & (Fixture.SCAN_COUNT - 1)).getBytes(UTF_8);
-        return index.match(JsonInput.readDocument(new ByteArrayInputStream(json), ScanJson::read), scores);
+        Scan scan = JsonInput.readDocument(new ByteArrayInputStream(json), ScanJson::read);
+        return index.match(scan, scores);
     }
 
     @Benchmark

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
@@ -154,8 +155,10 @@ class RatisLogIT {
 
         Thread.getAllStackTraces().keySet().stream()
                 .filter(thread -> thread.getName().endsWith("LeaderStateImpl"))
-                .forEach(thread -> thread.getUncaughtExceptionHandler()
-                        .uncaughtException(thread, new IllegalStateException("the log is closed")));
+                // A thread that has ended meanwhile has no handler.
+                .forEach(thread -> Optional.ofNullable(thread.getUncaughtExceptionHandler())
+                        .ifPresent(handler ->
+                                handler.uncaughtException(thread, new IllegalStateException("the log is closed"))));
 
         waitUntilFailed(0);
         assertThat(catalog.addRules("second", 1)).isEqualTo(2);

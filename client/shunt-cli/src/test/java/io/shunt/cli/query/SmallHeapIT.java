@@ -16,12 +16,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A coordinator with a heap of 96 MiB refuses requests that are within the stated limits but do not fit. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SmallHeapIT {
     private static final int RULE_COUNT = 1_000;
 
@@ -56,6 +60,7 @@ class SmallHeapIT {
 
     /** Each scan has 200 kB of rule ids. The 150 scans exceed one message of this coordinator, and the 2,000 its heap. */
     @Test
+    @Order(Integer.MAX_VALUE) // Its verdicts hold 35 MiB until the decision log has written them.
     void refusesScreenWhoseMatchesDoNotFitAndPagesOneWhoseMatchesDo() {
         Instant now = Instant.now();
         List<Scan> scans = IntStream.range(0, 2_000)

@@ -24,15 +24,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
-/** Coordinators export to a collector in this process. Two have unsupported settings. */
+/** The coordinator that computes the parts of sweeps exports to a collector in this process. Two have unsupported settings. */
 class TraceExportIT {
     private static final BlockingQueue<String> EXPORTS = new LinkedBlockingQueue<>();
     private static final HttpServer COLLECTOR = startCollector();
 
-    /** Forwarded screens run on the first coordinator and parts on the last, so those have supported settings. */
+    /** Parts run on the last coordinator, which therefore has supported settings. */
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(
-            TestCluster.createSmallSpec().setNodeCounts(1, 1, 0, 5, 1),
+            TestCluster.createSmallSpec().setNodeCounts(1, 1, 0, 4, 1),
             TestCluster.createLaunchOptions(member -> List.of(
                     "env",
                     "OTEL_EXPORTER_OTLP_ENDPOINT=http://127.0.0.1:"
@@ -40,7 +40,7 @@ class TraceExportIT {
                     "OTEL_TRACES_SAMPLER_ARG=1",
                     "OTEL_PROPAGATORS=tracecontext,b3",
                     "OTEL_METRICS_EXPORTER=prometheus",
-                    "OTEL_EXPORTER_OTLP_PROTOCOL=" + (member.id().equals("coordinator-3") ? "grpc" : "http/protobuf"),
+                    "OTEL_EXPORTER_OTLP_PROTOCOL=" + (member.id().equals("coordinator-0") ? "grpc" : "http/protobuf"),
                     "OTEL_TRACES_SAMPLER=" + (member.id().equals("coordinator-2") ? "xray" : "traceidratio"),
                     "OTEL_BSP_SCHEDULE_DELAY=100")));
 
@@ -49,15 +49,13 @@ class TraceExportIT {
         COLLECTOR.stop(0);
     }
 
-    /** A screen of up to 16 scans is forwarded to the coordinator of its station. */
     @ParameterizedTest
-    @CsvSource({"screen, 1, 1, coordinator-0", "screen, 17, 1, coordinator-1", "sweep, 0, 2, coordinator-1"})
-    void exportsOneTraceWithASpanForEachPartAndAttempt(
-            String type, int scanCount, int serverSpanCount, String exporterId)
+    @CsvSource({"screen, 1", "sweep, 2"})
+    void exportsOneTraceWithASpanForEachPartAndAttempt(String type, int serverSpanCount)
             throws InterruptedException, IOException {
         TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
         JsonNode result = ApiCaller.create(CLUSTER, "coordinator-1")
-                .post("/v1/" + type, type.equals("sweep") ? createSweep() : createScreen(scanCount))
+                .post("/v1/" + type, type.equals("sweep") ? createSweep() : createScreen())
                 .assertSuccess();
         String queryId = result.get("query_id").asString();
 
@@ -68,7 +66,7 @@ class TraceExportIT {
                     EXPORTS.poll(TestCluster.TIMEOUT.toSeconds(), SECONDS), "a span of the query was not exported"));
         }
         int attemptCount = result.at("/explain/attempts").size();
-        assertThat(exported).contains(exporterId, "plan revision");
+        assertThat(exported).contains("coordinator-1", "plan revision");
         assertThat(countOccurrences(exported, type)).isOne();
         assertThat(countOccurrences(exported, "shunt.outcome")).isEqualTo(attemptCount);
         // Field 1 of a span has the 16 bytes of its trace id, which starts with the query id.
@@ -80,10 +78,8 @@ class TraceExportIT {
     void servesDespiteUnsupportedSettings() throws IOException {
         TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
 
-        for (String nodeId : List.of("coordinator-2", "coordinator-3")) {
-            ApiCaller.create(CLUSTER, nodeId)
-                    .post("/v1/screen", createScreen(17))
-                    .assertSuccess();
+        for (String nodeId : List.of("coordinator-0", "coordinator-2")) {
+            ApiCaller.create(CLUSTER, nodeId).post("/v1/screen", createScreen()).assertSuccess();
         }
     }
 
@@ -99,10 +95,11 @@ class TraceExportIT {
 {"explain": true, "from": "%s", "to": "%s"}""".formatted(Instant.now().minusSeconds(60), Instant.now());
     }
 
-    private static String createScreen(int scanCount) {
+    /** A smaller screen would be forwarded to another coordinator. */
+    private static String createScreen() {
         String scan = """
                 {"station": "intake-0", "id": "1", "scanned_at": "%s", "parcel": "P"}""".formatted(Instant.now());
-        return "{\"explain\": true, \"scans\": [" + (scan + ",").repeat(scanCount - 1) + scan + "]}";
+        return "{\"explain\": true, \"scans\": [" + (scan + ",").repeat(16) + scan + "]}";
     }
 
     private static HttpServer startCollector() {
