@@ -23,7 +23,7 @@ public final class Failures {
                 failure.toBuilder()
                         .setMessage("the message can quote a scan, so only the caller gets it")
                         .build();
-            default -> failure;
+            default -> failure.toBuilder().clearReplacesResponse().build();
         };
     }
 
