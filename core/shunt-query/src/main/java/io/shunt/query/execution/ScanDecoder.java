@@ -16,6 +16,7 @@ import java.util.Set;
 /** Validates the scans of a request and removes repeats, a page in each loop iteration. */
 final class ScanDecoder {
     private static final int PAGE_SCAN_COUNT = 512;
+    private static final int PAGE_BYTES = 128 << 10;
     private static final int MAX_SEARCHED_SCAN_COUNT = 8;
     private static final int DECODED_SCAN_OVERHEAD_BYTES = 500;
 
@@ -49,7 +50,9 @@ final class ScanDecoder {
 
     /** Decodes the next page, and returns whether all scans are decoded. Throws {@link ShuntException} for an invalid one. */
     boolean decodePage(ScanParser parser) {
-        for (int endIndex = Math.min(payloads.size(), nextIndex + PAGE_SCAN_COUNT); nextIndex < endIndex; nextIndex++) {
+        int endIndex = Math.min(payloads.size(), nextIndex + PAGE_SCAN_COUNT);
+        for (int byteCount = 0; nextIndex < endIndex && byteCount < PAGE_BYTES; nextIndex++) {
+            byteCount += payloads.get(nextIndex).size();
             try {
                 EncodedScan scan = parser.canonicalize(payloads.get(nextIndex));
                 if (isNew(scan.key())) {
