@@ -16,7 +16,7 @@ recover from a second that has not learned of its own, and then vouch for it.
 
 **The same incarnation.** An intake node reports the end of its log to the catalog replicas. A commit is reported before it is acknowledged, but
 under load only one a second. At a start, the node answers no read or merge until it has compared its log with their replies. That also
-covers the rollback of all disks of a group. The first version left five holes:
+covers the rollback of all disks of a group. The first version left six holes:
 
 | Hole | Fix |
 | --- | --- |
@@ -25,12 +25,19 @@ covers the rollback of all disks of a group. The first version left five holes:
 | A restart before the replies came made the comparison with the wrong process | The end of the log at an unchecked start is stored until the check. Nothing is reported before its removal is durable |
 | A report erased the groups that it omitted, and a group that was learned later was not checked | Reports are merged by group, and the replies are kept |
 | The last second under load was not reported | Each acknowledgement carries the position. A coordinator reports the last one when it loses the node's connection |
+| The coordinator sent that report once, so a catalog that stopped at the same moment never got it | It keeps the report until the node has checked its disk, and repeats it 100 ms after each failed connection to a catalog replica |
 
 ## Left
 
-A rollback passes if it loses only the last second under load, and the confirming coordinator or the catalog stops at the same moment. No disk or running process then has a trace of the write,
-and the site is in the same state as after a power loss just before it, when P8 demands an answer. So the only fix is a further durable record before each confirmation, which is
-a larger write quorum, and rolling those disks back too defeats it again.
+A rollback passes if it loses only the last second under load, and the confirming coordinator crashes at the same moment, or cannot reach the catalog before the nodes have restarted.
+No design closes that without enlarging the write quorum:
+
+1. In run A, W replicas sync a write, the coordinator confirms it and crashes, every message in flight is lost, and the W disks return without the write.
+2. In run B, the same nodes lose power just before those syncs, so nothing is confirmed.
+3. Every disk and every process that can be reached then has the same state in both runs. B is a plain power loss, which must need no repair, so its sweeps must be answered. So A's are too.
+4. The runs differ only if a confirmation waits for a record on a further machine. That machine is then part of the write quorum: storing stops with it, and the same argument holds with its disk included.
+
+Waiting for every coordinator at a start would cover one that is only cut off, but one dead coordinator would then stop the sweeps of each restarted group.
 
 Both forms of a report for each commit were built, and run once in the simulator on `larkspur` (400 intake nodes, no faults, 2 s of warm-up and 4 s measured):
 

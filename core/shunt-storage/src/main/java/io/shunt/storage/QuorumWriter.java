@@ -17,9 +17,9 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.DiskProgress;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
-import io.shunt.protocol.wire.StorageMessage;
 import io.shunt.protocol.wire.TimeRange;
 import io.shunt.protocol.wire.WriteAck;
 import java.util.ArrayList;
@@ -67,6 +67,7 @@ public final class QuorumWriter implements Component, ScanWriter {
     private final EventLoop loop;
     private final Network network;
     private final RetentionWindow window;
+    private final ProgressReporter progressReporter;
     private final Map<String, Station> stationByName = new HashMap<>();
     private final Map<String, ReplicaLink> linkByNodeId = new HashMap<>();
     private final List<RoutedBatch> unsentBatches = new ArrayList<>();
@@ -89,6 +90,7 @@ public final class QuorumWriter implements Component, ScanWriter {
         this.loop = context.loop();
         this.network = context.network();
         this.window = new RetentionWindow(loop);
+        this.progressReporter = new ProgressReporter(context);
         this.nextBatchId = loop.random().nextLong();
         this.retryCounter = context.metrics().getCounter("storage_write_retries_total");
         context.metrics().registerGauge("storage_unconfirmed_bytes", () -> pendingBytes);
@@ -102,6 +104,9 @@ public final class QuorumWriter implements Component, ScanWriter {
         }
         topology = newTopology;
         window.update(topology);
+        progressReporter.setWitnessIds(topology.getMembers(NodeRole.CATALOG).stream()
+                .map(Member::getId)
+                .toList());
         // A recovered catalog can redefine a group.
         stationByName.clear();
         for (ReplicaGroup group : topology.getState().getGroupsList()) {
@@ -213,6 +218,9 @@ public final class QuorumWriter implements Component, ScanWriter {
                     && !topology.isGroupEmpty(routed.route().group.getId())
                     && ack.getIncarnationsCount() == routed.route().links.size()) {
                 link.recordAck(routed.route().group.getId(), ack.getIncarnations(replicaIndex), ack.getLogPosition());
+                if (ack.getLogPosition() != 0) {
+                    progressReporter.removeReport(sender.getId());
+                }
                 routed.batch().acknowledge(replicaIndex, ack, nowNanos);
                 if (routed.batch().isDone()) {
                     unconfirmedSinceNanosByGroupId.remove(routed.route().group.getId());
@@ -223,18 +231,14 @@ public final class QuorumWriter implements Component, ScanWriter {
         link.flush(nowNanos, loop.wallTimeMillis());
     }
 
-    /** A node under load reports only one commit a second, so its last ones are reported here when it may have stopped. */
     @Override
     public void onDisconnect(Peer peer) {
         ReplicaLink link = linkByNodeId.get(peer.getId());
         DiskProgress progress = link == null ? null : link.takeProgress();
         if (progress != null) {
-            Envelope report = Envelope.newBuilder()
-                    .setStorage(StorageMessage.newBuilder().setProgressReport(progress))
-                    .build();
-            topology.getMembers(NodeRole.CATALOG)
-                    .forEach(member -> network.getPeer(member.getId()).send(report));
+            progressReporter.addReport(progress);
         }
+        progressReporter.onDisconnect(peer.getId());
     }
 
     private @Nullable Failure checkAdmission(List<EncodedScan> scans, TimeRange range) {

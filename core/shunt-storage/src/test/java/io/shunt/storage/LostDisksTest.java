@@ -151,6 +151,24 @@ class LostDisksTest {
         assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
     }
 
+    /** The catalog stops before the coordinator's report, or has received it and loses it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesReadsAfterAllDisksLostTheLastCommitUnderLoadAndTheCatalogCrashed(boolean receivesReport) {
+        SimulatedNode witness = cluster.addWitness();
+
+        rollBackAllDisks(() -> storeSeparately(50), witness.getLoop()::pause, () -> {
+            cluster.getIntakes().forEach(intake -> intake.node.crash());
+            cluster.runFor(Duration.ofMillis(receivesReport ? 20 : 0));
+            witness.crash();
+            cluster.runFor(Duration.ofSeconds(5));
+            cluster.startWitness(0);
+            cluster.runFor(Duration.ofMillis(200));
+        });
+
+        assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+    }
+
     /** The first witness has missed the write. The nodes restart once before the others answer. */
     @Test
     void answersNoReadUntilAMajorityOfTheWitnessesHasAnswered() {
