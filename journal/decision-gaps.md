@@ -20,7 +20,7 @@
 
 **Cost.** Loops encode small screens' records under one lock. Gaps in files of format 2 extend to the start of their run. A coordinator that cannot create the marker does not start.
 
-**Left.** Deleted files are assumed to be older than the remaining ones, which a backward step of the clock can falsify.
+**Later.** Deleted files were still assumed to be older than the remaining ones, which [a backward step of the clock falsifies](deleted-decisions-after-clock-step.md).
 
 **Tests.** `DecisionGapTest`, whose cases failed before, except the one on rotation. `DecisionLogTest` searches open logs offline, so its helper now omits the new gap.
 

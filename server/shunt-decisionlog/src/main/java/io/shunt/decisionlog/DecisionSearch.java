@@ -61,6 +61,7 @@ public final class DecisionSearch {
                 ("\"parcel\":" + JsonOutput.format(json -> json.writeString(parcel))).getBytes(UTF_8), ISO_8859_1);
         this.from = Objects.requireNonNullElse(from, Instant.MIN);
         this.reader = new LogReader(directory, shared, new Collector());
+        reader.reportLaterDeletedRecords();
         reader.skipFilesBefore(this.from.truncatedTo(ChronoUnit.MILLIS));
     }
 

@@ -13,8 +13,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,17 +25,20 @@ final class LogFiles implements Closeable {
     private static final String SUFFIX = ".jsonl";
     private static final int FILES_PER_LOG = 16;
 
+    /** The size of the newest file or 0, and the latest time of a record in any earlier file, deleted ones included. */
+    record PreviousFiles(long lastFileBytes, @Nullable Instant endTime) {}
+
     private final Path directory;
     private final long maxBytes;
-    private final LongFunction<byte[]> header;
+    private final Function<PreviousFiles, byte[]> header;
     private final JsonBuffer output = new JsonBuffer();
     private @Nullable BulkFileWriter writer;
     private LineChecksums checksums = new LineChecksums();
-    private long previousFileSize;
+    private PreviousFiles previousFiles = new PreviousFiles(0, null);
     private boolean isDirectorySynced;
 
-    /** {@code header} returns the first line of a file, given the previous file's size or 0. */
-    LogFiles(Path directory, long maxBytes, LongFunction<byte[]> header) {
+    /** {@code header} returns the first line of a file. */
+    LogFiles(Path directory, long maxBytes, Function<PreviousFiles, byte[]> header) {
         this.directory = directory;
         this.maxBytes = maxBytes;
         this.header = header;
@@ -101,7 +105,7 @@ final class LogFiles implements Closeable {
         LineChecksums extended = new LineChecksums(checksums);
         output.clear();
         if (validSize == 0) {
-            extended.addChecksums(ByteBuffer.wrap(header.apply(previousFileSize)), output);
+            extended.addChecksums(ByteBuffer.wrap(header.apply(previousFiles)), output);
         }
         extended.addChecksums(lines, output);
         try {
@@ -117,7 +121,8 @@ final class LogFiles implements Closeable {
         DurableFiles.createDirectories(directory);
         isDirectorySynced = false;
         List<Path> files = list(directory);
-        previousFileSize = files.isEmpty() ? 0 : Files.size(files.getLast());
+        previousFiles =
+                new PreviousFiles(files.isEmpty() ? 0 : Files.size(files.getLast()), RecordTimes.findLatestTime(files));
         long totalBytes = maxBytes / FILES_PER_LOG;
         for (Path file : files.reversed()) {
             totalBytes += Files.size(file);

@@ -1,6 +1,10 @@
 package io.shunt.decisionlog;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static io.shunt.decisionlog.RecordTimes.HEAD_BYTES;
+import static io.shunt.decisionlog.RecordTimes.TAIL_BYTES;
+import static io.shunt.decisionlog.RecordTimes.parseTime;
+import static io.shunt.decisionlog.RecordTimes.parseTimes;
+import static io.shunt.decisionlog.RecordTimes.readText;
 
 import io.shunt.api.ShuntException;
 import io.shunt.json.Rfc3339;
@@ -28,10 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogReader {
     private static final int BLOCK_BYTES = 1 << 20;
-    private static final int HEAD_BYTES = 1 << 10;
-    private static final int TAIL_BYTES = 64 << 10;
     private static final int UNORDERED_FORMAT = 2;
-    private static final Pattern TIME = Pattern.compile("\\{\"type\":\"\\w+\",\"at\":\"([^\"]*)\"");
     private static final Pattern HEADER =
             Pattern.compile("\\{\"type\":\"header\",\"at\":\"[^\"]*\",\"format\":(?<format>\\d{1,9}),"
                     + "(?:\"matching\":(?<matching>\\d{1,9}),)?"
@@ -57,6 +58,7 @@ final class LogReader {
             long size,
             @Nullable Instant headerTime,
             @Nullable Instant firstRecordTime,
+            @Nullable Instant previousFilesEnd,
             boolean isKnownOrdered) {}
 
     /**
@@ -99,6 +101,7 @@ final class LogReader {
                     file.toFile().length(),
                     times.isEmpty() ? null : times.getFirst(),
                     times.size() < 2 ? null : times.get(1),
+                    RecordTimes.parsePreviousFilesEnd(head),
                     header.lookingAt() && Integer.parseInt(header.group("format")) != UNORDERED_FORMAT));
         }
         if (files.isEmpty()) {
@@ -108,6 +111,17 @@ final class LogReader {
 
     static boolean isStopRecord(String line) {
         return line.startsWith("{\"type\":\"stop\"");
+    }
+
+    /** Reports the deleted records that are later than the first remaining one, and so outside the gap that ends there. */
+    void reportLaterDeletedRecords() {
+        if (!files.isEmpty()) {
+            Instant from = files.getFirst().firstRecordTime();
+            Instant to = files.getFirst().previousFilesEnd();
+            if (from != null && to != null && to.isAfter(from)) {
+                listener.onGap(from, to, "the records from before a backward step of the clock were deleted");
+            }
+        }
     }
 
     /** Skips the files whose records are all earlier than {@code time}. It must precede the first read. */
@@ -125,21 +139,6 @@ final class LogReader {
                 return;
             }
         }
-    }
-
-    private static String readText(Path file, long offset, int byteCount) {
-        try (InputStream input = Files.newInputStream(file)) {
-            input.skipNBytes(offset);
-            return new String(input.readNBytes(byteCount), ISO_8859_1);
-        } catch (IOException _) {
-            // Reading the file's lines reports that as a gap.
-            return "";
-        }
-    }
-
-    /** Returns the times of the lines that start in {@code text}. */
-    private static List<Instant> parseTimes(String text) {
-        return text.lines().flatMap(line -> Stream.ofNullable(parseTime(line))).toList();
     }
 
     /** Reads the next block, and returns whether more follow. */
@@ -353,10 +352,5 @@ final class LogReader {
     private void reportGap(@Nullable Instant from, @Nullable Instant to, String reason) {
         boolean hasClockSteppedBack = from != null && to != null && to.isBefore(from);
         listener.onGap(hasClockSteppedBack ? to : from, hasClockSteppedBack ? null : to, reason);
-    }
-
-    private static @Nullable Instant parseTime(String line) {
-        Matcher time = TIME.matcher(line);
-        return time.lookingAt() ? Rfc3339.parseTime(time.group(1)) : null;
     }
 }

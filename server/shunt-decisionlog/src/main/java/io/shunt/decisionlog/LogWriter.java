@@ -67,11 +67,15 @@ final class LogWriter {
         files = new LogFiles(
                 directory,
                 maxBytes,
-                previousFileSize -> RecordEncoder.encodeEvent("header", System.currentTimeMillis(), json -> {
+                previousFiles -> RecordEncoder.encodeEvent("header", System.currentTimeMillis(), json -> {
                     json.writeNumberProperty("format", RecordEncoder.FORMAT);
                     json.writeNumberProperty("matching", RowMatcher.MATCHING_VERSION);
                     json.writeStringProperty("coordinator", context.nodeId());
-                    json.writeNumberProperty("previous_file_bytes", previousFileSize);
+                    Instant endTime = previousFiles.endTime();
+                    if (endTime != null) {
+                        json.writeStringProperty("previous_files_end", endTime.toString());
+                    }
+                    json.writeNumberProperty("previous_file_bytes", previousFiles.lastFileBytes());
                 }));
     }
 

@@ -145,6 +145,27 @@ class DecisionGapTest {
         assertThat(searchOnline("P", future).decisions()).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void coversADeletedVerdictFromBeforeABackwardStepOfTheClock(boolean restarts) throws IOException {
+        startRun(16_000);
+        Instant time = logLargeRecord("P", restarts ? 100 : 200_000);
+        loop.stepWallClock(-600_000);
+        for (int count = 0; count < 60; count++) {
+            logScreen(log, "later");
+            runFor(200);
+            if (restarts && count == 3) {
+                startRun(16_000);
+                loop.stepWallClock(-600_000);
+            }
+            assertCovered("P", time);
+        }
+
+        assertThat(searchOnline("P", time.minusSeconds(1)).decisions()).isEmpty();
+        assertThat(searchOnline("P", time.minusSeconds(1)).gaps()).isNotEmpty();
+        assertThat(searchOnline("P", time.plusSeconds(10)).gaps()).isEmpty();
+    }
+
     @Test
     void continuedSearchesReturnEveryRecordOfOneLargeQueryOnce() throws IOException {
         startRun(1 << 30);
