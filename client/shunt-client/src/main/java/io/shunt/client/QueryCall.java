@@ -186,7 +186,7 @@ abstract class QueryCall<T> extends OrderedCall<T> {
         } else if (canAttempt()) {
             dispatch(AttemptReason.UNAVAILABLE);
         } else {
-            fail(Failures.create(
+            failWithUnknownOutcome(Failures.create(
                     ErrorCode.CATALOG_UNAVAILABLE,
                     "result has rule_version=%d, expected at least the delivered rule_version=%d"
                             .formatted(version, deliveredVersion)));

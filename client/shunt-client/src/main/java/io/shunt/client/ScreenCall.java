@@ -2,6 +2,7 @@ package io.shunt.client;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
+import io.shunt.protocol.Failures;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Progress;
 import io.shunt.protocol.wire.Request;
@@ -90,7 +91,7 @@ final class ScreenCall extends QueryCall<ScreenResult> {
 
     @Override
     void onFailure(Attempt attempt, Failure failure) {
-        rejectedAttemptCount += isRejection(failure) && !failure.getReplacesResponse() ? 1 : 0;
+        rejectedAttemptCount += Failures.isRejection(failure) && !failure.getReplacesResponse() ? 1 : 0;
         super.onFailure(attempt, failure);
     }
 
@@ -108,18 +109,14 @@ final class ScreenCall extends QueryCall<ScreenResult> {
 
     @Override
     boolean hidesWrite(Failure failure) {
-        return getAttemptCount() > rejectedAttemptCount && isRejection(failure);
+        return getAttemptCount() > rejectedAttemptCount
+                && getRequest().getScreen().getScansCount() > 0
+                && Failures.isRejection(failure);
     }
 
     @Override
     String describeUnknownOutcome(Failure failure) {
         return "the scans may be stored, but " + failure.getMessage();
-    }
-
-    /** Returns whether {@code failure} promises that no scan was stored. No other failure of a screen says whether any is. */
-    private static boolean isRejection(Failure failure) {
-        ErrorCode code = ErrorCode.valueOf(failure.getCode());
-        return code.getHttpStatus() < 500 && code != ErrorCode.SCORER_FAILED;
     }
 
     @Override

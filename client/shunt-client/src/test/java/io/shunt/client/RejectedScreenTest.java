@@ -18,7 +18,7 @@ class RejectedScreenTest {
     private final TestCluster cluster = new TestCluster(6);
 
     @ParameterizedTest
-    @EnumSource(names = {"OVERLOADED", "LIMIT_EXCEEDED", "NO_RULE_VERSION"})
+    @EnumSource(names = {"OVERLOADED", "LIMIT_EXCEEDED", "NO_RULE_VERSION", "CATALOG_UNAVAILABLE"})
     void reportsNoRejectionAfterAFailover(ErrorCode code) {
         cluster.setHandler(exchange -> exchange.fail(code));
         cluster.get(0).handler = _ -> {};

@@ -25,7 +25,7 @@ class JoinAheadTest {
 
         long requestId = cluster.screen(SCANS, 300);
 
-        assertThat(cluster.await(requestId).getFailure().getCode()).isEqualTo("CATALOG_UNAVAILABLE");
+        assertThat(cluster.await(requestId).getFailure().getCode()).isEqualTo("OUTCOME_UNKNOWN");
         assertThat(joinedVersions).containsExactly(1L);
         assertThat(cluster.getReportedVersions(requestId)).isEmpty();
     }

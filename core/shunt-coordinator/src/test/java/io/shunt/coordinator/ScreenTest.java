@@ -24,6 +24,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScreenTest {
     private final TestCluster cluster = TestCluster.createWarm("adaptive", Map.of());
@@ -155,14 +157,18 @@ class ScreenTest {
                 .isTrue();
     }
 
-    @Test
-    void refusesWhenTheCatalogHasNoMajority() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesWithoutACatalogMajorityOnlyIfItStoredNothing(boolean hasTokenLease) {
         cluster.catalogAvailable = false;
+        cluster.hasTokenLease = hasTokenLease;
+        int earlierWriteCount = cluster.writeCount;
 
         assertThat(cluster.await(cluster.screen(createScans(1), 150))
                         .getFailure()
                         .getCode())
-                .isEqualTo("CATALOG_UNAVAILABLE");
+                .isEqualTo(hasTokenLease ? "OUTCOME_UNKNOWN" : "CATALOG_UNAVAILABLE");
+        assertThat(cluster.writeCount - earlierWriteCount).isEqualTo(hasTokenLease ? 1 : 0);
         cluster.send(ClientMessage.newBuilder().setPing(7));
         cluster.scheduler.runFor(Duration.ofMillis(1));
 
@@ -225,6 +231,8 @@ class ScreenTest {
     @Test
     void refusesUntilARuleVersionExists() {
         cluster.activeVersion = 0;
+        // The lease and the pin of the warm-up would let the write start.
+        cluster.hasTokenLease = false;
 
         assertThat(cluster.await(cluster.screen(createScans(1), 150))
                         .getFailure()

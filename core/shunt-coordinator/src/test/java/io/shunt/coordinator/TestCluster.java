@@ -26,6 +26,7 @@ import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.ScanWriter;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.VersionPinner;
+import io.shunt.protocol.wire.AdminResponse;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ClientMessage;
@@ -113,7 +114,9 @@ final class TestCluster {
     int pinRoundCount;
     int unflushedWriteCount;
 
+    int writeCount;
     boolean catalogAvailable = true;
+    boolean hasTokenLease = true;
     boolean confirmsWrites = true;
     boolean decisionLogThrows;
     long logBacklogBytes;
@@ -238,7 +241,7 @@ final class TestCluster {
         VersionPinner pinner = new VersionPinner() {
             @Override
             public boolean hasTokenLease() {
-                return true;
+                return hasTokenLease;
             }
 
             @Override
@@ -247,6 +250,7 @@ final class TestCluster {
                     pinRoundCount++;
 
                     if (catalogAvailable) {
+                        hasTokenLease = true;
                         if (!topology.equals(pinnedTopology)) {
                             pinnedTopology = topology;
                             coordinator.onTopology(topology);
@@ -273,7 +277,7 @@ final class TestCluster {
                         2 * scoreCostNanos),
                 null,
                 createWriter(loop),
-                null,
+                (_, _, _, onResponse, _) -> onResponse.accept(AdminResponse.getDefaultInstance()),
                 List.of(createDecisionLog()));
         coordinatorNode.start(topology, coordinator);
         coordinatorNode.getLoop().setAfterEachEvent(coordinator::checkInvariants);
@@ -423,6 +427,7 @@ final class TestCluster {
             @Override
             public void write(List<EncodedScan> scans, long timeoutNanos, Consumer<Failure> onOutcome) {
                 unflushedWriteCount++;
+                writeCount++;
                 writtenScans.addAll(scans);
                 if (confirmsWrites) {
                     loop.schedule(1_000_000, () -> onOutcome.accept(null));

@@ -30,4 +30,10 @@ public final class Failures {
     public static ShuntException toException(Failure failure) {
         return new ShuntException(ErrorCode.valueOf(failure.getCode()), failure.getMessage());
     }
+
+    /** Returns whether {@code failure} promises that its request changed nothing. */
+    public static boolean isRejection(Failure failure) {
+        ErrorCode code = ErrorCode.valueOf(failure.getCode());
+        return code.getHttpStatus() == 503 || (code.getHttpStatus() < 500 && code != ErrorCode.SCORER_FAILED);
+    }
 }

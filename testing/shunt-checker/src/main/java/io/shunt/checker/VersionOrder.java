@@ -14,8 +14,11 @@ import java.util.TreeMap;
 
 /** Checks the order of versions in real time: P2, P3, P4 and P7. */
 final class VersionOrder {
-    private static final Set<ErrorCode> OUTAGE_CODES =
-            Set.of(ErrorCode.CATALOG_UNAVAILABLE, ErrorCode.INPUT_UNAVAILABLE, ErrorCode.DEADLINE_EXCEEDED);
+    private static final Set<ErrorCode> OUTAGE_CODES = Set.of(
+            ErrorCode.CATALOG_UNAVAILABLE,
+            ErrorCode.INPUT_UNAVAILABLE,
+            ErrorCode.DEADLINE_EXCEEDED,
+            ErrorCode.OUTCOME_UNKNOWN);
 
     private final ClientClocks clocks;
     private final boolean ordersDeliveries;

@@ -153,6 +153,7 @@ class HistoryCheckerTest {
         "CATALOG_UNAVAILABLE, 30, 0",
         "INPUT_UNAVAILABLE,   30, 0",
         "DEADLINE_EXCEEDED,   30, 0",
+        "OUTCOME_UNKNOWN,     30, 0",
         "OVERLOADED,          30, 1",
         "SCORER_FAILED,       30, 1",
         "OVERLOADED,           9, 0"

@@ -261,8 +261,14 @@ public abstract sealed class QueryExecution implements EndedQuery
         return sender != null;
     }
 
-    final void fail(Failure newFailure) {
+    /** Returns the failure that the client gets for {@code cause}. */
+    Failure translateFailure(Failure cause) {
+        return cause;
+    }
+
+    final void fail(Failure cause) {
         if (!isEnded()) {
+            Failure newFailure = translateFailure(cause);
             if (isPinned()) {
                 request.fail(newFailure);
             } else {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
-import io.shunt.api.ShuntException;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Pin;
@@ -106,20 +105,6 @@ public final class ScreenExecution extends QueryExecution {
                 && decoder.hasOnlyStationsOf(newestPin.topology())) {
             // Otherwise the pin may refuse the request, which must then have stored nothing.
             startRows(newestPin, null);
-        }
-    }
-
-    /** {@code UNAUTHENTICATED} promises that nothing was stored, but the write may have started under the token lease. */
-    @Override
-    void checkToken(Pin newPin) {
-        try {
-            super.checkToken(newPin);
-        } catch (ShuntException refusal) {
-            throw writeStarted
-                    ? new ShuntException(
-                            ErrorCode.OUTCOME_UNKNOWN,
-                            "the token was revoked during the screen; its scans may be stored")
-                    : refusal;
         }
     }
 
@@ -255,16 +240,21 @@ public final class ScreenExecution extends QueryExecution {
         return other.equals(group) && !isEnded();
     }
 
-    /** A refusal promises that nothing was stored, but shedding and the limits on memory and matches can follow the write. */
-    void onPipelineFailed(Failure cause) {
-        if (cause.getCode().equals(ErrorCode.LIMIT_EXCEEDED.name()) && cancelDeferredWrite()) {
-            writeStarted = false;
+    /** A rejection promises that nothing was stored, but shedding, a limit or the pin's outcome can follow the write. */
+    @Override
+    Failure translateFailure(Failure cause) {
+        if (!writeStarted || decoder.getScans().isEmpty() || !Failures.isRejection(cause)) {
+            return cause;
         }
-        Failure failure = cause;
-        if (writeStarted && cause.getCode().equals(ErrorCode.OVERLOADED.name())) {
-            failure = Failures.create(ErrorCode.DEADLINE_EXCEEDED, cause.getMessage());
-        } else if (writeStarted && cause.getCode().equals(ErrorCode.LIMIT_EXCEEDED.name())) {
-            failure = Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the scans may be stored, but " + cause.getMessage());
+        // Clients would repeat OUTCOME_UNKNOWN even on coordinators that are overloaded too.
+        return cause.getCode().equals(ErrorCode.OVERLOADED.name())
+                ? Failures.create(ErrorCode.DEADLINE_EXCEEDED, cause.getMessage())
+                : Failures.create(ErrorCode.OUTCOME_UNKNOWN, cause.getMessage() + "; the scans may be stored");
+    }
+
+    void onPipelineFailed(Failure failure) {
+        if (failure.getCode().equals(ErrorCode.LIMIT_EXCEEDED.name()) && cancelDeferredWrite()) {
+            writeStarted = false;
         }
         if (pin == null) {
             earlyFailure = failure;
