@@ -178,12 +178,16 @@ abstract class RoutedCall<T> extends Call<T> {
 
     /** Fails with the refusal of one attempt, unless an attempt may have taken effect in spite of it. */
     final void failWithRefusal(Failure failure) {
-        if (failure.getReplacesResponse()
-                || (attemptCount > 1 && !isRefusalFinal(ErrorCode.valueOf(failure.getCode())))) {
+        if (failure.getReplacesResponse() || (attemptCount > 1 && !isRefusalFinal(failure))) {
             failWithUnknownOutcome(failure);
         } else {
             fail(failure);
         }
+    }
+
+    /** Returns whether every other attempt is refused too if one gets {@code refusal}. */
+    final boolean isRefusalFinal(Failure refusal) {
+        return !refusal.getNamesUnknownStation() && isRefusalFinal(ErrorCode.valueOf(refusal.getCode()));
     }
 
     /** Returns whether every other attempt is refused too if one is refused with {@code code}. */

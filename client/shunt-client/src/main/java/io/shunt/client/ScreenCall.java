@@ -1,6 +1,5 @@
 package io.shunt.client;
 
-import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.wire.Failure;
@@ -98,7 +97,7 @@ final class ScreenCall extends QueryCall<ScreenResult> {
     /** A rejection waits briefly for the other attempts, because it holds only if they are rejected too. */
     @Override
     void onUnretriableFailure(Failure failure) {
-        if (hasRunningAttempt() && !isRefusalFinal(ErrorCode.valueOf(failure.getCode()))) {
+        if (hasRunningAttempt() && !isRefusalFinal(failure)) {
             setTimer(
                     Math.min(nanoTime() + Timing.MAX_SILENCE_NANOS, getReleaseLimitNanos()),
                     () -> failWithRefusal(failure));

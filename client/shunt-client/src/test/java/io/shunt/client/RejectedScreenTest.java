@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A rejection promises that no attempt has stored a scan. */
@@ -64,6 +65,23 @@ class RejectedScreenTest {
 
         assertThat(cluster.waitFor(screen)).isEqualTo(30);
         assertThat(getErrorCode(screen)).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, OUTCOME_UNKNOWN", "true, INVALID_ARGUMENT"})
+    void reportsAnUnknownStationOnlyIfEveryAttemptDoes(boolean answersFirstAttempt, ErrorCode expectedCode) {
+        Response.Builder refusal = Response.newBuilder()
+                .setFailure(Failures.create(ErrorCode.INVALID_ARGUMENT, "unknown station").toBuilder()
+                        .setNamesUnknownStation(true));
+        cluster.setHandler(exchange -> exchange.respond(refusal));
+        cluster.get(0).handler = exchange -> {
+            if (answersFirstAttempt) {
+                exchange.runAfter(50, () -> exchange.respond(refusal));
+            }
+        };
+
+        assertThat(awaitErrorCode(cluster.screen(0))).isEqualTo(expectedCode);
+        assertThat(cluster.exchanges).hasSizeGreaterThan(1);
     }
 
     @Test

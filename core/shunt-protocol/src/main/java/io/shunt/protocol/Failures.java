@@ -22,6 +22,7 @@ public final class Failures {
             case SCORER_FAILED, INVALID_ARGUMENT ->
                 failure.toBuilder()
                         .setMessage("the message can quote a scan, so only the caller gets it")
+                        .clearNamesUnknownStation()
                         .build();
             default -> failure.toBuilder().clearReplacesResponse().build();
         };

@@ -6,12 +6,15 @@ import io.shunt.api.Limits;
 import io.shunt.api.RowKey;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.Failures;
 import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Validates the scans of a request and removes repeats, a page in each loop iteration. */
 final class ScanDecoder {
@@ -91,9 +94,18 @@ final class ScanDecoder {
         return true;
     }
 
-    void requireStationsOf(Topology topology) {
-        for (EncodedScan scan : scans) {
-            topology.requireGroup(scan.station());
+    /** Returns null if {@code topology} has the station of every scan. */
+    @Nullable
+    Failure findStationRefusal(Topology topology) {
+        try {
+            for (EncodedScan scan : scans) {
+                topology.requireGroup(scan.station());
+            }
+            return null;
+        } catch (ShuntException refusal) {
+            return Failures.fromException(refusal).toBuilder()
+                    .setNamesUnknownStation(true)
+                    .build();
         }
     }
 }

@@ -165,7 +165,11 @@ public final class ScreenExecution extends QueryExecution {
         long nowNanos = nanoTime();
         List<EncodedScan> scans = decoder.getScans();
         request.checkToken(newStartPin.topology());
-        decoder.requireStationsOf(newStartPin.topology());
+        Failure stationRefusal = decoder.findStationRefusal(newStartPin.topology());
+        if (stationRefusal != null) {
+            fail(stationRefusal);
+            return;
+        }
         startPin = newStartPin;
         ScreenGroup newGroup = selectGroup(pipelines.getScreenPlan(newStartPin), history);
         if (group != null) {

@@ -68,8 +68,12 @@ public final class StoreExecution {
         Cancellable pinRequest = pins.add(pin -> runStep(() -> {
             pinTimeout.cancel();
             request.checkToken(pin.topology());
-            decoder.requireStationsOf(pin.topology());
-            write();
+            Failure stationRefusal = decoder.findStationRefusal(pin.topology());
+            if (stationRefusal == null) {
+                write();
+            } else {
+                end(stationRefusal);
+            }
         }));
         pinTimeout = loop.schedule(request.deadlineNanos() - loop.nanoTime(), () -> {
             pinRequest.cancel();
