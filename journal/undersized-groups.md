@@ -27,4 +27,4 @@ so it recovers like an empty disk, from N − W + 1 intact peers. It then has ev
 to four under 886 stores and 412 sweeps, of which none failed or lacked a scan, and the first node's disk was emptied after two of the steps. The slowest store took 0.7 s.
 
 **Cost.** A step pauses the group's writes until its nodes have the topology. With two intake nodes, the first station now needs both to store or restart, as the second always did. While the third replica
-copies, sweeps need both others.
+copies, sweeps need both others. The loss of one of them then was [a bug of its own](disk-lost-during-growth.md).

@@ -29,6 +29,8 @@ final class DurableState {
     private final Runnable onSaved;
     private final Map<Integer, IncarnationHistory> historyByGroupId = new TreeMap<>();
     private final Set<Integer> groupIdsWithLostRows = new HashSet<>();
+    /** A subset of {@link #groupIdsWithLostRows}. */
+    private final Set<Integer> joiningGroupIds = new HashSet<>();
     /** The end of the log at the earliest start that has not been compared with the witnesses' reports, or -1. */
     private long uncheckedStartPosition = -1;
 
@@ -53,8 +55,10 @@ final class DurableState {
             manifest.merge(copy);
             for (GroupState group : copy.getGroupsList()) {
                 getHistory(group.getGroupId()).merge(group);
-                if (group.getLostRows()) {
-                    groupIdsWithLostRows.add(group.getGroupId());
+                if (group.getIsJoining()) {
+                    setJoining(group.getGroupId());
+                } else if (group.getLostRows()) {
+                    setLostRows(group.getGroupId(), true);
                 }
             }
         }
@@ -97,7 +101,21 @@ final class DurableState {
     }
 
     void setLostRows(int groupId, boolean lostRows) {
-        if (lostRows ? groupIdsWithLostRows.add(groupId) : groupIdsWithLostRows.remove(groupId)) {
+        boolean wasJoining = joiningGroupIds.remove(groupId);
+        if ((lostRows ? groupIdsWithLostRows.add(groupId) : groupIdsWithLostRows.remove(groupId)) || wasJoining) {
+            markDirty();
+        }
+    }
+
+    /** Returns whether the lack of state is the only evidence of {@link #hasLostRows}. */
+    boolean isJoining(int groupId) {
+        return joiningGroupIds.contains(groupId);
+    }
+
+    /** Records that this disk has no state of a started group, because it is either empty or new to the group. */
+    void setJoining(int groupId) {
+        if (groupIdsWithLostRows.add(groupId)) {
+            joiningGroupIds.add(groupId);
             markDirty();
         }
     }
@@ -134,8 +152,10 @@ final class DurableState {
         dirty = false;
         saving = true;
         StoreState.Builder builder = StoreState.newBuilder().setFormatVersion(StateFiles.FORMAT_VERSION);
-        historyByGroupId.forEach((groupId, history) ->
-                history.writeTo(builder.addGroupsBuilder().setGroupId(groupId).setLostRows(hasLostRows(groupId))));
+        historyByGroupId.forEach((groupId, history) -> history.writeTo(builder.addGroupsBuilder()
+                .setGroupId(groupId)
+                .setLostRows(hasLostRows(groupId))
+                .setIsJoining(isJoining(groupId))));
         watermark.writeTo(builder);
         manifest.writeTo(builder);
         if (uncheckedStartPosition >= 0) {

@@ -65,6 +65,9 @@ final class GroupReplica implements Merge.Owner {
     /** Whether the group was just added, and neither this disk nor any peer so far knows an earlier incarnation. */
     private boolean isNewGroup;
 
+    /** Whether the disk had an incarnation when the store was opened. */
+    private boolean hasState;
+
     private boolean isClosed;
     /** Whether the topology is from before the group grew. Its smaller quorums would miss confirmed rows. */
     private boolean isOutdated;
@@ -92,7 +95,7 @@ final class GroupReplica implements Merge.Owner {
         this.ownIndex = group.getReplicasList().indexOf(context.nodeId());
         this.history = store.state.getHistory(group.getId());
         this.lastPeerIndex = ownIndex;
-        this.recovery = new Recovery(group, loop.nanoTime());
+        this.recovery = new Recovery(group, loop.nanoTime(), /* isJoining= */ false, /* hasRestarted= */ false);
         this.repairedRowCounter = context.metrics().getCounter("storage_repaired_rows_total");
         group.getReplicasList().forEach(_ -> mergedDigestsByPeer.add(new TreeMap<>()));
     }
@@ -109,7 +112,7 @@ final class GroupReplica implements Merge.Owner {
             return;
         }
         history.initialize(group.getReplicasCount(), ownIndex);
-        boolean hasState = getIncarnations().get(ownIndex) != 0;
+        hasState = getIncarnations().get(ownIndex) != 0;
         isNewGroup = isAdded && !isStarted && !hasState;
         if (hasState) {
             startIncarnation();
@@ -117,7 +120,7 @@ final class GroupReplica implements Merge.Owner {
         }
         // Peers with empty disks remember no earlier incarnation, so only the catalog can reveal this loss.
         if (isStarted) {
-            store.state.setLostRows(group.getId(), true);
+            store.state.setJoining(group.getId());
         }
         suspect = true;
         restartRecovery();
@@ -181,7 +184,8 @@ final class GroupReplica implements Merge.Owner {
             merge.cancel();
             merge = null;
         }
-        recovery = new Recovery(group, loop.nanoTime());
+        boolean isJoining = ownIndex == group.getReplicasCount() - 1 && store.state.isJoining(group.getId());
+        recovery = new Recovery(group, loop.nanoTime(), isJoining, hasState);
         mergedDigestsByPeer.forEach(Map::clear);
         announced = false;
         ready = false;
@@ -311,12 +315,15 @@ final class GroupReplica implements Merge.Owner {
             announced = true;
             announceIncarnation();
         }
-        if (incarnation == 0 && (isNewGroup ? recovery.knowsEarlierIncarnations() : recovery.isRegistered())) {
+        if (incarnation == 0 && (isNewGroup ? recovery.knowsEarlierIncarnations() : recovery.canStartIncarnation())) {
             startIncarnation();
             return;
         }
         if (ready || incarnation == 0 || merge != null || !store.isLoaded()) {
             return;
+        }
+        if (store.findDamagedFile() != null || isLossAccepted()) {
+            recovery.requireMergeQuorum();
         }
         boolean lostRows = hasLostRows() && !isLossAccepted();
         // A first incarnation has acknowledged nothing, so no read quorum relies on it for any row.

@@ -28,14 +28,34 @@ final class Recovery {
     private int mergedPeers;
     private int mergedReadyPeers;
     private int mergedSuspectPeers;
+    /**
+     * Whether this is the third replica of a group with W=2, and has lost no row that it acknowledged. Every other confirmed
+     * row is then on both peers, and each remembers any earlier incarnation. See journal/disk-lost-during-growth.md.
+     */
+    private boolean needsOnlyOnePeer;
+    /** Whether the disk has had an earlier incarnation. It may then be old without knowing it, so every peer must be merged. */
+    private final boolean hasRestarted;
 
-    Recovery(ReplicaGroup group, long startNanos) {
+    /** {@code isJoining} is true if the replica has the group's last index and {@link DurableState#isJoining} holds. */
+    Recovery(ReplicaGroup group, long startNanos, boolean isJoining, boolean hasRestarted) {
+        this.hasRestarted = hasRestarted;
+        this.needsOnlyOnePeer = isJoining && group.getReplicasCount() == 3 && group.getWriteQuorum() == 2;
         this.peerCount = group.getReplicasCount() - 1;
         this.intersectingPeerCount = group.getReplicasCount() - group.getWriteQuorum() + 1;
         this.mergeQuorum = Math.min(peerCount, intersectingPeerCount);
         this.registrationQuorum = Math.min(peerCount, Math.max(mergeQuorum, peerCount / 2 + 1));
         this.startNanos = startNanos;
         this.watermarkSecondByPeer = new long[group.getReplicasCount()];
+    }
+
+    /** Applies the rules of any other replica from now on. */
+    void requireMergeQuorum() {
+        needsOnlyOnePeer = false;
+    }
+
+    /** Returns whether the replica may choose its first incarnation. It acknowledges nothing until {@link #isRegistered}. */
+    boolean canStartIncarnation() {
+        return needsOnlyOnePeer ? knowsEarlierIncarnations() : isRegistered();
     }
 
     void recordRegistration(int peerIndex, boolean isSuspect) {
@@ -92,7 +112,7 @@ final class Recovery {
      * @param lostRows whether this replica's disk is known to be bad
      */
     boolean isComplete(boolean lostRows, long nowNanos) {
-        return isRegistered()
+        return (needsOnlyOnePeer ? !hasRestarted || Integer.bitCount(mergedPeers) == peerCount : isRegistered())
                 && Integer.bitCount(getTrustedPeers(lostRows)) >= getRequiredPeerCount(lostRows)
                 && (Integer.bitCount(mergedPeers) == peerCount
                         || Integer.bitCount(mergedReadyPeers) >= mergeQuorum
@@ -115,11 +135,14 @@ final class Recovery {
     }
 
     private int getRequiredPeerCount(boolean lostRows) {
+        if (needsOnlyOnePeer) {
+            return 1;
+        }
         return lostRows ? intersectingPeerCount : mergeQuorum;
     }
 
     private int getTrustedPeers(boolean lostRows) {
-        return lostRows ? mergedPeers & ~mergedSuspectPeers : mergedPeers;
+        return lostRows || needsOnlyOnePeer ? mergedPeers & ~mergedSuspectPeers : mergedPeers;
     }
 
     String describeProgress() {

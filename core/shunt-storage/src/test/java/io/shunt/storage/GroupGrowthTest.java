@@ -19,7 +19,9 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The group of a cluster's first station gains a replica with each added station. */
 class GroupGrowthTest {
@@ -62,6 +64,75 @@ class GroupGrowthTest {
 
             assertEveryReadQuorumIsComplete();
         }
+    }
+
+    /** The new replica is copying, and has confirmed a write with the lost disk. It may restart meanwhile. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+    void recoversFromTheLossOfOneDiskWhileTheThirdReplicaCopies(int lostIndex, boolean restartsNewReplica) {
+        startCopyToThirdReplica();
+        keys.addAll(cluster.storeWithout(1 - lostIndex, cluster.createScans(5)));
+
+        cluster.restart(lostIndex, new MemoryDisk());
+        if (restartsNewReplica) {
+            cluster.restart(2, cluster.get(2).disk);
+        }
+        cluster.get(1 - lostIndex).readNanos = MILLISECONDS.toNanos(1);
+        cluster.waitUntilAllReady();
+
+        assertEveryReadQuorumIsComplete();
+    }
+
+    @Test
+    void hasAReadQuorumIfOneOfTwoReplicasStopsBeforeTheThirdHasRegistered() {
+        growToTwoReplicas();
+        cluster.get(0).node.crash();
+
+        cluster.publishTopology(cluster.growFirstGroup(2).getState().toBuilder());
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(List.of(1, 2)).allMatch(index -> cluster.readKeys(index).equals(keys));
+    }
+
+    /** Its disk may be old, and only the stopped replica would have the rows that it has lost. */
+    @Test
+    void refusesReadsOnARestartedThirdReplicaUntilBothPeersHaveAnswered() {
+        startCopyToThirdReplica();
+
+        cluster.get(0).node.crash();
+        cluster.restart(2, cluster.get(2).disk);
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.readStatus(2)).isEqualTo(UNAVAILABLE);
+    }
+
+    /** Two disks had the only copies of a write. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesReadsIfTheThirdReplicaLosesRowsTooWhileItCopies(boolean keepsState) {
+        startCopyToThirdReplica();
+        cluster.storeWithout(1, cluster.createScans(5));
+        MemoryDisk disk = keepsState ? cluster.get(2).disk : new MemoryDisk();
+
+        cluster.restart(0, new MemoryDisk());
+        disk.delete(Segment.formatFileName(1));
+        disk.delete(Journal.FILE_NAME);
+        cluster.restart(2, disk);
+        cluster.get(1).readNanos = MILLISECONDS.toNanos(1);
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(List.of(0, 2)).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+    }
+
+    @Test
+    void refusesReadsIfBothEarlierDisksAreLostWhileTheThirdReplicaCopies() {
+        startCopyToThirdReplica();
+
+        cluster.restart(0, new MemoryDisk());
+        cluster.restart(1, new MemoryDisk());
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(List.of(0, 1, 2)).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
     }
 
     @Test
@@ -107,6 +178,25 @@ class GroupGrowthTest {
         cluster.addWitness();
         cluster.restartAll();
         keys.addAll(cluster.store(cluster.createScans(5)));
+    }
+
+    private void growToTwoReplicas() {
+        startCluster(1);
+        addStation(1);
+        cluster.publishTopology(cluster.growFirstGroup(1).getState().toBuilder());
+        cluster.waitUntilAllReady();
+        keys.addAll(cluster.store(cluster.createScans(5)));
+        addStation(2);
+    }
+
+    /** The restart empties the caches, so that the slow reads delay the copy. */
+    private void startCopyToThirdReplica() {
+        growToTwoReplicas();
+        cluster.restartAll();
+        List.of(0, 1).forEach(index -> cluster.get(index).readNanos = MILLISECONDS.toNanos(400));
+        cluster.publishTopology(cluster.growFirstGroup(2).getState().toBuilder());
+        cluster.runFor(Duration.ofMillis(100));
+        assertThat(cluster.readStatus(2)).isEqualTo(UNAVAILABLE);
     }
 
     private void addStation(int index) {
