@@ -1,6 +1,7 @@
 package io.shunt.coordinator;
 
 import static io.shunt.coordinator.TestCluster.assertExactResult;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -143,6 +145,9 @@ class ScorerSandboxTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void neverBlamesAHealthyRowAmongRandomBadOnes(int seed) {
+        if (seed >= 10) {
+            enableStandbys(MILLISECONDS.toNanos(50));
+        }
         var random = new Random(seed);
         List<String> descriptions = List.of(
                 SimulatedSandbox.CRASHES,
@@ -171,7 +176,7 @@ class ScorerSandboxTest {
     }
 
     static IntStream listSeeds() {
-        return IntStream.range(0, 10);
+        return IntStream.range(0, 20);
     }
 
     @Test
@@ -200,15 +205,56 @@ class ScorerSandboxTest {
         assertThat(countBrokenWorkers()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"crashes, false", "crashes, true", "holds lock, false", "holds lock, true"})
+    void answersOtherQueriesWhileOneQueryHarmsEverySharedProcess(String description, boolean isSweep) {
+        enableStandbys(SECONDS.toNanos(2));
+        List<EncodedScan> scans = createScans(description, 2_000);
+        cluster.storeEverywhere(scans);
+        if (isSweep) {
+            cluster.submit(
+                    Request.newBuilder().setSweep(TestCluster.createSweep().setListFailedRows(true)), 3_000);
+        } else {
+            screenListingFailures(scans, 1_000);
+        }
+
+        List<Long> requestIds = new ArrayList<>();
+        for (int count = 0; count < 400; count++) {
+            requestIds.add(cluster.screen(HEALTHY_SCANS, 150));
+            cluster.scheduler.runFor(Duration.ofMillis(10));
+        }
+
+        requestIds.forEach(requestId -> assertExactResult(cluster.await(requestId), HEALTHY_SCANS, 1));
+        assertThat(countHarmfulSharedCalls()).isGreaterThan(1);
+    }
+
+    /** Known issue. See journal/standby-scorer-process.md. */
     @Test
-    void answersOtherQueriesWhileOneQueryCrashesEverySharedProcess() {
-        sandboxById.values().forEach(sandbox -> sandbox.startDurationNanos = SECONDS.toNanos(2));
-        screenListingFailures(createScans(SimulatedSandbox.CRASHES, 2_000), 1_000);
-        cluster.scheduler.runFor(Duration.ofMillis(100));
+    void answersOtherQueriesWhileTwoQueriesCrashEverySharedProcess() {
+        enableStandbys(SECONDS.toNanos(2));
+        List<EncodedScan> scans = createScans(SimulatedSandbox.CRASHES, 4_000);
+        for (List<EncodedScan> half : List.of(scans.subList(0, 2_000), scans.subList(2_000, 4_000))) {
+            screenListingFailures(half, 3_000);
+            cluster.scheduler.runFor(Duration.ofMillis(200));
+        }
 
-        Response response = cluster.await(cluster.screen(HEALTHY_SCANS, 150));
+        expectTimeout(cluster.await(cluster.screen(HEALTHY_SCANS, 150)));
+    }
 
-        expectTimeout(response);
+    /** Known issue. See journal/standby-scorer-process.md. */
+    @Test
+    void answersAQueryWhoseRowWasRunningAtTheCrashOfAnother() {
+        enableStandbys(SECONDS.toNanos(2));
+        sandboxById.values().forEach(SimulatedSandbox::killIsolatedProcess);
+
+        expectTimeout(cluster.await(cluster.screen(createScans(SimulatedSandbox.RUNS_AT_CRASH, 1), 500)));
+    }
+
+    private void enableStandbys(long startDurationNanos) {
+        for (SimulatedSandbox sandbox : sandboxById.values()) {
+            sandbox.startsStandby = true;
+            sandbox.startDurationNanos = startDurationNanos;
+        }
     }
 
     @Test

@@ -17,6 +17,9 @@ final class SimulatedSandbox implements ScorerSandbox {
     static final String CRASHES = "crashes";
     static final String HANGS = "hangs";
 
+    /** A sound row, whose shared process crashes for another reason during its call. */
+    static final String RUNS_AT_CRASH = "runs at crash";
+
     /** Holds a lock that every call needs. */
     static final String HOLDS_LOCK = "holds lock";
 
@@ -31,7 +34,9 @@ final class SimulatedSandbox implements ScorerSandbox {
     long startDurationNanos = MILLISECONDS.toNanos(50);
     int replacementCount;
     boolean rejectsMadeUpRow;
+    boolean startsStandby;
 
+    private long standbyReadyAtNanos;
     private final TestCluster.TestWorker worker;
     private final SimulatedProcess isolated = new SimulatedProcess();
 
@@ -54,6 +59,22 @@ final class SimulatedSandbox implements ScorerSandbox {
     @Override
     public void replaceSharedProcess() {
         replacementCount++;
+    }
+
+    @Override
+    public boolean failOver() {
+        if (!startsStandby || isStandbyPending()) {
+            return false;
+        }
+        standbyReadyAtNanos = getNowNanos() + startDurationNanos;
+        shared.lockedUntilNanos = 0;
+        shared.cacheLockedUntilNanos = 0;
+        return true;
+    }
+
+    @Override
+    public boolean isStandbyPending() {
+        return getNowNanos() < standbyReadyAtNanos;
     }
 
     @Override
@@ -88,8 +109,15 @@ final class SimulatedSandbox implements ScorerSandbox {
             switch (Objects.toString(scan.description())) {
                 case CRASHES -> {
                     harmfulCallCount++;
-                    readyAtNanos = nowNanos + startDurationNanos;
+                    if (!equals(shared) || !failOver()) {
+                        readyAtNanos = nowNanos + startDurationNanos;
+                    }
                     throw new ScoreException(ScoreFailure.Cause.FATAL, "crashed");
+                }
+                case RUNS_AT_CRASH -> {
+                    if (equals(shared) && failOver()) {
+                        throw new ScoreException(ScoreFailure.Cause.FATAL, "crashed");
+                    }
                 }
                 case HANGS -> worker.processor.sleep(SECONDS.toNanos(1_000));
                 case HOLDS_LOCK -> {

@@ -54,8 +54,21 @@ final class TaskScores implements ScoreListener {
         var stage =
                 new ScoreStage(request.getScorerDigest(), request.getScorerIndexes(0), request.getScorerIndexesCount());
         estimator.addScoringTasks(1, loop.nanoTime());
-        job = executor.submit(stage, task.payloads, task.dueNanos, task.deadlineNanos, this);
+        job = executor.submit(stage, task.payloads, this::getQueryHash, task.dueNanos, task.deadlineNanos, this);
         scheduleCheck();
+    }
+
+    /** Returns 0 for a coordinator of 0.2.0, which sends no hashes. */
+    private int getQueryHash(int rowIndex) {
+        Task request = task.request;
+        int queryIndex = 0;
+        for (int endRowIndex = 0; queryIndex < request.getQueryRowCountsCount(); queryIndex++) {
+            endRowIndex += request.getQueryRowCounts(queryIndex);
+            if (rowIndex < endRowIndex) {
+                break;
+            }
+        }
+        return queryIndex < request.getQueryHashesCount() ? request.getQueryHashes(queryIndex) : 0;
     }
 
     private void scheduleCheck() {

@@ -2,6 +2,7 @@ package io.shunt.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +57,53 @@ class ProcessSandboxTest {
         public int score(Scan scan) {
             return score;
         }
+    }
+
+    /** Returns the id of its process, or halts it. */
+    public static final class HaltingScorer implements Scorer {
+        @Override
+        public int score(Scan scan) {
+            if (scan.parcel().equals("halts")) {
+                Runtime.getRuntime().halt(1);
+            }
+            return (int) ProcessHandle.current().pid();
+        }
+    }
+
+    @Test
+    void standbyScoresTheFirstRowAfterACrash() throws IOException {
+        try (ProcessSandbox sandbox = openHaltingSandbox()) {
+            for (int count = 0; count < 2; count++) {
+                waitForStandby(sandbox);
+                int processId = computeScore(sandbox, "sound");
+
+                assertThatThrownBy(() -> computeScore(sandbox, "halts")).hasMessageContaining("ended its process");
+
+                assertThat(computeScore(sandbox, "sound")).isNotEqualTo(processId);
+            }
+        }
+    }
+
+    @Test
+    void processWithoutCallsBecomesTheStandbyAfterAFailover() throws IOException {
+        try (ProcessSandbox sandbox = openHaltingSandbox()) {
+            List<Integer> processIds = new ArrayList<>();
+            for (int count = 0; count < 3; count++) {
+                waitForStandby(sandbox);
+                assertThat(sandbox.failOver()).isTrue();
+                processIds.add(computeScore(sandbox, "sound"));
+            }
+
+            assertThat(processIds.get(2)).isEqualTo(processIds.get(0)).isNotEqualTo(processIds.get(1));
+        }
+    }
+
+    private ProcessSandbox openHaltingSandbox() throws IOException {
+        return openSandbox(ScorerConfig.createForClass("risk", HaltingScorer.class.getName(), List.of(), Map.of()));
+    }
+
+    private static void waitForStandby(ProcessSandbox sandbox) {
+        assertThat(waitUntil(() -> !sandbox.isStandbyPending(), TIMEOUT)).isTrue();
     }
 
     @Test

@@ -20,7 +20,8 @@ public final class NodeModel {
     /** After this time, one exchange shows whether a node, its scorers or its replicas have recovered. */
     public static final long FAULT_MEMORY_NANOS = SECONDS.toNanos(1);
 
-    private static final long SCORER_PAUSE_NANOS = MILLISECONDS.toNanos(100);
+    /** For how long rows avoid a worker that has refused them while a scorer process starts. */
+    public static final long SCORER_PAUSE_NANOS = MILLISECONDS.toNanos(100);
 
     private final String id;
     private final List<RunningTask> tasks = new ArrayList<>(2);

@@ -90,6 +90,12 @@ final class BatchTask extends WorkerTask {
                 }
             }
         }
+        for (int index = 0; scorerCount > 0 && index < attempts.size(); index++) {
+            task.addQueryHashes(attempts.get(index).pipeline.queryHash);
+            if (index < attempts.size() - 1) {
+                task.addQueryRowCounts(attempts.get(index).rows.size());
+            }
+        }
         tracker.getHealth().recordRuleVersion(snapshot.ruleVersion());
         sendTask(task, dueNanos, deadlineNanos, runNanos);
     }

@@ -72,7 +72,8 @@ public final class NodeSelector {
                     || node.getRoundTripNanos() + runNanos > maxResponseNanos
                     || (fragment.hasJoin() && node.lacksVersion(snapshot.ruleVersion()))) {
                 health.refresh(node, nowNanos);
-            } else if (!needsScorer || node.canScore(snapshot.scorerDigest(), nowNanos)) {
+            } else if ((!needsScorer || node.canScore(snapshot.scorerDigest(), nowNanos))
+                    && !head.isPausedOn(node, nowNanos)) {
                 // If every screen preferred the few fastest nodes, the sweeps' batches would starve there.
                 double rankedNanos = Math.max(runNanos, pool.predictMedianRunNanos(work));
                 // The utilization stands for the batches of other coordinators.

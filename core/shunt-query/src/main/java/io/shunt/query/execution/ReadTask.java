@@ -38,6 +38,9 @@ final class ReadTask extends WorkerTask {
                 .setRange(range)
                 .setTimeLimitNanos(timeLimitNanos)
                 .setRowScoreWorkNanos((long) (scorerWorkNanos * getFragment().getScorerCount()));
+        if (getFragment().getScorerCount() > 0) {
+            task.addQueryHashes(attempt.pipeline.queryHash);
+        }
         if (replica.whereId != 0 && !range.getCursor().isEmpty()) {
             task.clearWhere().setWhereId(replica.whereId);
         }

@@ -20,6 +20,7 @@ import io.shunt.query.replan.Trigger;
 import io.shunt.query.scoring.ScoreRecovery;
 import io.shunt.rules.DeltaIndex;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,8 @@ final class RowPipeline implements AdmissionController.Candidate {
     final long firstDeadlineNanos;
     /** Orders pipelines that have the same deadline. */
     final long sequence;
+    /** Identifies the query to the workers' scorers. All parts of a sweep have the same. */
+    final int queryHash;
 
     private final RowScheduler scheduler;
     private final PlanHistory history;
@@ -94,6 +97,9 @@ final class RowPipeline implements AdmissionController.Candidate {
         this.history = history;
         this.listener = listener;
         this.sequence = scheduler.allocateSequence();
+        this.queryHash = request.message().hasSweep()
+                ? Long.hashCode(request.message().getSweep().getQueryId())
+                : Objects.hash(request.key().requestId(), request.arrivalNanos());
         this.stages = scheduler.createStages(this, plan);
         this.ledger = new RowLedger(stages, scheduler.getLane());
         this.rebaser = new VerdictRebaser(this, deltas);

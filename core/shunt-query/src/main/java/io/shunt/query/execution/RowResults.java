@@ -41,7 +41,8 @@ final class RowResults {
     static boolean isScorerFault(ScoreFailure failure) {
         return failure.getCause() == ScoreFailure.Cause.BROKEN
                 || failure.getCause() == ScoreFailure.Cause.OTHER_SCORERS
-                || failure.getCause() == ScoreFailure.Cause.UNAVAILABLE;
+                || failure.getCause() == ScoreFailure.Cause.UNAVAILABLE
+                || failure.getCause() == ScoreFailure.Cause.QUERY_PAUSED;
     }
 
     boolean hasScorerFault() {

@@ -164,7 +164,9 @@ public final class RowScheduler {
         var task = new BatchTask(tasks, fragment, node, head, nowNanos);
         StageExecution stage = head;
         while (stage != null
-                && (!stage.canShareTaskWith(head) || task.takeRows(stage, batchNanos, config.maxBatchRowCount))) {
+                && (!stage.canShareTaskWith(head)
+                        || stage.isPausedOn(node, nowNanos)
+                        || task.takeRows(stage, batchNanos, config.maxBatchRowCount))) {
             stage = queue.getStages().higher(stage);
         }
         task.send(config.batchOverrunNanos);

@@ -100,6 +100,7 @@ final class ScanExecution implements PartInput {
     private boolean scoresWell(NodeModel node, long nowNanos) {
         var work = new Work(1, 0);
         return node.canScore(pipeline.getPlan().getSnapshot().scorerDigest(), nowNanos)
+                && !pipeline.getScoreFailures().isPausedOn(node, nowNanos)
                 && node.predictRunNanos(work)
                         <= Estimates.OUTLIER_RATIO * model.getIntakePool().predictRunNanos(work);
     }

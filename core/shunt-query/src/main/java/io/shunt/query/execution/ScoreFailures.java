@@ -45,6 +45,9 @@ final class ScoreFailures {
     private final Map<Row, Cancellable> recoveryByRow = new LinkedHashMap<>();
     private final Map<Row, FailedRowRecord> recordByFailedRow = new HashMap<>();
 
+    /** The workers that score only other queries for now. */
+    private final Map<String, Long> pauseEndNanosByNodeId = new HashMap<>();
+
     /** Held rows that wait for one of the isolated requests. */
     private final SequencedSet<Row> isolationQueue = new LinkedHashSet<>();
 
@@ -74,6 +77,12 @@ final class ScoreFailures {
     /** Returns false if a replica that scores what it reads could meet a suspected row. */
     boolean allowsScoringAtReplica() {
         return recovery.getSuspectedRows().isEmpty();
+    }
+
+    /** Returns whether {@code node} would refuse to score this query's rows. */
+    boolean isPausedOn(NodeModel node, long nowNanos) {
+        return !pauseEndNanosByNodeId.isEmpty()
+                && nowNanos < pauseEndNanosByNodeId.getOrDefault(node.getId(), Long.MIN_VALUE);
     }
 
     /** Takes the rows that must run in isolation from the scoring stages among {@code stages}, and starts the next of them. */
@@ -114,8 +123,14 @@ final class ScoreFailures {
     /** Takes a row from its owner after {@code attempt} could not score it, unless the row should move with its batch. */
     void onFailure(Row row, Attempt attempt, ScoreFailure failure, long nowNanos) {
         NodeModel node = attempt.task.getNode();
-        if (failure.getCause() == ScoreFailure.Cause.UNAVAILABLE) {
-            node.recordScorerPause(nowNanos);
+        boolean isQueryPaused = failure.getCause() == ScoreFailure.Cause.QUERY_PAUSED;
+        if (isQueryPaused || failure.getCause() == ScoreFailure.Cause.SUSPECTED) {
+            pauseEndNanosByNodeId.put(node.getId(), nowNanos + NodeModel.SCORER_PAUSE_NANOS);
+        }
+        if (isQueryPaused || failure.getCause() == ScoreFailure.Cause.UNAVAILABLE) {
+            if (!isQueryPaused) {
+                node.recordScorerPause(nowNanos);
+            }
             if (attempt.moveCount >= MAX_BATCH_MOVE_COUNT && row.isOwnedBy(attempt)) {
                 // The row waits for a worker until its deadline, so these moves must not reach their limit.
                 pipeline.getLedger().queueRow(row, null, nowNanos);
@@ -215,7 +230,8 @@ final class ScoreFailures {
         return new UnscoredRow(
                 new ScoreStage(getScorerDigest(), row.stageIndex, row.scores.length - row.stageIndex),
                 row.getKey(),
-                row.payload);
+                row.payload,
+                pipeline.queryHash);
     }
 
     private long getScorerDigest() {

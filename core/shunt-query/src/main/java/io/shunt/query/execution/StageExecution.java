@@ -1,6 +1,7 @@
 package io.shunt.query.execution;
 
 import io.shunt.query.cost.CostModel;
+import io.shunt.query.cost.NodeModel;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -82,6 +83,11 @@ final class StageExecution {
         while (!rows.isEmpty()) {
             removeRow(rows.getFirst());
         }
+    }
+
+    /** Returns whether {@code node} would refuse these rows, although it scores those of other queries. */
+    boolean isPausedOn(NodeModel node, long nowNanos) {
+        return remainingScorerCount > 0 && pipeline.getScoreFailures().isPausedOn(node, nowNanos);
     }
 
     /** Returns whether the rows of both stages can be in one task. */

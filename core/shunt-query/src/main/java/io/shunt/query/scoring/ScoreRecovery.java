@@ -192,7 +192,7 @@ public final class ScoreRecovery implements Component {
         /** Returns false if the worker has only repeated itself. */
         boolean recordFailure(String workerId, ScoreFailure failure) {
             boolean isSuspected = hasCause(failure, ScoreFailure.Cause.SUSPECTED);
-            boolean isPaused = isSuspected || hasCause(failure, ScoreFailure.Cause.UNAVAILABLE);
+            boolean isPaused = hasCause(failure, ScoreFailure.Cause.UNAVAILABLE);
             if (isSuspected) {
                 startIsolation();
             }
@@ -201,7 +201,8 @@ public final class ScoreRecovery implements Component {
                     || (isIsolated && hasCause(failure, ScoreFailure.Cause.OVERDUE))) {
                 setSuspected(true);
             }
-            if (!countsAgainstRow(failure)) {
+            // The worker of a suspected row may continue with its standby process.
+            if (!countsAgainstRow(failure) && !isSuspected) {
                 model.listWorkers().stream()
                         .filter(worker -> worker.getId().equals(workerId))
                         .forEach(worker -> {
@@ -301,6 +302,7 @@ public final class ScoreRecovery implements Component {
                     .setFirstScorerIndex(row.stage().firstScorerIndex())
                     .setScorerCount(row.stage().scorerCount())
                     .setPayload(row.payload())
+                    .setQueryHash(row.queryHash())
                     .setIsIsolated(isIsolated);
             sendMessage(workerId, ExecutionMessage.newBuilder().setScoreRequest(request));
         }

@@ -20,6 +20,8 @@ final class OverdueCall {
 
     final Key key;
     final ScoreFailure failure;
+    final int queryHash;
+    final long startNanos;
     final long overdueSinceNanos;
 
     /** The row's scores from the isolated process, which show that this call only waits for another. */
@@ -35,10 +37,12 @@ final class OverdueCall {
     private boolean isAbandoned;
     private boolean isExempt;
 
-    OverdueCall(EventLoop loop, Key key, ScoreFailure failure, Processor.IsolatedThread thread) {
+    OverdueCall(EventLoop loop, Key key, int queryHash, ScoreRun.RunningCall call, Processor.IsolatedThread thread) {
         this.loop = loop;
         this.key = key;
-        this.failure = failure;
+        this.queryHash = queryHash;
+        failure = call.failure();
+        startNanos = call.startNanos();
         this.thread = thread;
         overdueSinceNanos = loop.nanoTime();
     }
@@ -68,6 +72,12 @@ final class OverdueCall {
 
     List<ScoreJob.Row> getWaitingRows() {
         return waitingRows;
+    }
+
+    /** Gives up on the outcome, so that the call does not keep its process alive. */
+    void abandon() {
+        close();
+        thread.setThrottled(true);
     }
 
     void close() {

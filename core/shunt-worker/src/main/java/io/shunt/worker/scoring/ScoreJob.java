@@ -6,6 +6,7 @@ import io.shunt.protocol.wire.ScoreFailure;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /** The rows of one call of {@link ScorerExecutor#submit}. Only the event loop uses it, but any thread may read a row's payload. */
 final class ScoreJob {
@@ -17,6 +18,10 @@ final class ScoreJob {
         ByteString getPayload() {
             return job.payloads.get(index);
         }
+
+        int getQueryHash() {
+            return job.queryHashes.applyAsInt(index);
+        }
     }
 
     final ScoreStage stage;
@@ -27,21 +32,21 @@ final class ScoreJob {
     boolean cancelled;
     boolean needsFlush;
 
-    /** The coordinator decides whether the other rows of such a job may still run in a shared process. */
-    boolean hasSuspectedRow;
-
+    private final IntUnaryOperator queryHashes;
     private final long dueNanos;
     private final long sequence;
 
     ScoreJob(
             ScoreStage stage,
             List<ByteString> payloads,
+            IntUnaryOperator queryHashes,
             long dueNanos,
             long deadlineNanos,
             ScoreListener listener,
             long sequence) {
         this.stage = stage;
         this.payloads = payloads;
+        this.queryHashes = queryHashes;
         this.dueNanos = dueNanos;
         this.deadlineNanos = deadlineNanos;
         this.listener = listener;

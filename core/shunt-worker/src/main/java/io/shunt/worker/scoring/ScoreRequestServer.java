@@ -65,6 +65,7 @@ public final class ScoreRequestServer implements Component {
                 : executor.submit(
                         stage,
                         List.of(request.getPayload()),
+                        _ -> request.getQueryHash(),
                         executor.isCongested() ? deadlineNanos : dueNanos,
                         deadlineNanos,
                         replier);
@@ -103,7 +104,14 @@ public final class ScoreRequestServer implements Component {
 
         @Override
         public void onFailure(int rowIndex, ScoreFailure failure) {
-            sendReply(ScoreReply.newBuilder().setFailure(failure));
+            // The row has already failed elsewhere, in a query that harms processes, so it continues in isolation.
+            sendReply(ScoreReply.newBuilder()
+                    .setFailure(
+                            failure.getCause() == ScoreFailure.Cause.QUERY_PAUSED
+                                    ? failure.toBuilder()
+                                            .setCause(ScoreFailure.Cause.SUSPECTED)
+                                            .build()
+                                    : failure));
         }
 
         private void sendReply(ScoreReply.Builder reply) {

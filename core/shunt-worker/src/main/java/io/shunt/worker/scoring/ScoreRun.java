@@ -118,7 +118,7 @@ final class ScoreRun implements Processor.Steps {
     }
 
     /** A call that has not returned. */
-    record RunningCall(int rowIndex, ScoreFailure failure) {}
+    record RunningCall(int rowIndex, long startNanos, ScoreFailure failure) {}
 
     /** If the running call started by {@code maxStartNanos}, makes its row the last one and returns it. */
     synchronized @Nullable RunningCall truncateIfStartedBy(long maxStartNanos) {
@@ -128,6 +128,7 @@ final class ScoreRun implements Processor.Steps {
         endRowIndex = rowIndex + 1;
         return new RunningCall(
                 rowIndex,
+                callStartNanos,
                 describeCall(ScoreException.createFailure(
                         ScoreFailure.Cause.OVERDUE, "the scorer did not return within the deadline")));
     }

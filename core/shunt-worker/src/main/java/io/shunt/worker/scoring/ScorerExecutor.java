@@ -18,6 +18,7 @@ import io.shunt.worker.scoring.StageProfile.ControlOutcome;
 import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -28,6 +29,7 @@ import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * a time. As many threads run as fill the worker's cores, which is more than one for each core if the scorers block.
  *
  * <p>When a call is overdue, the other rows continue on another thread. When a call throws or is overdue, a control row
- * runs before the failure is reported, and shows whether the row or this worker is at fault. If that is overdue too, rows are
- * refused until it returns or its process is replaced. Only the event loop calls it. See journal/scorer-processes.md.
+ * runs before the failure is reported, and shows whether the row or this worker is at fault. If that is overdue too, the
+ * standby process takes over. Without one, rows are refused until the control row returns or its process is replaced. Only the event loop calls it. See journal/scorer-processes.md.
  */
 public final class ScorerExecutor {
     /** With this many calls that have not returned, their process is replaced. */
@@ -50,6 +52,9 @@ public final class ScorerExecutor {
 
     /** A call that has been overdue for this long may hold a lock that later calls need, and the control row does not. */
     private static final long BLOCKING_CALL_NANOS = MILLISECONDS.toNanos(200);
+
+    /** Of the calls in a stalled process, one that started this long after the first probably only waits for its lock. */
+    private static final long BLOCKED_CALL_LAG_NANOS = MILLISECONDS.toNanos(2);
 
     private static final int MAX_ISOLATED_DUPLICATE_COUNT = 4;
 
@@ -92,6 +97,7 @@ public final class ScorerExecutor {
     private final ScorerHealth health;
     private final Map<Long, IsolatedExecutor> isolatedExecutorByDigest = new HashMap<>();
     private final SuspectedPayloads suspectedPayloads = new SuspectedPayloads();
+    private final PausedQueries pausedQueries = new PausedQueries();
     private long activeDigest;
 
     public ScorerExecutor(NodeContext context, Processor processor, ScorerSource source, double cpuCores) {
@@ -114,12 +120,18 @@ public final class ScorerExecutor {
     /**
      * Queues encoded scans. The listener is never called within this call. Cancelling drops the rows that have not started.
      *
+     * @param queryHashes returns the hash of the query of the row with an index
      * @param dueNanos orders the jobs
      * @param deadlineNanos when the scores become useless
      */
     public Cancellable submit(
-            ScoreStage stage, List<ByteString> payloads, long dueNanos, long deadlineNanos, ScoreListener listener) {
-        var job = new ScoreJob(stage, payloads, dueNanos, deadlineNanos, listener, nextSequence++);
+            ScoreStage stage,
+            List<ByteString> payloads,
+            IntUnaryOperator queryHashes,
+            long dueNanos,
+            long deadlineNanos,
+            ScoreListener listener) {
+        var job = new ScoreJob(stage, payloads, queryHashes, dueNanos, deadlineNanos, listener, nextSequence++);
         queue.add(job);
         if (!dispatchScheduled) {
             // The jobs of all messages that have arrived then share a hand-off.
@@ -140,14 +152,15 @@ public final class ScorerExecutor {
             ScoreStage stage, ByteString payload, long dueNanos, long deadlineNanos, ScoreListener listener) {
         ScorerSandbox sandbox = source.findSandbox(stage.scorerDigest());
         if (sandbox == null) {
-            return submit(stage, List.of(payload), dueNanos, deadlineNanos, listener);
+            return submit(stage, List.of(payload), _ -> 0, dueNanos, deadlineNanos, listener);
         }
         return isolatedExecutorByDigest
                 .computeIfAbsent(
                         stage.scorerDigest(),
                         _ -> new IsolatedExecutor(
                                 loop, processor, sandbox, other -> requireNonNull(findProfile(other)).controlPayload))
-                .submitJob(new ScoreJob(stage, List.of(payload), dueNanos, deadlineNanos, listener, nextSequence++));
+                .submitJob(new ScoreJob(
+                        stage, List.of(payload), _ -> 0, dueNanos, deadlineNanos, listener, nextSequence++));
     }
 
     public void recordSuspicion(RowSuspicion suspicion) {
@@ -183,11 +196,6 @@ public final class ScorerExecutor {
                         queue.removeFirst(),
                         ScoreFailure.Cause.UNAVAILABLE,
                         overdueCallCount + " earlier calls have not returned");
-            } else if (queue.first().hasSuspectedRow) {
-                failJob(
-                        queue.removeFirst(),
-                        ScoreFailure.Cause.UNAVAILABLE,
-                        "another row of the batch may have ended the scorer process");
             } else {
                 List<ScoreJob.Row> rows = takeRows(profile);
                 if (!rows.isEmpty()) {
@@ -236,10 +244,10 @@ public final class ScorerExecutor {
         long nowNanos = loop.nanoTime();
         long maxRowCount = Math.min(MAX_RUN_ROW_COUNT, profile.estimateRunRowCount(maxRunCpuNanos));
         boolean checksSuspicion = suspectedPayloads.hasRows(nowNanos) && hasSandbox(profile.stage);
+        boolean checksPause = pausedQueries.hasQueries(nowNanos);
         List<ScoreJob.Row> rows = new ArrayList<>();
         while (rows.size() < maxRowCount
                 && !queue.isEmpty()
-                && !queue.first().hasSuspectedRow
                 && queue.first().stage.equals(profile.stage)) {
             ScoreJob job = queue.first();
             if (nowNanos >= job.deadlineNanos) {
@@ -256,6 +264,12 @@ public final class ScorerExecutor {
                             job.createFailure(
                                     ScoreFailure.Cause.SUSPECTED,
                                     "the row may have ended or stalled another scorer process"));
+                } else if (checksPause && pausedQueries.containsQuery(row.getQueryHash())) {
+                    reportFailure(
+                            row,
+                            job.createFailure(
+                                    ScoreFailure.Cause.QUERY_PAUSED,
+                                    "another row of the query may have ended or stalled the scorer process"));
                 } else if (overdueCallByKey.isEmpty() || !attachToOverdueCall(row, profile)) {
                     rows.add(row);
                 }
@@ -283,9 +297,13 @@ public final class ScorerExecutor {
         // Until a control row has finished, the whole worker may be slow or paused.
         if (!row.job().cancelled) {
             profile.controlListeners.add(outcome -> {
-                if (call.getWaitingRows().contains(row)) {
-                    reportFailure(row, outcome == ControlOutcome.UNAVAILABLE ? describeStall(call) : call.failure);
+                if (!call.getWaitingRows().contains(row)) {
+                    return;
                 }
+                if (outcome == ControlOutcome.UNAVAILABLE) {
+                    pauseQuery(profile.stage, row.getQueryHash());
+                }
+                reportFailure(row, outcome == ControlOutcome.UNAVAILABLE ? describeStall(call) : call.failure);
             });
         }
     }
@@ -294,6 +312,56 @@ public final class ScorerExecutor {
         return withCause(
                 call.failure,
                 hasSandbox(call.key.stage()) ? ScoreFailure.Cause.SUSPECTED : ScoreFailure.Cause.UNAVAILABLE);
+    }
+
+    private void pauseQuery(ScoreStage stage, int queryHash) {
+        ScorerSandbox sandbox = source.findSandbox(stage.scorerDigest());
+        if (sandbox != null) {
+            pausedQueries.addQuery(queryHash, sandbox, loop.nanoTime());
+        }
+    }
+
+    /** Leaves the stalled process of {@code profile} for the standby, and returns false if that is not possible. */
+    private boolean failOver(StageProfile profile) {
+        long digest = profile.stage.scorerDigest();
+        ScorerSandbox sandbox = source.findSandbox(digest);
+        if (sandbox == null || !health.tryFailOver(sandbox)) {
+            return false;
+        }
+        assignments.stream()
+                .filter(assignment -> assignment.profile.stage.scorerDigest() == digest)
+                .forEach(Assignment::supersede);
+        List<OverdueCall> stalledCalls = new ArrayList<>();
+        for (OverdueCall call : overdueCallByKey.values()) {
+            if (call.key.stage().scorerDigest() != digest) {
+                continue;
+            }
+            if (call.overdueSinceNanos > requireNonNull(profileByStage.get(call.key.stage())).controlStartNanos) {
+                stalledCalls.add(call);
+            } else if (!call.getWaitingRows().isEmpty()) {
+                // It may have taken the lock after the previous control row.
+                pauseQuery(profile.stage, call.queryHash);
+            }
+        }
+        stalledCalls.sort(Comparator.comparingLong(call -> call.startNanos));
+        for (OverdueCall call : stalledCalls) {
+            if (call.startNanos - stalledCalls.getFirst().startNanos < BLOCKED_CALL_LAG_NANOS) {
+                pauseQuery(profile.stage, call.queryHash);
+                List.copyOf(call.getWaitingRows()).forEach(row -> reportFailure(row, describeStall(call)));
+            } else {
+                call.getWaitingRows().forEach(this::requeueRow);
+            }
+            overdueCallByKey.remove(call.key);
+            call.abandon();
+        }
+        return true;
+    }
+
+    private void requeueRow(ScoreJob.Row row) {
+        if (!row.job().cancelled) {
+            row.job().unstartedRows.set(row.index());
+            queue.add(row.job());
+        }
     }
 
     /** Also runs the row of {@code call} alone if an earlier call may be blocking it, so that it is not blamed for that. */
@@ -387,7 +455,11 @@ public final class ScorerExecutor {
         final ScoreRun run;
         Processor.IsolatedThread thread = _ -> {};
         boolean detached;
-        private final long startNanos = loop.nanoTime();
+
+        /** Whether the worker has left the run's process for the standby, so that a delay says nothing about the row. */
+        boolean isSuperseded;
+
+        final long startNanos = loop.nanoTime();
         private final long overdueNanos;
         private Cancellable watchdog = () -> {};
 
@@ -400,6 +472,10 @@ public final class ScorerExecutor {
         abstract void onOverdue(ScoreRun.RunningCall call);
 
         abstract void onFinished();
+
+        void supersede() {
+            isSuperseded = true;
+        }
 
         final void start() {
             assignments.add(this);
@@ -466,10 +542,19 @@ public final class ScorerExecutor {
         @Override
         void onOverdue(ScoreRun.RunningCall runningCall) {
             overdueRowIndex = runningCall.rowIndex();
+            if (isSuperseded) {
+                releaseRows(overdueRowIndex, overdueRowIndex);
+                thread.setThrottled(true);
+                return;
+            }
             ScoreJob.Row row = rows.get(overdueRowIndex);
             releaseRows(overdueRowIndex, overdueRowIndex + 1);
             var call = new OverdueCall(
-                    loop, new OverdueCall.Key(profile.stage, row.getPayload()), runningCall.failure(), thread);
+                    loop,
+                    new OverdueCall.Key(profile.stage, row.getPayload()),
+                    row.getQueryHash(),
+                    runningCall,
+                    thread);
             overdueCall = call;
             overdueCallByKey.put(call.key, call);
             waitForCall(call, row, profile);
@@ -486,8 +571,10 @@ public final class ScorerExecutor {
             if (rowCount > 0 && run.findFailure(rowCount - 1) == null) {
                 profile.recordRun(rowCount, run.getCpuNanos(), run.getWallNanos());
             }
-            if (overdueCall == null) {
+            if (!detached) {
                 releaseRows(rowCount, rowCount);
+            }
+            if (overdueCall == null) {
                 return;
             }
             if (rowCount > overdueRowIndex) {
@@ -509,12 +596,7 @@ public final class ScorerExecutor {
                 profile.controlPayload = rows.get(lastScoredIndex).getPayload();
                 health.recordSuccess();
             }
-            for (ScoreJob.Row row : rows.subList(firstUnstartedIndex, rows.size())) {
-                if (!row.job().cancelled) {
-                    row.job().unstartedRows.set(row.index());
-                    queue.add(row.job());
-                }
-            }
+            rows.subList(firstUnstartedIndex, rows.size()).forEach(ScorerExecutor.this::requeueRow);
             rows = List.of();
         }
 
@@ -527,7 +609,7 @@ public final class ScorerExecutor {
                 reportFailure(row, failure);
             } else if (failure.getCause() == ScoreFailure.Cause.FATAL) {
                 reportFailure(row, withCause(failure, ScoreFailure.Cause.SUSPECTED));
-                row.job().hasSuspectedRow = true;
+                pauseQuery(profile.stage, row.getQueryHash());
                 profile.controlListeners.add(_ -> {});
             } else {
                 profile.controlListeners.add(outcome -> reportFailure(
@@ -558,7 +640,20 @@ public final class ScorerExecutor {
         }
 
         @Override
+        void supersede() {
+            if (!isSuperseded) {
+                profile.controlListeners.addAll(listeners);
+            }
+            super.supersede();
+        }
+
+        @Override
         void onOverdue(ScoreRun.RunningCall call) {
+            if (isSuperseded || failOver(profile)) {
+                supersede();
+                thread.setThrottled(true);
+                return;
+            }
             profile.isStalled = true;
             exemptOverdueCalls(hasSandbox(profile.stage));
             recordFault(profile, call.failure());
@@ -572,6 +667,9 @@ public final class ScorerExecutor {
 
         @Override
         void onFinished() {
+            if (isSuperseded) {
+                return;
+            }
             ScoreFailure failure = run.findFailure(0);
             ControlOutcome outcome = failure == null
                     ? ControlOutcome.SCORED
@@ -580,6 +678,7 @@ public final class ScorerExecutor {
                             : ControlOutcome.UNAVAILABLE;
             if (failure == null) {
                 profile.controlNanos = Math.min(run.getWallNanos(), MAX_CONTROL_SAMPLE_NANOS);
+                profile.controlStartNanos = Math.max(profile.controlStartNanos, startNanos);
                 health.recordSuccess();
             } else {
                 recordFault(profile, failure);

@@ -20,6 +20,7 @@ final class ScorerHealth {
     private Cancellable probeTimer = () -> {};
     private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
     private boolean broken;
+    private boolean hasFailedOver;
 
     ScorerHealth(EventLoop loop) {
         this.loop = loop;
@@ -41,7 +42,17 @@ final class ScorerHealth {
         probeTimer = loop.schedule(PROBE_INTERVAL_NANOS, probe);
     }
 
+    /** Returns whether {@code sandbox} has failed over. A second stall with no success in between is no row's effect. */
+    boolean tryFailOver(ScorerSandbox sandbox) {
+        if (hasFailedOver || !sandbox.failOver()) {
+            return false;
+        }
+        hasFailedOver = true;
+        return true;
+    }
+
     void recordSuccess() {
+        hasFailedOver = false;
         if (broken) {
             LOG.info("The scorers work again");
             clearFailure();

@@ -1,13 +1,17 @@
 package io.shunt.worker.scoring;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.Scorer;
 import java.util.List;
 
 /**
  * The child processes that run one version of the scorers. All rows share one, except those that may harm it, which run one
- * at a time in the isolated process. No method blocks.
+ * at a time in the isolated process. A standby process takes over when the shared one fails. No method blocks.
  */
 public interface ScorerSandbox {
+    /** An encoded scan with which a process can be tested before any row was scored. */
+    ByteString MADE_UP_PAYLOAD = StageProfile.INITIAL_CONTROL_PAYLOAD;
+
     /** Returns scorers that call the shared process. They throw {@link ScoreException}. */
     List<Scorer> getSharedScorers();
 
@@ -15,10 +19,19 @@ public interface ScorerSandbox {
     List<Scorer> getIsolatedScorers();
 
     /**
-     * Starts a shared process for later calls, unless one is starting. The current one is killed when only throttled calls
+     * Sends later calls to the standby process, as soon as one is ready. The current one is killed when only throttled calls
      * remain in it, or at the next replacement.
      */
     void replaceSharedProcess();
+
+    /**
+     * Sends the calls of later runs to the standby process, and returns false if none is ready. The current process becomes
+     * the standby if its calls return soon, and is otherwise killed like a replaced one.
+     */
+    boolean failOver();
+
+    /** Returns whether no standby process is ready, and one is expected. */
+    boolean isStandbyPending();
 
     /** Returns whether the isolated process is ready, and starts it otherwise. */
     boolean prepareIsolatedProcess();

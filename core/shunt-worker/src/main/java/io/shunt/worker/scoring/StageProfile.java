@@ -50,6 +50,9 @@ final class StageProfile {
     /** The wall time of the last control row that was scored. */
     long controlNanos;
 
+    /** When the last control row that was scored started. No call that was overdue by then blocked it. */
+    long controlStartNanos = Long.MIN_VALUE;
+
     enum ControlOutcome {
         SCORED,
         THREW,

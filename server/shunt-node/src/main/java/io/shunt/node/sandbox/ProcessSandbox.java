@@ -19,12 +19,15 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -48,6 +51,9 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
 
     private static final int CROWDED_CALL_COUNT = 16;
 
+    /** The previous shared process finishes its runs in this time, and becomes the standby if its stall was only a delay. */
+    private static final long DRAINING_GRACE_NANOS = MILLISECONDS.toNanos(250);
+
     /** Each call that exits leaves a thread behind. */
     private static final int MAX_ISOLATED_FATAL_CALL_COUNT = 256;
 
@@ -68,15 +74,24 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
     /** The previous shared process, while a query waits for one of its calls. */
     private @Nullable ScorerProcess draining;
 
-    private volatile @Nullable ScoredRow warmUpRow;
+    private long drainingSinceNanos;
+
+    /** The successor of the shared process, once it is ready. */
+    private final AtomicReference<@Nullable ScorerProcess> standby = new AtomicReference<>();
+
+    /** The shared processes that have a successor, until the supervisor drains them. */
+    private final Queue<ScorerProcess> demotedProcesses = new ArrayDeque<>();
+
+    /** The last shared process that failed without a standby. */
+    private @Nullable ScorerProcess lastFailed;
+
+    private volatile @Nullable ByteString warmUpPayload = MADE_UP_PAYLOAD;
     private volatile boolean isClosed;
 
     /** Whether no call has succeeded since {@link #replaceSharedProcess}. */
     private volatile boolean isStalled;
 
     private final AtomicBoolean isIsolatedRequested = new AtomicBoolean();
-
-    private record ScoredRow(int scorerIndex, ByteString payload) {}
 
     /**
      * Blocks until the shared process has created the scorers.
@@ -139,6 +154,17 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
     }
 
     @Override
+    public boolean failOver() {
+        return promoteStandby(Objects.requireNonNull(shared.current));
+    }
+
+    @Override
+    public boolean isStandbyPending() {
+        ScorerProcess process = Objects.requireNonNull(shared.current);
+        return !isClosed && shared.backoffExponent == 0 && (standby.get() == null || !process.isIntact());
+    }
+
+    @Override
     public boolean prepareIsolatedProcess() {
         if (isolated.isCurrent()) {
             return true;
@@ -178,7 +204,12 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
             superviseIsolated();
             LockSupport.parkNanos(POLL_NANOS);
         }
-        Stream.of(shared.current, shared.starting, isolated.current, isolated.starting, draining)
+        killProcesses();
+    }
+
+    private synchronized void killProcesses() {
+        demotedProcesses.forEach(ScorerProcess::kill);
+        Stream.of(shared.current, standby.get(), shared.starting, isolated.current, isolated.starting, draining)
                 .filter(Objects::nonNull)
                 .forEach(ScorerProcess::kill);
     }
@@ -195,34 +226,98 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
         if (abandonedNanos > ABANDONED_CALL_TIMEOUT_NANOS || process.getFatalCallCount() > 0) {
             shared.obsolete = process;
         }
-        if (shared.finishStart()) {
-            LOG.warn(
-                    "Replaced the scorer process, {}",
-                    process.isUsable() ? "in which a call hung, exited or ran out of memory" : "which had ended");
-            if (draining != null) {
-                draining.kill();
-            }
-            draining = process;
-        } else if (!shared.isCurrent()) {
-            if (shared.backoffExponent > 0 && isStalled) {
-                // A stalled process may hold a port or a file lock without which its successor cannot start.
-                isStalled = false;
-                process.kill();
-            }
+        ScorerProcess started = shared.finishStart();
+        if (started != null) {
+            standby.set(started);
+        }
+        ScorerProcess candidate = standby.get();
+        if (candidate != null && !candidate.isIntact() && standby.compareAndSet(candidate, null)) {
+            candidate.kill();
+            shared.recordFailedStart("the standby process has ended");
+        }
+        if (!process.isUsable() || process.equals(shared.obsolete)) {
+            prepareSuccessor(process);
+        }
+        if (!superviseDraining() && standby.get() == null) {
             shared.beginStart();
         }
-        if (draining != null) {
-            draining.updateAbandonedCalls();
-            draining.releaseAbandonedCalls();
-            if (!draining.hasAwaitedCall()) {
-                draining.kill();
+    }
+
+    private void prepareSuccessor(ScorerProcess process) {
+        if (promoteStandby(process)) {
+            return;
+        }
+        if (!process.equals(lastFailed)) {
+            // The earlier starts may have failed only because this process was running.
+            lastFailed = process;
+            shared.shortenBackoff();
+        }
+        if (shared.backoffExponent > 0 && isStalled) {
+            // A stalled process may hold a port or a file lock without which its successor cannot start.
+            isStalled = false;
+            process.kill();
+        }
+    }
+
+    /** Returns whether {@code process} is no longer the current one. Any thread may call it. */
+    private synchronized boolean promoteStandby(ScorerProcess process) {
+        if (!process.equals(shared.current)) {
+            return true;
+        }
+        ScorerProcess successor = standby.get();
+        if (successor == null || !successor.isIntact() || !standby.compareAndSet(successor, null)) {
+            return false;
+        }
+        shared.current = successor;
+        demotedProcesses.add(process);
+        LockSupport.unpark(supervisor);
+        return true;
+    }
+
+    /** Returns whether the previous shared process may still become the standby. */
+    private boolean superviseDraining() {
+        for (ScorerProcess demoted = pollDemotedProcess(); demoted != null; demoted = pollDemotedProcess()) {
+            killDraining();
+            draining = demoted;
+            drainingSinceNanos = System.nanoTime();
+        }
+        if (draining == null) {
+            return false;
+        }
+        draining.updateAbandonedCalls();
+        if (System.nanoTime() - drainingSinceNanos < DRAINING_GRACE_NANOS) {
+            boolean isReusable = draining.isIntact() && !draining.equals(shared.obsolete) && shared.starting == null;
+            if (isReusable && !draining.hasCalls() && standby.compareAndSet(null, draining)) {
                 draining = null;
             }
+            return isReusable;
+        }
+        draining.releaseAbandonedCalls();
+        if (!draining.hasAwaitedCall()) {
+            killDraining();
+        }
+        return false;
+    }
+
+    private synchronized @Nullable ScorerProcess pollDemotedProcess() {
+        return demotedProcesses.poll();
+    }
+
+    private void killDraining() {
+        if (draining != null) {
+            LOG.warn(
+                    "Replaced the scorer process, {}",
+                    draining.isUsable() ? "in which a call hung, exited or ran out of memory" : "which had ended");
+            draining.kill();
+            draining = null;
         }
     }
 
     private void superviseIsolated() {
-        isolated.finishStart();
+        ScorerProcess started = isolated.finishStart();
+        if (started != null) {
+            isolated.current = started;
+        }
         ScorerProcess process = isolated.current;
         if (process != null
                 && (!isolated.isCurrent() || process.getFatalCallCount() >= MAX_ISOLATED_FATAL_CALL_COUNT)) {
@@ -247,7 +342,7 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
 
         private @Nullable FutureTask<ScorerProcess> loading;
         private long startNanos;
-        private int backoffExponent;
+        private volatile int backoffExponent;
         private long retryAtNanos = System.nanoTime();
 
         boolean isCurrent() {
@@ -258,7 +353,8 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
         int computeScore(int scorerIndex, Scan scan) {
             SandboxProcessor.Caller caller = SandboxProcessor.getCurrentCaller();
             caller.usesSandbox = true;
-            ScorerProcess process = current;
+            ScorerProcess process = caller.process != null ? caller.process : selectProcess();
+            caller.process = caller.isRun ? process : null;
             if (process == null || !process.isUsable()) {
                 LockSupport.unpark(supervisor);
                 throw ScorerProcess.createUnavailableException();
@@ -267,10 +363,23 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
             boolean isFirstOfRun = caller.cpuNanos == 0;
             int score = process.computeScore(scorerIndex, payload, caller);
             if (isFirstOfRun && equals(shared) && !caller.wasThrottled) {
-                warmUpRow = new ScoredRow(scorerIndex, payload);
+                warmUpPayload = payload;
                 isStalled = false;
             }
             return score;
+        }
+
+        private @Nullable ScorerProcess selectProcess() {
+            ScorerProcess process = current;
+            if (process != null && equals(shared) && !process.isIntact()) {
+                promoteStandby(process);
+            }
+            return current;
+        }
+
+        void shortenBackoff() {
+            retryAtNanos = System.nanoTime();
+            backoffExponent = Math.min(backoffExponent, 1);
         }
 
         void beginStart() {
@@ -294,34 +403,36 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
 
         private ScorerProcess loadScorers(ScorerProcess process) throws IOException {
             process.loadScorers(classConfigs);
-            ScoredRow row = warmUpRow;
-            if (row != null && equals(shared)) {
-                // If this call never returns, the next start does without it.
-                warmUpRow = null;
-                try {
-                    process.computeScore(row.scorerIndex(), row.payload(), new SandboxProcessor.Caller());
-                } catch (ScoreException _) {
-                    // Control rows decide whether the scorers work.
+            ByteString payload = warmUpPayload;
+            if (payload != null && equals(shared)) {
+                // If a call ends the process or never returns, the next start does without it.
+                warmUpPayload = null;
+                for (int scorerIndex = 0; scorerIndex < classConfigs.size(); scorerIndex++) {
+                    try {
+                        process.computeScore(scorerIndex, payload, new SandboxProcessor.Caller());
+                    } catch (ScoreException _) {
+                        // Control rows decide whether the scorers work.
+                    }
                 }
             }
             verifyFiles();
             return process;
         }
 
-        /** Returns whether the starting process has become the current one. */
-        boolean finishStart() {
+        /** Returns the starting process once it is ready. */
+        @Nullable
+        ScorerProcess finishStart() {
             if (starting == null || loading == null) {
-                return false;
+                return null;
             }
             if (!loading.isDone()) {
                 if (System.nanoTime() - startNanos > timeoutNanos << backoffExponent) {
                     starting.kill();
                 }
-                return false;
+                return null;
             }
-            boolean isLoaded = loading.state() == Future.State.SUCCESS && starting.isUsable();
-            if (isLoaded) {
-                current = starting;
+            ScorerProcess loaded = loading.state() == Future.State.SUCCESS && starting.isIntact() ? starting : null;
+            if (loaded != null) {
                 backoffExponent = 0;
             } else {
                 starting.kill();
@@ -331,10 +442,10 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
                                 : "it ended or timed out in its first call");
             }
             starting = null;
-            return isLoaded;
+            return loaded;
         }
 
-        private void recordFailedStart(String reason) {
+        void recordFailedStart(String reason) {
             LOG.warn("Cannot start a scorer process: {}", reason);
             retryAtNanos = System.nanoTime() + (MIN_START_BACKOFF_NANOS << backoffExponent);
             backoffExponent = Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT);

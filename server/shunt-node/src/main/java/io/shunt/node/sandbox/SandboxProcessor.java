@@ -2,6 +2,7 @@ package io.shunt.node.sandbox;
 
 import io.shunt.protocol.ForwardingProcessor;
 import io.shunt.protocol.Processor;
+import org.jspecify.annotations.Nullable;
 
 /** Extends the CPU clock and the throttling of a worker's threads to the calls that they make to scorer processes. */
 public final class SandboxProcessor extends ForwardingProcessor {
@@ -9,12 +10,19 @@ public final class SandboxProcessor extends ForwardingProcessor {
 
     /** One call of {@link #runIsolated}. */
     static final class Caller {
+        /** False for a thread that calls scorers outside {@link #runIsolated}. */
+        boolean isRun;
+
         volatile boolean isThrottled;
         volatile boolean wasThrottled;
         volatile boolean usesSandbox;
 
         /** The CPU time in scorer processes. Only the calling thread uses it. */
         long cpuNanos;
+
+        /** The process of the first call. The further rows of the run may be what made it fail, so they stay there. */
+        @Nullable
+        ScorerProcess process;
     }
 
     public SandboxProcessor(Processor delegate) {
@@ -28,6 +36,7 @@ public final class SandboxProcessor extends ForwardingProcessor {
     @Override
     public IsolatedThread runIsolated(Steps steps, Runnable onFinished) {
         var caller = new Caller();
+        caller.isRun = true;
         IsolatedThread thread = super.runIsolated(
                 nowNanos -> {
                     CURRENT_CALLER.set(caller);

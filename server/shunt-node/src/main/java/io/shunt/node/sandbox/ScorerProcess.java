@@ -182,6 +182,15 @@ final class ScorerProcess {
         return fatalCallCount.get();
     }
 
+    /** Returns whether the process runs, and no call has left it in an unknown state. */
+    boolean isIntact() {
+        return isUsable() && getFatalCallCount() == 0;
+    }
+
+    boolean hasCalls() {
+        return !calls.isEmpty();
+    }
+
     long countAbandonedCalls() {
         return calls.stream().filter(call -> call.isAbandoned).count();
     }
