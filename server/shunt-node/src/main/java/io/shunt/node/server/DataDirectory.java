@@ -1,14 +1,23 @@
 package io.shunt.node.server;
 
 import io.shunt.protocol.DurableFiles;
+import io.shunt.protocol.Topology;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's data directory, which one process at a time can open, and only under the node id that created it. */
 final class DataDirectory implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+    private static final List<String> ID_FILE_NAMES = List.of("node.id", "node.id.copy");
+
     private final FileChannel lockFile;
 
     DataDirectory(Path directory, String nodeId) throws IOException {
@@ -26,15 +35,41 @@ final class DataDirectory implements AutoCloseable {
         }
     }
 
+    /** Damage can turn one id into another, so either file may show that the directory is this node's. */
     private static void checkOwner(Path directory, String nodeId) throws IOException {
-        Path idFile = directory.resolve("node.id");
-        String content = Files.exists(idFile) ? Files.readString(idFile).replace("\0", "") : "";
-        String ownerId = content.strip();
-        // Power loss or a bad disk can leave the file empty, zeroed or truncated. An intact one ends with a line break.
-        if (ownerId.isEmpty() || nodeId.startsWith(content)) {
-            DurableFiles.replace(idFile, nodeId + "\n");
-        } else if (!ownerId.equals(nodeId)) {
-            throw new IOException("%s holds the data of node %s, expected %s".formatted(directory, ownerId, nodeId));
+        Map<Path, String> contentByFile = new LinkedHashMap<>();
+        ID_FILE_NAMES.stream().map(directory::resolve).forEach(file -> contentByFile.put(file, readIdFile(file)));
+        boolean isOwner = contentByFile.values().stream().map(String::strip).anyMatch(nodeId::equals);
+        for (Map.Entry<Path, String> entry : contentByFile.entrySet()) {
+            String ownerId = entry.getValue().strip();
+            // Power loss or a bad disk can leave a file empty, zeroed or truncated. An intact one ends with a line
+            // break.
+            if (!isOwner && Topology.NAME_PATTERN.matcher(ownerId).matches() && !nodeId.startsWith(entry.getValue())) {
+                throw new IOException(
+                        "%s holds the data of node %s, expected %s".formatted(directory, ownerId, nodeId));
+            }
+        }
+        for (Map.Entry<Path, String> entry : contentByFile.entrySet()) {
+            if (!entry.getValue().equals(nodeId + "\n")) {
+                try {
+                    DurableFiles.replace(entry.getKey(), nodeId + "\n");
+                } catch (IOException e) {
+                    if (!isOwner) {
+                        throw e;
+                    }
+                    LOG.warn("Cannot write file {}; the next start retries", entry.getKey(), e);
+                }
+            }
+        }
+    }
+
+    /** Returns the content without zero bytes, or an empty string if the file is missing or unreadable. */
+    private static String readIdFile(Path file) {
+        try {
+            return Files.exists(file) ? Files.readString(file).replace("\0", "") : "";
+        } catch (IOException e) {
+            LOG.warn("Cannot read file {}", file, e);
+            return "";
         }
     }
 

@@ -1,5 +1,6 @@
 package io.shunt.node.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
@@ -22,6 +24,33 @@ class DataDirectoryTest {
         new DataDirectory(directory, "intake-10").close();
 
         assertThat(idFile).hasContent("intake-10");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"node.id, intake-11", "node.id, \u00ff\u00fe", "node.id, in?ake-10", "node.id.copy, intake-11"})
+    void repairsOneDamagedIdFileAndStillRefusesAnotherNode(String fileName, String content) throws IOException {
+        new DataDirectory(directory, "intake-10").close();
+        Path idFile = Files.writeString(directory.resolve(fileName), content + "\n", ISO_8859_1);
+
+        assertThatThrownBy(() -> new DataDirectory(directory, "intake-2"))
+                .hasMessageContaining("holds the data of node");
+        new DataDirectory(directory, "intake-10").close();
+
+        assertThat(idFile).hasContent("intake-10");
+    }
+
+    /** A directory in its place can be neither read nor replaced. */
+    @ParameterizedTest
+    @ValueSource(strings = {"node.id", "node.id.copy"})
+    void opensWithOneUnusableIdFile(String fileName) throws IOException {
+        new DataDirectory(directory, "intake-10").close();
+        Files.deleteIfExists(directory.resolve(fileName));
+        Files.createDirectory(directory.resolve(fileName));
+
+        new DataDirectory(directory, "intake-10").close();
+
+        assertThatThrownBy(() -> new DataDirectory(directory, "intake-2"))
+                .hasMessageContaining("holds the data of node intake-10");
     }
 
     @ParameterizedTest
