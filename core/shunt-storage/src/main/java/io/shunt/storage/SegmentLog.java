@@ -82,7 +82,12 @@ final class SegmentLog {
         }
         overlayDisk.clearOverlay();
         if (!entries.isEmpty()) {
-            journal.appendCheckpoint(tail.segmentId(), committedLength);
+            try {
+                journal.appendCheckpoint(tail.segmentId(), committedLength);
+            } catch (IOException exception) {
+                // The segment is synced, so the checkpoint only spares the next start the replay.
+                LOG.error("Cannot write a checkpoint to file {}", Journal.FILE_NAME, exception);
+            }
         }
         return tail;
     }
@@ -135,6 +140,8 @@ final class SegmentLog {
 
     /** Power loss can take back a segment's pages, and others can then fill the disk. The next commit repeats the replay. */
     private void restoreInMemory(String fileName, List<Journal.Entry> entries) throws IOException {
+        // A killed process can leave its last entry in the page cache.
+        disk.sync(Journal.FILE_NAME);
         int fileLength = disk.listFiles().contains(fileName) ? disk.getLength(fileName) : 0;
         byte[] content =
                 Arrays.copyOf(fileLength == 0 ? new byte[0] : disk.read(fileName, 0, committedLength), committedLength);

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskFaultTest {
@@ -368,6 +369,52 @@ class DiskFaultTest {
         single.restartAll();
         assertThat(single.readKeys(0)).isEqualTo(keys);
         assertThat(single.get(0).getMetric("storage_corruptions_total")).isZero();
+    }
+
+    /** The checkpoint of a start needs space if the journal is truncated, or was copied as a sparse file. */
+    @Test
+    void answersReadsAfterStartingOnAFullDiskWithATruncatedJournal() throws IOException {
+        Set<RowKey> keys = new HashSet<>(cluster.store(cluster.createScans(5)));
+        cluster.runFor(Duration.ofMillis(20));
+        MemoryDisk disk = cluster.get(0).disk;
+        byte[] firstPage = disk.read(Journal.FILE_NAME, 0, Disk.PAGE_BYTES);
+        disk.delete(Journal.FILE_NAME);
+        disk.write(Journal.FILE_NAME, 0, firstPage);
+        disk.sync(Journal.FILE_NAME);
+        disk.setCapacity(disk.getUsedBytes());
+
+        cluster.restart(0, disk);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.readKeys(0)).isEqualTo(keys);
+        disk.setCapacity(Long.MAX_VALUE);
+        keys.addAll(cluster.storeWithout(1, cluster.createScans(5)));
+        disk.losePower(new SplittableRandom(1));
+        cluster.restartAll();
+        assertThat(cluster.readKeys(0)).isEqualTo(keys);
+        assertThat(cluster.get(0).getMetric("storage_corruptions_total")).isZero();
+    }
+
+    /** A process is killed before it syncs a journal entry. The next cannot write the segment, and its merges skip the rows that it lists. */
+    @ParameterizedTest
+    @MethodSource("io.shunt.storage.RandomFaultTest#listSeeds")
+    void keepsRowsThatWereRestoredInMemoryThroughPowerLoss(int seed) {
+        var single = new TestCluster(seed, 1, 1);
+        single.waitUntilAllReady();
+        Set<RowKey> keys = new HashSet<>(single.store(single.createScans(5)));
+        List<EncodedScan> scans = single.createScans(5);
+        single.get(0).syncFails = true;
+        assertThat(single.write(scans)).isEqualTo("OUTCOME_UNKNOWN");
+        MemoryDisk disk = single.get(0).disk;
+
+        single.restart(0, disk).unwritableFileName = FIRST_SEGMENT;
+        single.waitUntilAllReady();
+        keys.addAll(TestCluster.getKeys(scans));
+        assertThat(single.readKeys(0)).isEqualTo(keys);
+        disk.losePower(new SplittableRandom(seed));
+        single.restartAll();
+
+        assertThat(single.readKeys(0)).isEqualTo(keys);
     }
 
     /** The missing rows share their second with rows on the disk, so the cache cannot hold them. */

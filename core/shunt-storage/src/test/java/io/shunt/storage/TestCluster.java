@@ -59,6 +59,7 @@ final class TestCluster {
 
         boolean nextReadFails;
         String unreadableFilePattern = "";
+        String unwritableFileName = "";
 
         Intake(SimulatedNode node, MemoryDisk disk) {
             this.node = node;
@@ -126,6 +127,9 @@ final class TestCluster {
 
             @Override
             public void write(String name, int offset, byte[] content) throws IOException {
+                if (name.equals(unwritableFileName)) {
+                    throw new IOException("Input/output error");
+                }
                 disk.write(name, offset, content);
             }
 
