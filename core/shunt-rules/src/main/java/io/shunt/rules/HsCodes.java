@@ -26,9 +26,6 @@ final class HsCodes {
     private static final Pattern SCIENTIFIC_NUMBER =
             Pattern.compile("(?<!\\d)\\d[.,]\\d{1,15}[eE]\\+?(?:0?\\d|1[01])(?!\\d)");
 
-    /** A heading, one separator and the further digits of its code, in a simplified field. */
-    private static final Pattern SPLIT_CODE = Pattern.compile("(?<!\\d\\.?)\\d{3,4}[-., ]\\d{2,6}(?!\\d)");
-
     private final Set<String> codes;
     private final boolean followsLetter;
     private final StringBuilder digits = new StringBuilder();
@@ -55,8 +52,7 @@ final class HsCodes {
         Set<String> codes = new LinkedHashSet<>();
         String simplified = WrittenCodes.simplifyField(field);
         addSegments(simplified, codes);
-        String joined =
-                SPLIT_CODE.matcher(simplified).replaceAll(code -> code.group().replace(LIST_SEPARATOR, PERIOD));
+        String joined = SplitHsCodes.joinCodes(simplified);
         if (!joined.equals(simplified)) {
             addSegments(joined, codes);
         }

@@ -45,7 +45,7 @@ final class WrittenCodes {
                 .toList();
     }
 
-    private static Stream<String> splitText(String text, char separator) {
+    static Stream<String> splitText(String text, char separator) {
         return Stream.of(text.split(String.valueOf(separator), -1));
     }
 

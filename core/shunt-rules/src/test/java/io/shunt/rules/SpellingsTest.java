@@ -184,6 +184,24 @@ class SpellingsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"", "HS 2022 ", "HS10 ", "1) ", "8471 ", "8471.30 ", "8471 30 "})
+    void findsEachHsCodeWithAListSeparatorInside(String start) {
+        List<String> formats = List.of(
+                "####/##", "####/##10", "####/##1000", "####/##/1000", "####/##/10/00", "##/##/##", "#### / ##10");
+        for (String inner : List.of("/", ",")) {
+            for (String outer : List.of(" ", "  ", " - ", ", ")) {
+                for (String format : formats) {
+                    List<String> codes = List.of("850760", "930630", "360410");
+                    String field = codes.stream()
+                            .map(code -> formatCode(format.replace("/", inner), code))
+                            .collect(Collectors.joining(outer, start, ""));
+                    assertThat(codes).as(field).allMatch(code -> matchesHsPrefix(code, field));
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             050710 | 507.1 | true
             050710 | 507,1 | true
@@ -200,6 +218,14 @@ class SpellingsTest {
             930630 | 8507/6000 9306/3010 | true
             930630 | 8507.60 9306/3010 | true
             930630 | 8507/6000 9306/30 | true
+            9306301000 | 8507/60/0010 9306/30/1000 | true
+            930630 | 8507 9306/3010 | true
+            930630 | 8507 9306/301000 | true
+            930630 | 8507 9306/3010 8471.30 | true
+            930630 | 8507 60 9306/30 1000 | true
+            93 | 8471 30 9301/8507 60 0010 | false
+            30 | 8471 3010, 8507 | false
+            30 | 8471 30,8507 60,9306 | false
             720280 | 1) 7202,8000 | true
             050710 | 1) 507,1000 | true
             30 | 8471 3010,8507 6000 | false

@@ -1,0 +1,37 @@
+package io.shunt.rules;
+
+import static io.shunt.rules.WrittenCodes.LETTER;
+import static io.shunt.rules.WrittenCodes.LIST_SEPARATOR;
+import static io.shunt.rules.WrittenCodes.PERIOD;
+
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Rewrites HS codes that have list separators inside, as "HS codes" in docs/matching.md defines. */
+final class SplitHsCodes {
+    private static final String LINK = "(?:,| , )";
+    private static final Pattern SPLIT_CODE =
+            Pattern.compile("(?<!\\d\\.?)(?:\\d{3,4}|\\d{1,2}" + LINK + "\\d\\d(?!\\d))(?:" + LINK + "\\d++)++");
+    private static final Pattern LINK_PATTERN = Pattern.compile(LINK);
+    private static final Pattern COMPLETE_CODE_OR_NO_DIGIT =
+            Pattern.compile("\\D*+(?:\\d{3,4}([-. ])\\d\\d(?:\\1?\\d\\d){0,2}\\D*+)?");
+
+    private SplitHsCodes() {}
+
+    /** Returns a result of {@link WrittenCodes#simplifyField} with a period for each link of its split codes. */
+    static String joinCodes(String simplified) {
+        return WrittenCodes.splitText(simplified, LETTER)
+                .map(segment -> isListOfCompleteCodes(segment) ? segment : joinSegment(segment))
+                .collect(Collectors.joining(String.valueOf(LETTER)));
+    }
+
+    private static boolean isListOfCompleteCodes(String segment) {
+        return WrittenCodes.splitText(segment, LIST_SEPARATOR).allMatch(COMPLETE_CODE_OR_NO_DIGIT.asMatchPredicate());
+    }
+
+    private static String joinSegment(String segment) {
+        return SPLIT_CODE
+                .matcher(segment)
+                .replaceAll(code -> LINK_PATTERN.matcher(code.group()).replaceAll(String.valueOf(PERIOD)));
+    }
+}

@@ -1,0 +1,18 @@
+# A list of HS codes that are written with slashes
+
+**Found by** an independent tester (a model) of the fix in [hs-code-inner-separator.md](hs-code-inner-separator.md). Under the prefix `930630`,
+`8507/60/0010 9306/30/1000`, `HS 2022 8507/6000 9306/3010` and `8507 9306/3010` cleared.
+
+**Cause.** That fix paired headings with their further digits from the left. One unpaired group, such as an edition, a bare heading or a third group of a code,
+shifted every later pair.
+
+**Fix.** `SplitHsCodes` does not pair. It also reads every run of groups that single list separators join as one dotted run, unless the segment is
+a list of complete codes, like `8471 3010,8507 6000`.
+
+Two options were rejected. Pairing from both ends still misses a code between two unpaired groups. A table of valid headings would decide more cases,
+but would miss bans silently once an edition adds a heading.
+
+**Tests.** `SpellingsTest.findsEachHsCodeWithAListSeparatorInside` and `readsHsCode`. 12 of their cases fail without the fix.
+
+**Cost.** A list that mixes forms, with no space after a separator, has a further reading: `8471 3010,8507` also matches chapter 30.
+`8507 9306/3010 8471` is read as two complete codes, which is what it looks like.
