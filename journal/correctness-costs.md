@@ -14,5 +14,17 @@ No run had a miss or a violation.
 
 The machine's CPU time for the whole command doubled. The likely cause is the checker's larger matcher, which kept 26 cores busy in one sample; it was not profiled.
 
-This workload uses stand-ins, so it omits the cost of [scorer processes](scorer-processes.md). `rack-stampede`, `overload` and `near-capacity` were not measured.
+`rack-stampede` ran in the same way on 69ad1dd8 and 4ab32eee, with all 99 nodes on that one machine. No run had a violation, but the checker could require only 20 to 23% of the swept rows.
+
+| Figure | 69ad1dd8 | 4ab32eee |
+| --- | --- | --- |
+| Missed screens, of 389,548 | 1, 1, 1 | 2, 2, 0 |
+| Missed sweeps, of 6,008 | 0, 0, 1 | 0, 0, 3 |
+| Screens' p99, ms | 87.4, 85.6, 82.3 | 86.9, 87.2, 85.4 |
+| Sweeps' p99, ms | 227, 220, 226 | 227, 226, 225 |
+| CPU seconds of all nodes | 1,939, 1,856, 1,909 | 1,933, 1,931, 1,929 |
+| Of those, catalog replicas | 43, 37, 41 | 47, 48, 47 |
+| Median acknowledgement of a rule change, ms | 70, 65, 67 | 66, 105, 77 |
+
+Both workloads use stand-ins, so they omit the cost of [scorer processes](scorer-processes.md). `overload` and `near-capacity` were not measured.
 Each fix's own file has its cost in availability and formats.
