@@ -12,6 +12,8 @@ a list of complete codes, like `8471 3010,8507 6000`.
 Two options were rejected. Pairing from both ends still misses a code between two unpaired groups. A table of valid headings would decide more cases,
 but would miss bans silently once an edition adds a heading.
 
+The checker's matcher was updated from the specification alone, by another model. `RuleIndexTest` then showed that the engine omitted runs of two short groups.
+
 **Tests.** `SpellingsTest.findsEachHsCodeWithAListSeparatorInside` and `readsHsCode`. 12 of their cases fail without the fix.
 
 **Cost.** A list that mixes forms, with no space after a separator, has a further reading: `8471 3010,8507` also matches chapter 30.

@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 final class SplitHsCodes {
     private static final String LINK = "(?:,| , )";
     private static final Pattern SPLIT_CODE =
-            Pattern.compile("(?<!\\d\\.?)(?:\\d{3,4}|\\d{1,2}" + LINK + "\\d\\d(?!\\d))(?:" + LINK + "\\d++)++");
+            Pattern.compile("(?<!\\d\\.?)(?:\\d{3,4}|\\d{1,2}(?=" + LINK + "\\d\\d(?!\\d)))(?:" + LINK + "\\d++)++");
     private static final Pattern LINK_PATTERN = Pattern.compile(LINK);
     private static final Pattern COMPLETE_CODE_OR_NO_DIGIT =
             Pattern.compile("\\D*+(?:\\d{3,4}([-. ])\\d\\d(?:\\1?\\d\\d){0,2}\\D*+)?");

@@ -18,7 +18,11 @@ final class NaiveHsCodes {
     private static final int MAX_CODE_LENGTH = 10;
     private static final Pattern SEGMENT = Pattern.compile("[^x]+");
     private static final Pattern GROUP = Pattern.compile("(\\D*)(\\d+)");
-    private static final Pattern SPLIT_CODE = Pattern.compile("(?<!\\d|\\d\\.)\\d{3,4}[-., ]\\d{2,6}(?!\\d)");
+    private static final Pattern LINK = Pattern.compile("(?: , |,)");
+    private static final Pattern SPLIT_CODE =
+            Pattern.compile("(?<!\\d|\\d\\.)(?:\\d{3,4}|\\d{1,2}(?=" + LINK + "\\d{2}(?!\\d)))(?:" + LINK + "\\d+)+");
+    private static final Pattern COMPLETE_PART =
+            Pattern.compile("\\D*\\d{3,4}([-. ])(?:\\d\\d)+(?:\\1(?:\\d\\d)+)*\\D*");
     private static final Pattern SCIENTIFIC_NUMBER =
             Pattern.compile("(?<!\\d)\\d[.,]\\d{1,15}[Ee]\\+?(?:0?\\d|1[01])(?!\\d)");
 
@@ -27,8 +31,7 @@ final class NaiveHsCodes {
     /** Returns every string of digits with which an {@code hs_prefix} is compared. */
     static List<String> parseField(String field) {
         String text = NaiveCodes.classifyCharacters(field);
-        String dottedText =
-                SPLIT_CODE.matcher(text).replaceAll(code -> code.group().replace(',', '.'));
+        String dottedText = SEGMENT.matcher(text).replaceAll(segment -> replaceLinks(segment.group()));
         Stream<String> numbers = SCIENTIFIC_NUMBER
                 .matcher(field)
                 .results()
@@ -39,6 +42,21 @@ final class NaiveHsCodes {
                         Stream.of(text, dottedText).distinct().flatMap(NaiveHsCodes::parseText), expandCodes(numbers))
                 .distinct()
                 .toList();
+    }
+
+    /** Returns {@code segment} with a period instead of each link of a split code. */
+    private static String replaceLinks(String segment) {
+        if (splitText(segment, ",").stream().allMatch(part -> countDigits(part) == 0 || isCompletePart(part))) {
+            return segment;
+        }
+        return SPLIT_CODE
+                .matcher(segment)
+                .replaceAll(code -> LINK.matcher(code.group()).replaceAll("."));
+    }
+
+    private static boolean isCompletePart(String part) {
+        return countDigits(part) <= MAX_CODE_LENGTH
+                && COMPLETE_PART.matcher(part).matches();
     }
 
     private static Stream<String> parseText(String text) {
