@@ -1,8 +1,10 @@
 package io.shunt.catalog;
 
+import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
@@ -21,6 +23,15 @@ public final class CatalogMessages {
         return envelope.hasCatalog() && sender.getTokenHash() == null
                 ? envelope.getCatalog()
                 : CatalogMessage.getDefaultInstance();
+    }
+
+    /**
+     * Returns whether two requests count towards the same limits. Reads, writes of rules and changes of the topology have
+     * separate ones, so that no burst of reads refuses a ban, and no burst of rule changes a revocation.
+     */
+    static boolean shareLimits(CatalogRequest left, CatalogRequest right) {
+        return CatalogCodec.isWrite(left) == CatalogCodec.isWrite(right)
+                && CatalogCodec.isTopologyChange(left) == CatalogCodec.isTopologyChange(right);
     }
 
     public static List<String> getReplicaIds(Topology topology) {

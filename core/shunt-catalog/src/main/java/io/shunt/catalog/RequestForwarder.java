@@ -73,9 +73,8 @@ final class RequestForwarder {
             long timeoutNanos,
             BooleanSupplier isAbandoned,
             Consumer<CatalogResponse> onResponse) {
-        // Reads and writes are counted separately, so that no burst of reads can refuse a change.
         List<Call> calls = callById.values().stream()
-                .filter(call -> CatalogCodec.isWrite(call.request) == CatalogCodec.isWrite(request))
+                .filter(call -> CatalogMessages.shareLimits(call.request, request))
                 .toList();
         long payloadBytes = calls.stream()
                 .mapToLong(call -> call.request.getPayload().size())

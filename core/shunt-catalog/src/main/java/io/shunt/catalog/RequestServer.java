@@ -42,7 +42,7 @@ final class RequestServer {
     private static final int MAX_UNFINISHED_CALL_COUNT = 256;
     private static final long RESPONSE_LIFETIME_NANOS = SECONDS.toNanos(3);
 
-    /** Workers hold every version that is not active yet, so later writes wait when there are this many. */
+    /** Workers hold every version that is not active yet, so later rule changes wait when there are this many. */
     private static final int MAX_PENDING_VERSION_COUNT = 16;
 
     /** A request that its coordinator has not polled for this long has ended. */
@@ -127,6 +127,9 @@ final class RequestServer {
         }
         Call call = unfinishedCallById.get(forwarded.getId());
         boolean isServable = call == null && canServe(forwarded);
+        if (isServable && CatalogCodec.isTopologyChange(forwarded.getRequest()) && !hasCapacity(forwarded)) {
+            forgetAbandonedTopologyChanges();
+        }
         boolean isAccepted = isServable && hasCapacity(forwarded);
         // No other replica can serve a write, and a refusal could hide an attempt at an earlier leader. The coordinator
         // repeats the request until there is capacity.
@@ -165,14 +168,26 @@ final class RequestServer {
         }
         writeQueue.removeIf(write -> !isUnfinished(write.call()));
         compileQueue.removeIf(write -> !isUnfinished(write.call()));
-        if (!isWriting
-                && replica.canPropose()
-                && !writeQueue.isEmpty()
-                && replica.getState().getPublishedVersion() - activeVersion < MAX_PENDING_VERSION_COUNT) {
-            isWriting = true;
-            evaluateWrite(writeQueue.remove(), false);
+        if (!isWriting && replica.canPropose()) {
+            startWrite();
         }
         startCompilation();
+    }
+
+    /** A change of the topology publishes no version, so it overtakes the writes that wait for an activation. */
+    private void startWrite() {
+        CatalogState state = replica.getState();
+        boolean canPublish = state.getPublishedVersion() - state.activeVersion() < MAX_PENDING_VERSION_COUNT;
+        Write next = writeQueue.stream()
+                .filter(write -> canPublish
+                        || CatalogCodec.isTopologyChange(write.request().getHeader()))
+                .findFirst()
+                .orElse(null);
+        if (next != null) {
+            writeQueue.remove(next);
+            isWriting = true;
+            evaluateWrite(next, false);
+        }
     }
 
     boolean hasLargeRequest() {
@@ -194,11 +209,18 @@ final class RequestServer {
                 && state.topology().getEpoch() >= forwarded.getPinnedEpoch();
     }
 
-    /** Reads and writes have the same limits, but separately. */
+    /** A response that waits for the {@link WitnessBarrier} could otherwise hold its capacity until the nodes return. */
+    private void forgetAbandonedTopologyChanges() {
+        List.copyOf(unfinishedCallById.values()).stream()
+                .filter(call -> call.barrierWait != null
+                        && CatalogCodec.isTopologyChange(call.forwarded.getRequest())
+                        && isAbandoned(call))
+                .forEach(this::forget);
+    }
+
     private boolean hasCapacity(ForwardedRequest forwarded) {
         List<Call> calls = unfinishedCallById.values().stream()
-                .filter(call -> CatalogCodec.isWrite(call.forwarded.getRequest())
-                        == CatalogCodec.isWrite(forwarded.getRequest()))
+                .filter(call -> CatalogMessages.shareLimits(call.forwarded.getRequest(), forwarded.getRequest()))
                 .toList();
         long payloadBytes = calls.stream()
                 .mapToLong(call -> call.forwarded.getPayload().getSize())
