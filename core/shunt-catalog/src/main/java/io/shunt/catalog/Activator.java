@@ -249,6 +249,11 @@ final class Activator {
         if (2 * responsiveWorkers.size() < workers.size()) {
             responsiveWorkers = listResponsive(workers, version, MAX_MAJORITY_SILENT_TICK_COUNT);
         }
+        if (responsiveWorkers.isEmpty()) {
+            // Coordinators now use the drained workers.
+            workers = List.copyOf(workerById.values());
+            responsiveWorkers = listResponsive(workers, version, MAX_MAJORITY_SILENT_TICK_COUNT);
+        }
         // A worker counts as saturated until it answers, and as one of average capacity until its first answer.
         double meanCores = workers.stream()
                 .filter(worker -> worker.hasReported)

@@ -90,12 +90,13 @@ final class TopologyChanges {
 
     private void addMember(Member member) {
         int index = findMemberIndex(member.getId());
-        // Adding a coordinator again publishes a change of its cores.
+        // Adding a coordinator again publishes a change of its cores. A drained member stays so.
         if (index >= 0
                 && member.equals(topology.getMembers(index).toBuilder()
                         .setLoopCount(member.getLoopCount())
+                        .setDraining(member.getDraining())
                         .build())) {
-            topology.setMembers(index, member);
+            topology.getMembersBuilder(index).setLoopCount(member.getLoopCount());
             placeNewStations(topology);
             return;
         }

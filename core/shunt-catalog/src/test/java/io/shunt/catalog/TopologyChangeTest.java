@@ -5,7 +5,9 @@ import static io.shunt.catalog.TestCluster.createMember;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.api.RuleChange;
 import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogMessage;
@@ -61,6 +63,36 @@ class TopologyChangeTest {
         assertThat(LoopIds.listLoops(state.getMembersList()))
                 .extracting(Member::getId)
                 .containsExactly("coordinator-9", "coordinator-9/1");
+    }
+
+    @Test
+    void addingADrainedCoordinatorAgainChangesItsLoopCountAndKeepsTheDrain() {
+        Member.Builder coordinator = createMember("coordinator-9", NodeRole.COORDINATOR, 0).toBuilder()
+                .setClientAddress("localhost:9");
+        change(CatalogRequest.newBuilder().setAddMember(coordinator));
+        change(createDrain("coordinator-9"));
+
+        change(CatalogRequest.newBuilder().setAddMember(coordinator.setLoopCount(2)));
+
+        assertThat(cluster.pin("coordinator-0").topology().getState().getMembersList())
+                .contains(coordinator.setDraining(true).build());
+    }
+
+    @Test
+    void activationWaitsForADrainedWorkerWhileNoOtherAnswers() {
+        cluster = new TestCluster(3, 2);
+        cluster.upsert("ivory");
+        change(createDrain("rule-0"));
+        cluster.nodeById.get("rule-1").crash();
+        Cancellable delay = cluster.network.hold((_, _, envelope) -> RuleSubscription.getCarriedVersion(envelope) > 0);
+        CompletableFuture<CatalogResponse> response = cluster.startCall(
+                CatalogCodec.encodeChange(RuleChange.of(TestCluster.createRules("rule", 2_000), List.of())));
+
+        cluster.scheduler.runFor(Duration.ofSeconds(4));
+        assertThat(response).isNotDone();
+        delay.cancel();
+
+        assertThat(cluster.await(response).getVersion()).isEqualTo(2);
     }
 
     @Test

@@ -254,6 +254,7 @@ public final class QueryEngine implements Component {
         dispatchScheduled = false;
         long nowNanos = loop.nanoTime();
         if (tickDueNanos < 0) {
+            model.updateDrainFallback(nowNanos);
             model.refresh();
         }
         batcher.flushIfDue(nowNanos);
@@ -296,6 +297,7 @@ public final class QueryEngine implements Component {
         if (nowNanos - reviewedAtNanos >= config.maxBatchNanos / 2) {
             // Workers report at the pace of their batches.
             reviewedAtNanos = nowNanos;
+            model.updateDrainFallback(nowNanos);
             model.refresh();
             screens.getScheduler().getAdmission().review(nowNanos);
             sweeps.getScheduler().getAdmission().review(nowNanos);

@@ -1,6 +1,7 @@
 package io.shunt.query.cost;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +28,18 @@ public final class CostModel {
 
     public double getWorkerShare() {
         return workerShare;
+    }
+
+    /** Makes drained workers usable while no other can join or score. It takes full effect with {@link #refresh}. */
+    public void updateDrainFallback(long nowNanos) {
+        boolean lacksScorer = !hasUndrainedScorer(nowNanos);
+        intakePool.setDrainIgnored(lacksScorer);
+        joinPool.setDrainIgnored(lacksScorer || !joinPool.hasUndrainedNode(_ -> true));
+    }
+
+    public boolean hasUndrainedScorer(long nowNanos) {
+        Predicate<NodeModel> canScore = node -> !node.hasScorerFault(nowNanos);
+        return intakePool.hasUndrainedNode(canScore) || joinPool.hasUndrainedNode(canScore);
     }
 
     public void refresh() {

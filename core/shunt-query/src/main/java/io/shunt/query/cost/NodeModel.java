@@ -37,6 +37,7 @@ public final class NodeModel {
     private long readRefusalEndNanos;
     private boolean suspect;
     private boolean late;
+    private boolean isDrainIgnored;
     /** Since when the node has been suspect or stalling, or -1. */
     private long failedSinceNanos = -1;
 
@@ -111,7 +112,20 @@ public final class NodeModel {
     }
 
     public boolean isUsable() {
-        return failedSinceNanos < 0 && !member.getDraining() && !load.getDraining();
+        return isHealthy() && (isDrainIgnored || !member.getDraining());
+    }
+
+    /** Returns whether the node answers and is not stopping. An operator may have drained it. */
+    public boolean isHealthy() {
+        return failedSinceNanos < 0 && !load.getDraining();
+    }
+
+    void setDrainIgnored(boolean isIgnored) {
+        isDrainIgnored = isIgnored;
+    }
+
+    boolean hasScorerFault(long nowNanos) {
+        return nowNanos < scorerFaultEndNanos;
     }
 
     /** Returns whether the node has reported that it lacks {@code version}. A report that predates the version says nothing. */

@@ -3,6 +3,7 @@ package io.shunt.query.cost;
 import io.shunt.protocol.wire.WorkerLoad;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /** The intake or the join workers that a coordinator uses, and what is typical of them. */
@@ -18,11 +19,30 @@ public final class NodePool {
     private double joinCapacity = 1;
     private double utilization;
     private double roundTripNanos;
+    private boolean isDrainIgnored;
 
     public void setNodes(List<NodeModel> newShardNodes, List<NodeModel> newAllNodes) {
         shardNodes = newShardNodes;
         allNodes = newAllNodes;
+        allNodes.forEach(node -> node.setDrainIgnored(isDrainIgnored));
         refresh();
+    }
+
+    void setDrainIgnored(boolean isIgnored) {
+        if (isDrainIgnored != isIgnored) {
+            isDrainIgnored = isIgnored;
+            allNodes.forEach(node -> node.setDrainIgnored(isIgnored));
+        }
+    }
+
+    /** Returns whether a healthy worker of any shard is not drained, and meets {@code condition}. */
+    boolean hasUndrainedNode(Predicate<NodeModel> condition) {
+        for (NodeModel node : allNodes) {
+            if (node.isHealthy() && !node.getMember().getDraining() && condition.test(node)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Recomputes the averages. Each weights a node by its speed, so that slow nodes do not make themselves typical. */

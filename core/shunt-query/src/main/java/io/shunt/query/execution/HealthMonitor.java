@@ -246,11 +246,11 @@ public final class HealthMonitor {
         }
     }
 
-    /** Returns whether a usable node of {@code pool} has replied lately, and probes the quiet ones that precede it. */
+    /** Returns whether a healthy node of {@code pool} has replied lately, and probes the quiet ones that precede it. */
     public boolean probeForResponsiveNode(NodePool pool, long nowNanos) {
         for (NodeModel node : pool.getNodes()) {
             refresh(node, nowNanos);
-            if (node.isUsable() && !probedLinks.contains(linkById.get(node.getId()))) {
+            if (node.isHealthy() && !probedLinks.contains(linkById.get(node.getId()))) {
                 return true;
             }
         }

@@ -273,9 +273,10 @@ public final class ScoreRecovery implements Component {
         private @Nullable NodeModel chooseWorker() {
             List<NodeModel> workers = new ArrayList<>(model.listWorkers());
             Collections.shuffle(workers, loop.random());
+            boolean needsDrainedWorker = !model.hasUndrainedScorer(loop.nanoTime());
             return workers.stream()
-                    .filter(worker ->
-                            !worker.getMember().getDraining() && !failureByWorkerId.containsKey(worker.getId()))
+                    .filter(worker -> !worker.getMember().getDraining() || (needsDrainedWorker && worker.isHealthy()))
+                    .filter(worker -> !failureByWorkerId.containsKey(worker.getId()))
                     .min(Comparator.comparing((NodeModel worker) -> !canScore(worker))
                             .thenComparing(NodeModel::isSuspect))
                     .orElse(null);
