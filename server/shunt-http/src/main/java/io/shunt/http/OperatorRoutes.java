@@ -1,5 +1,7 @@
 package io.shunt.http;
 
+import io.shunt.api.ShuntException;
+import io.shunt.client.ReplacementCheck;
 import io.shunt.json.JsonInput;
 import io.shunt.json.JsonOutput;
 import io.shunt.protocol.LoopIds;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -22,6 +25,7 @@ import java.util.function.BiFunction;
 final class OperatorRoutes {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final String BASE_EPOCH = "base_epoch";
+    private static final String ALLOW_DATA_LOSS = "allow_data_loss";
 
     private OperatorRoutes() {}
 
@@ -29,7 +33,12 @@ final class OperatorRoutes {
         return List.of(
                 Route.createGet("/v1/topology", OperatorRoutes::getTopology),
                 createChangeRoute("/v1/nodes/add", (request, input) -> request.setAddMember(readMember(input))),
-                createChangeRoute("/v1/nodes/replace", (request, input) -> request.setReplaceMember(readMember(input))),
+                Route.createPost(
+                        "/v1/nodes/replace",
+                        TokenRole.OPERATOR,
+                        OperatorRoutes::replaceNode,
+                        BASE_EPOCH,
+                        ALLOW_DATA_LOSS),
                 createChangeRoute(
                         "/v1/nodes/drain", (request, input) -> request.setSetDraining(readDraining(input, true))),
                 createChangeRoute(
@@ -48,9 +57,31 @@ final class OperatorRoutes {
                 TokenRole.OPERATOR,
                 exchange -> changeTopology(
                                 exchange, exchange.readBody(input -> reader.apply(CatalogRequest.newBuilder(), input)))
-                        .thenApply(response ->
-                                Reply.ofObject(json -> json.writeNumberProperty("epoch", response.getEpoch()))),
+                        .thenApply(OperatorRoutes::createEpochReply),
                 BASE_EPOCH);
+    }
+
+    private static Reply createEpochReply(CatalogResponse response) {
+        return Reply.ofObject(json -> json.writeNumberProperty("epoch", response.getEpoch()));
+    }
+
+    private static CompletableFuture<Reply> replaceNode(Exchange exchange) {
+        Member member = exchange.readBody(OperatorRoutes::readMember);
+        String allowsDataLoss = Objects.requireNonNullElse(exchange.findParameter(ALLOW_DATA_LOSS), "false");
+        CompletableFuture<Long> baseEpoch = switch (allowsDataLoss) {
+            case "true" -> CompletableFuture.completedFuture(0L);
+            case "false" ->
+                exchange.call(client -> ReplacementCheck.checkOtherCopies(
+                        client, member.getId(), "?" + ALLOW_DATA_LOSS + "=true", TIMEOUT));
+            default ->
+                throw ShuntException.invalidArgument(
+                        "%s=\"%s\", expected true or false".formatted(ALLOW_DATA_LOSS, allowsDataLoss));
+        };
+        return baseEpoch
+                .thenCompose(epoch -> changeTopology(
+                        exchange,
+                        CatalogRequest.newBuilder().setReplaceMember(member).setBaseEpoch(epoch)))
+                .thenApply(OperatorRoutes::createEpochReply);
     }
 
     private static CompletableFuture<Reply> getTopology(Exchange exchange) {

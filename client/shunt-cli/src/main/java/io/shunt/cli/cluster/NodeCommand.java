@@ -1,7 +1,7 @@
 package io.shunt.cli.cluster;
 
 import io.shunt.cli.ConnectionOptions;
-import io.shunt.cli.query.StatusCommand;
+import io.shunt.client.ReplacementCheck;
 import io.shunt.client.ShuntClient;
 import io.shunt.launcher.LocalCluster;
 import io.shunt.launcher.NodeCommandLine;
@@ -13,8 +13,6 @@ import io.shunt.node.server.NodeOptions;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
-import io.shunt.protocol.wire.NodeStatus;
-import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.SetDraining;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -138,7 +136,10 @@ public final class NodeCommand {
                     boolean allowsDataLoss)
             throws IOException, InterruptedException {
         if (!allowsDataLoss) {
-            checkOtherCopies(options.connection, nodeId);
+            try (ShuntClient client = options.connection.createClient()) {
+                ReplacementCheck.checkOtherCopies(client, nodeId, "--allow-data-loss", TIMEOUT)
+                        .join();
+            }
         }
         Path directory = options.connection.getDirectory();
         MemberChange replacement = member -> changeMembers(
@@ -191,28 +192,6 @@ public final class NodeCommand {
         if (directory != null) {
             try (LocalCluster cluster = ClusterCommand.openCluster(directory)) {
                 cluster.remove(nodeId);
-            }
-        }
-    }
-
-    /** Throws unless the ready peers of {@code nodeId} intersect every write quorum of its replica groups. */
-    private static void checkOtherCopies(ConnectionOptions connection, String nodeId) throws IOException {
-        try (ShuntClient client = connection.createClient()) {
-            List<String> readyPeerIds = StatusCommand.readStatus(client).getNodesList().stream()
-                    .filter(RestartPlanner::isReady)
-                    .map(NodeStatus::getId)
-                    .filter(id -> !id.equals(nodeId))
-                    .toList();
-            for (ReplicaGroup group : client.discover(TIMEOUT).join().getGroupsList()) {
-                long readyCount = group.getReplicasList().stream()
-                        .filter(readyPeerIds::contains)
-                        .count();
-                int neededCount = group.getReplicasCount() - group.getWriteQuorum() + 1;
-                if (group.getReplicasList().contains(nodeId) && readyCount < neededCount) {
-                    throw new IllegalArgumentException(
-                            "%d other replicas of group %d are ready, and %d are needed to hold every confirmed scan; start them, or pass --allow-data-loss"
-                                    .formatted(readyCount, group.getId(), neededCount));
-                }
             }
         }
     }
