@@ -1,5 +1,6 @@
 package io.shunt.cli.cluster;
 
+import io.shunt.client.ReplacementCheck;
 import io.shunt.protocol.wire.FleetStatus;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.NodeStatus;
@@ -58,13 +59,12 @@ final class RestartPlanner {
         Set<String> scoringIds = collectIds(
                 nodes.stream().filter(node -> isServing(node) && node.hasScorerDigest() && !node.getCannotScore()));
         constraints.add(new Constraint("the last worker that can score", scoringIds, scoringIds.size() - 1));
+        addWitnessMajority(replicas);
     }
 
     /** Returns whether the node has caught up. It may still be drained. */
     static boolean isReady(NodeStatus node) {
-        return node.getHealth() != NodeStatus.Health.UNREACHABLE
-                && node.getUnreadyReason().isEmpty()
-                && node.getRecoveringGroupCount() == 0;
+        return ReplacementCheck.isReady(node);
     }
 
     private static boolean isServing(NodeStatus node) {
@@ -104,6 +104,23 @@ final class RestartPlanner {
     private void addQuorum(String description, List<NodeStatus> replicas, int quorum) {
         Set<String> readyIds = collectIds(replicas.stream().filter(RestartPlanner::isReady));
         constraints.add(new Constraint(description, readyIds, Math.min(1, readyIds.size() - quorum)));
+    }
+
+    /**
+     * The catalog needs most of the other nodes while one of its replicas restarts, for a revocation, and for each change if
+     * it has one replica. Such a node need not be ready.
+     */
+    private void addWitnessMajority(List<NodeStatus> replicas) {
+        String description = "the majority of the nodes outside the catalog";
+        List<NodeStatus> witnesses = listNodes(node -> node.getRole() != NodeRole.CATALOG);
+        Set<String> reachableIds =
+                collectIds(witnesses.stream().filter(node -> node.getHealth() != NodeStatus.Health.UNREACHABLE));
+        int spareCount = reachableIds.size() - (witnesses.size() / 2 + 1);
+        constraints.add(new Constraint(description, reachableIds, spareCount));
+        if (spareCount < 0) {
+            constraints.add(
+                    new Constraint(description, collectIds(replicas.stream().filter(RestartPlanner::isReady)), 0));
+        }
     }
 
     private void addPool(String name, Set<NodeRole> roles, double maxShare) {

@@ -10,6 +10,7 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeStatus;
 import io.shunt.protocol.wire.ReplicaGroup;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,24 @@ class RestartPlannerTest {
 
         assertThat(createPlanner().findOutage("rule-0")).hasValue("the last worker that can score");
         assertThat(createPlanner().findOutage("rule-1")).isEmpty();
+    }
+
+    /** Of twelve nodes outside the catalog, seven are needed. */
+    @ParameterizedTest
+    @CsvSource({"3, 2, false", "4, 1, false", "5, 0, false", "6, 0, true"})
+    void keepsTheMajorityOfTheNodesOutsideTheCatalog(int downCount, int spareCount, boolean isReplicaAnOutage) {
+        createFleet(new ClusterSpec().setNodeCounts(3, 7, 0, 2, 3).setRackCount(1), 0);
+        for (int index = 0; index < downCount; index++) {
+            getNode("rule-" + index).setHealth(NodeStatus.Health.UNREACHABLE);
+        }
+
+        RestartPlanner planner = createPlanner();
+
+        assertThat(planner.planBatches(Set.of("intake-0", "rule-6", "coordinator-0"))
+                        .getFirst())
+                .hasSize(Math.max(1, spareCount));
+        assertThat(planner.findOutage("coordinator-0").isPresent()).isEqualTo(spareCount == 0);
+        assertThat(planner.findOutage("catalog-1").isPresent()).isEqualTo(isReplicaAnOutage);
     }
 
     private void createFleet(ClusterSpec spec, double load) {
