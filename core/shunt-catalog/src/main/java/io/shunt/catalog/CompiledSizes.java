@@ -76,13 +76,14 @@ final class CompiledSizes {
      * Returns the compiled size of the new version, or throws {@link ShuntException}.
      *
      * @param recordedBaseBytes that of the base, or 0 if an earlier release stored it
+     * @param isRollback whether a change of any size may use the reserve
      */
-    long checkVersion(long recordedBaseBytes) {
+    long checkVersion(long recordedBaseBytes, boolean isRollback) {
         long keptBytes = recordedBaseBytes > 0 && 2 * removedEncodedBytes < base.getByteCount()
                 ? Math.max(0, recordedBaseBytes - measureRules(removedIds.stream()))
                 : measureRules(base.listIds().stream().filter(id -> !removedIds.contains(id)));
         long versionBytes = keptBytes + upsertedBytes;
-        if (versionBytes > MAX_VERSION_BYTES
+        if (versionBytes > MAX_VERSION_BYTES + (isRollback ? RESERVE_BYTES : 0)
                 && !mayExceedLimit(
                         recordedBaseBytes > 0 ? recordedBaseBytes : keptBytes + measureRules(removedIds.stream()),
                         versionBytes)) {

@@ -29,7 +29,7 @@ final class RuleChanges {
     /** Excludes a margin for framing, so that every version can be read and backed up in one response. */
     private static final long MAX_CATALOG_BYTES = Limits.MAX_REQUEST_BYTES - (4L << 20);
 
-    /** Small changes may exceed the limits by this much, so that an urgent ban fits into a full catalog. */
+    /** Small changes may exceed the limits by this much, so that an urgent ban fits into a full catalog. So may a rollback. */
     private static final int RESERVED_RULE_COUNT = 10_000;
 
     private static final long RESERVED_BYTES = 1 << 20;
@@ -87,7 +87,9 @@ final class RuleChanges {
         }
         request.getChangeCache().checkLimit(request.getPayload().size());
         RuleDelta requested = CatalogCodec.parse(RuleDelta.parser(), request.getPayload());
-        checkRuleCount(requested.getUpsertsCount(), Limits.MAX_RULE_COUNT);
+        checkRuleCount(
+                requested.getUpsertsCount(),
+                Limits.MAX_RULE_COUNT + (options.getIsRollback() ? RESERVED_RULE_COUNT : 0));
         long head = state.headVersion();
         RuleChanges changes = new RuleChanges(state, table, requested.getUpsertsCount(), request.getChangeCache());
         requested.getUpsertsList().forEach(changes::upsert);
@@ -100,7 +102,8 @@ final class RuleChanges {
         }
         changes.delete(requested.getDeletedIdsList(), options.getReplaceAll());
         changes.checkResult(head, options);
-        long compiledBytes = changes.sizes.checkVersion(state.getVersion(head).getCompiledBytes());
+        long compiledBytes =
+                changes.sizes.checkVersion(state.getVersion(head).getCompiledBytes(), options.getIsRollback());
 
         RuleDelta delta = changes.delta.build();
         ByteString encodedDelta = delta.toByteString();
@@ -176,10 +179,12 @@ final class RuleChanges {
     }
 
     private void checkResult(long baseVersion, ChangeRules options) {
-        boolean isSmall = delta.build().getSerializedSize() <= HistoryLimits.MAX_SMALL_DELTA_BYTES;
+        boolean mayUseReserve =
+                options.getIsRollback() || delta.build().getSerializedSize() <= HistoryLimits.MAX_SMALL_DELTA_BYTES;
         checkRuleCount(
-                getRuleCount(), Math.max(baseRuleCount, Limits.MAX_RULE_COUNT + (isSmall ? RESERVED_RULE_COUNT : 0)));
-        long maxBytes = Math.max(base.getByteCount(), MAX_CATALOG_BYTES + (isSmall ? RESERVED_BYTES : 0));
+                getRuleCount(),
+                Math.max(baseRuleCount, Limits.MAX_RULE_COUNT + (mayUseReserve ? RESERVED_RULE_COUNT : 0)));
+        long maxBytes = Math.max(base.getByteCount(), MAX_CATALOG_BYTES + (mayUseReserve ? RESERVED_BYTES : 0));
         if (byteCount > maxBytes) {
             throw new ShuntException(
                     ErrorCode.LIMIT_EXCEEDED,

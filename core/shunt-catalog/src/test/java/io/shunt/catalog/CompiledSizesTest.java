@@ -77,6 +77,20 @@ class CompiledSizesTest {
     }
 
     @Test
+    void rollbackOfAnySizeMayUseTheReserve() {
+        var cache = new ChangeCache();
+        cache.removeLimit();
+        appendVersion(createVersion(createRule("first", 1, 0), List.of()), 0);
+        var sizes = new CompiledSizes(new RuleTable().getTable(state, 1), new CompiledRules(List.of(), 1), cache);
+        sizes.addRule(createRule("list", 5_000, 0), ByteString.copyFromUtf8("list"));
+
+        assertThat(sizes.checkVersion(MAX_VERSION_BYTES, /* isRollback= */ true))
+                .isGreaterThan(MAX_VERSION_BYTES);
+        assertThatThrownBy(() -> sizes.checkVersion(MAX_VERSION_BYTES + (32 << 20), /* isRollback= */ true))
+                .hasMessageContaining("the rules would take over");
+    }
+
+    @Test
     void acceptsASmallChangeOfAStoredVersionFarPastTheLimit() {
         appendVersion(createVersion(createRule("list", 1, 0), List.of()), 2 * MAX_VERSION_BYTES);
 

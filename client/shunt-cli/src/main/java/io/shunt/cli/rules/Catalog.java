@@ -10,6 +10,7 @@ import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ShuntClient;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.GetHistory;
 import io.shunt.protocol.wire.VersionInfo;
@@ -112,9 +113,10 @@ final class Catalog implements AutoCloseable {
                 .orElse(versions.getFirst());
     }
 
-    long changeRules(RuleChange change, boolean isUnversionedImport) {
+    /** {@code options} has the fields that a {@link RuleChange} lacks. */
+    long changeRules(RuleChange change, ChangeRules options) {
         CatalogRequest.Builder request = CatalogCodec.encodeChange(change).toBuilder();
-        request.getChangeRulesBuilder().setIsUnversionedImport(isUnversionedImport);
+        request.getChangeRulesBuilder().mergeFrom(options);
         return await(client.callCatalog(request.build(), TIMEOUT)).getVersion();
     }
 

@@ -6,6 +6,7 @@ import io.shunt.api.Rule;
 import io.shunt.api.RuleSet;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
+import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.VersionList;
 import io.shunt.rules.RuleDiff;
 import io.shunt.rules.format.RuleFile;
@@ -71,7 +72,9 @@ final class ImportCommand implements Callable<Integer> {
                     active,
                     diff,
                     "import of " + path.getFileName(),
-                    /* isUnversionedImport= */ file.version() == null,
+                    ChangeRules.newBuilder()
+                            .setIsUnversionedImport(file.version() == null)
+                            .build(),
                     spec.commandLine().getOut());
         }
         return 0;

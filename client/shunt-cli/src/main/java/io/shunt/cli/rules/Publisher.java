@@ -5,6 +5,7 @@ import io.shunt.api.Limits;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.rules.RuleDiff;
 import java.io.PrintWriter;
 import java.time.InstantSource;
@@ -54,7 +55,7 @@ final class Publisher {
             RuleSet active,
             RuleDiff diff,
             String defaultComment,
-            boolean isUnversionedImport,
+            ChangeRules options,
             PrintWriter output) {
         int ruleCount =
                 active.rules().size() + diff.added().size() - diff.deleted().size();
@@ -86,7 +87,7 @@ final class Publisher {
                         active.version(),
                         UUID.randomUUID().toString(),
                         allowsMassDelete),
-                isUnversionedImport);
+                options);
         DiffPrinter.print(diff, MAX_PUBLISHED_DIFF_COUNT, output);
         output.printf("Published version %d with %d %s%n", version, ruleCount, ruleCount == 1 ? "rule" : "rules");
         if (active.version() > 0 && !diff.isEmpty()) {

@@ -7,6 +7,7 @@ import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
 import io.shunt.json.JsonOutput;
 import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.rules.RuleDiff;
 import io.shunt.rules.format.RuleCsv;
@@ -137,7 +138,7 @@ public final class RulesCommand {
                     active,
                     diff,
                     "rollback to version " + version,
-                    /* isUnversionedImport= */ false,
+                    ChangeRules.newBuilder().setIsRollback(true).build(),
                     spec.commandLine().getOut());
         }
     }
