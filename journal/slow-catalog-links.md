@@ -36,4 +36,4 @@ to the time for two copies, and the caller repeats the request with its idempote
 
 **Tests.** `RaftRulesIT.followerReceivesAnAppendAtAQuarterMegabitPerSecond` and `RequestForwardingTest.chunksBetweenReplicasFollowTheSpeedOfTheLink`.
 
-**Cost.** One field in the wire protocol. A replica's first large transfer takes five more round trips. Where a round trip takes over 150 ms, chunks stay at 2 KiB.
+**Cost.** One field in the wire protocol. A replica's first large transfer takes five more round trips. For long round trips, see [distant-catalog-links.md](distant-catalog-links.md).

@@ -45,8 +45,11 @@ public final class BlobTransfers {
     /** For a chunk that is requested only once. */
     private static final long SINGLE_ATTEMPT_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
-    /** Such chunks shrink when they take longer, because the sender's heartbeats wait behind them. */
+    /** Such chunks shrink when they take this much longer than a round trip, because the sender's heartbeats wait behind them. */
     private static final long TARGET_CHUNK_NANOS = MILLISECONDS.toNanos(150);
+
+    /** The first of them is this small, so that its time is the round trip on a link of any speed. */
+    private static final int PROBE_BYTES = 64;
 
     private static final int MIN_CHUNK_BYTES = 2 << 10;
     private static final long OFFER_LIFETIME_NANOS = SECONDS.toNanos(3);
@@ -214,6 +217,7 @@ public final class BlobTransfers {
         private ByteString content = ByteString.EMPTY;
         private Cancellable timeout = () -> {};
         private long requestNanos;
+        private long roundTripNanos = Long.MAX_VALUE;
 
         Download(Peer source, Blob blob, Consumer<ByteString> onContent, Runnable onFailure) {
             this.source = source;
@@ -235,8 +239,9 @@ public final class BlobTransfers {
         /** A short last chunk says nothing about a larger one. */
         private void resizeChunks(int receivedBytes) {
             long elapsedNanos = Math.max(1, loop.nanoTime() - requestNanos);
+            roundTripNanos = Math.min(roundTripNanos, elapsedNanos);
             if (attemptCount == 1 && receivedBytes >= requestedChunkBytes) {
-                long affordableBytes = receivedBytes * TARGET_CHUNK_NANOS / elapsedNanos;
+                long affordableBytes = receivedBytes * (roundTripNanos + TARGET_CHUNK_NANOS) / elapsedNanos;
                 requestedChunkBytes =
                         Math.clamp(Math.min(affordableBytes, 2L * receivedBytes), MIN_CHUNK_BYTES, chunkBytes);
             }
@@ -257,7 +262,7 @@ public final class BlobTransfers {
             ChunkRequest.Builder request = ChunkRequest.newBuilder()
                     .setBlobId(blob.getId())
                     .setOffset(content.size())
-                    .setMaxBytes(requestedChunkBytes);
+                    .setMaxBytes(attemptCount == 1 && content.isEmpty() ? PROBE_BYTES : requestedChunkBytes);
             requestNanos = loop.nanoTime();
             CatalogMessages.send(source, CatalogMessage.newBuilder().setChunkRequest(request));
             timeout = loop.schedule(
