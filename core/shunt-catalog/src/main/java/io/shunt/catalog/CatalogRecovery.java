@@ -33,9 +33,6 @@ final class CatalogRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogRecovery.class);
     private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
-    /** An ordinary election adds 1 to the term, and the override the milliseconds since the previous override. */
-    private static final long MIN_OVERRIDE_TERM_INCREASE = 10_000;
-
     private final NodeContext context;
     private final ReplicatedLog log;
     private final CatalogStateMachine stateMachine;
@@ -80,7 +77,8 @@ final class CatalogRecovery {
     /** Returns whether the log may come from a trusted disk, this replica's or a peer's, and so lack entries. */
     boolean isLogOverridden() {
         return log.isDiskTrusted()
-                || log.getAppliedTerm() - stateMachine.getState().surveyedTerm() >= MIN_OVERRIDE_TERM_INCREASE;
+                || log.getAppliedTerm() - stateMachine.getState().surveyedTerm()
+                        >= ReplicatedLog.MIN_OVERRIDE_TERM_INCREASE;
     }
 
     static String describeConflict(Collection<String> nodeIds) {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * process started, and therefore every entry that was committed before.
  */
 public interface ReplicatedLog extends Component {
+    /** An ordinary election adds 1 to the term, and one under the override at least this. */
+    long MIN_OVERRIDE_TERM_INCREASE = 10_000;
+
     /** Called once, before any other method. {@code onStatusChanged} runs on the loop when leader or readiness change. */
     void attach(StateMachine stateMachine, Runnable onStatusChanged);
 
@@ -33,7 +36,7 @@ public interface ReplicatedLog extends Component {
         return false;
     }
 
-    /** Returns the term of the last applied entry. An election under the override raises it to the wall time in milliseconds. */
+    /** Returns the term of the last applied entry. */
     default long getAppliedTerm() {
         return 0;
     }

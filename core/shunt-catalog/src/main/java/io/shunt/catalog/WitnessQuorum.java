@@ -51,6 +51,9 @@ public final class WitnessQuorum implements Component {
     private Map<String, Witness> witnessById = new LinkedHashMap<>();
     private ClusterState topology = ClusterState.getDefaultInstance();
 
+    /** Applies while the topology is a cluster file's. */
+    private long fallbackCatalogId;
+
     private static final class Witness {
         final Peer peer;
         long nextRefreshNanos;
@@ -86,6 +89,20 @@ public final class WitnessQuorum implements Component {
     /** Also passes each witness's position to {@code onReply}, even if its epoch is too new to count towards a majority. */
     public Cancellable readPosition(Consumer<LogPosition> onReply, Consumer<LogPosition> onRead) {
         return startRound(WitnessRequest.newBuilder(), onReply, onRead);
+    }
+
+    /** Lets a replica ask the witnesses although it does not use the topology of its log, whose addresses are superseded. */
+    public void setFallbackCatalogId(long catalogId) {
+        fallbackCatalogId = catalogId;
+    }
+
+    /** Returns whether most witnesses have replied on their current connection, with or without a position. */
+    public boolean reachesMajority() {
+        return 2
+                        * witnessById.values().stream()
+                                .filter(witness -> witness.position != null)
+                                .count()
+                > witnessById.size();
     }
 
     public Cancellable requestVotes(LogPosition candidate, Runnable onGranted) {
@@ -189,9 +206,10 @@ public final class WitnessQuorum implements Component {
     }
 
     private void sendRequest(Witness witness, WitnessRequest.Builder request) {
-        if (topology.getCatalogId() != 0 && witness.peer.isWritable()) {
+        long catalogId = topology.getCatalogId() == 0 ? fallbackCatalogId : topology.getCatalogId();
+        if (catalogId != 0 && witness.peer.isWritable()) {
             witness.isSilent = true;
-            request.setCatalogId(topology.getCatalogId()).setHeadVersion(headVersion.getAsLong());
+            request.setCatalogId(catalogId).setHeadVersion(headVersion.getAsLong());
             witness.peer.send(Envelope.newBuilder()
                     .setWitness(WitnessMessage.newBuilder().setRequest(request))
                     .build());

@@ -154,6 +154,9 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
         RaftRpcRequestProto header = request.getServerRequest();
         long term = request.getLeaderTerm();
         FollowerInfo follower = getFollower(header, term);
+        if (!guard.acceptsLeader(term)) {
+            return guard.rejectLeader();
+        }
         if (!request.hasPreviousLog()
                 && request.getEntriesCount() > 0
                 && request.getEntries(0).getIndex() > 0) {

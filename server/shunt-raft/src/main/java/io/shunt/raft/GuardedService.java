@@ -87,12 +87,7 @@ final class GuardedService {
             return request.getEntriesCount() == 0 ? encode(reply) : syncAndEncode(reply);
         }
         // Only an election in a higher term lets this replica take part.
-        return request.getLeaderTerm() < guard.getFloorTerm()
-                ? encode(AppendEntriesReplyProto.newBuilder()
-                        .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
-                        .setTerm(guard.getFloorTerm())
-                        .build())
-                : null;
+        return request.getLeaderTerm() < guard.getFloorTerm() ? encode(guard.rejectLeader()) : null;
     }
 
     private @Nullable ByteString serveSnapshot(InstallSnapshotRequestProto request) throws IOException {

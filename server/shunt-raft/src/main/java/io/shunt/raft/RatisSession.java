@@ -44,6 +44,9 @@ final class RatisSession {
     private static final long MIN_LEADERSHIP_NANOS = SECONDS.toNanos(2);
     private static final long REWRITE_INTERVAL_NANOS = SECONDS.toNanos(3);
 
+    /** Twice the minimum, because the elected log can be a peer's, of a later term. */
+    private static final long OVERRIDE_TERM_INCREASE = 2 * ReplicatedLog.MIN_OVERRIDE_TERM_INCREASE;
+
     private final Environment environment;
     private final EventLoop loop;
     private final RaftChannel channel;
@@ -67,6 +70,11 @@ final class RatisSession {
 
     private Cancellable witnessRead = () -> {};
     private long leaderChangeNanos;
+    private boolean isDiskTrusted;
+
+    /** Under the override, the witnesses count again once an entry of this term or a later one is applied. */
+    private long firstWitnessedTerm = Long.MAX_VALUE;
+
     private boolean isRewritingSnapshot;
     private boolean isWitnessTimeoutStarted;
     private boolean hasFailed;
@@ -113,11 +121,11 @@ final class RatisSession {
     }
 
     /**
-     * The operator's override. The wall clock supplies a term above any that the lost disks and the witnesses hold, and
-     * a bare majority decides until the witnesses answer again.
+     * The operator's override. The next term exceeds that of this disk, and the wall time, which bounds those of the lost
+     * disks. A bare majority decides until the witnesses answer again.
      */
     void trustDisk() {
-        guard.override(loop.wallTimeMillis());
+        isDiskTrusted = true;
         gates.setSkipsWitnesses(true);
     }
 
@@ -267,10 +275,23 @@ final class RatisSession {
                     () -> witnessRead =
                             environment.witnesses().readPosition(guard::onWitnessReply, guard::onWitnessPosition));
         }
-        loop.schedule(CHECK_TIMEOUT_NANOS, guard::onCheckTimeout);
+        if (isDiskTrusted) {
+            environment.witnesses().setFallbackCatalogId(environment.catalog().getCatalogId());
+            guard.override(Math.max(loop.wallTimeMillis(), logEnd.getCurrentTerm() + OVERRIDE_TERM_INCREASE));
+        }
+        startCheckTimeout(isDiskTrusted && logEnd.getEntryIndex() >= 0);
         requestRejoin();
         watchServer(0, 0);
         environment.onStatusChanged().run();
+    }
+
+    /** The timeout lets empty replicas elect a trusted log, which witnesses that are still starting may know to be old. */
+    private void startCheckTimeout(boolean needsWitnesses) {
+        if (!needsWitnesses || environment.witnesses().reachesMajority()) {
+            loop.schedule(CHECK_TIMEOUT_NANOS, guard::onCheckTimeout);
+        } else if (!hasFailed && !guard.hasMarker()) {
+            loop.schedule(WATCH_INTERVAL_NANOS, () -> startCheckTimeout(true));
+        }
     }
 
     /**
@@ -345,10 +366,22 @@ final class RatisSession {
             LOG.info("caught up with the catalog log at {}", applied);
             witnessRead.cancel();
             if (gates.skipsWitnesses()) {
-                witnessRead = environment.witnesses().readPosition(_ -> gates.setSkipsWitnesses(false));
+                witnessRead = environment.witnesses().readPosition(this::endOverride);
             }
             environment.onStatusChanged().run();
         }
+        if (getAppliedTerm() >= firstWitnessedTerm) {
+            gates.setSkipsWitnesses(false);
+        }
+    }
+
+    /** The witnesses refuse a lower term than theirs, which an earlier override may have taken from a faster clock. */
+    private void endOverride(LogPosition witnessed) {
+        firstWitnessedTerm = witnessed.getCurrentTerm();
+        if (firstWitnessedTerm > getAppliedTerm()) {
+            guard.override(firstWitnessedTerm + OVERRIDE_TERM_INCREASE);
+        }
+        checkCaughtUp();
     }
 
     /** A new snapshot of the state in memory supersedes every file. It waits for no commit, which may need its receiver. */

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -40,6 +41,7 @@ final class RejoinGuard {
     private boolean hasWitnessTimedOut;
     private @Nullable LogPosition floor;
     private boolean isFloorFinal;
+    private boolean isOverridden;
     private @Nullable LogPosition marker;
     private boolean hasCaughtUp;
 
@@ -50,10 +52,11 @@ final class RejoinGuard {
         }
     }
 
-    /** Accepts any log, in any term above {@code floorTerm}. */
+    /** Accepts the best log that is left, in any term above {@code floorTerm}. */
     synchronized void override(long floorTerm) {
         floor = LogPositions.LOWEST.toBuilder().setCurrentTerm(floorTerm).build();
         isFloorFinal = true;
+        isOverridden = true;
     }
 
     /** Called before any answer of another node. */
@@ -66,7 +69,8 @@ final class RejoinGuard {
     }
 
     synchronized void onLogEnd(String peerId, LogPosition logEnd) {
-        logEndByPeer.putIfAbsent(peerId, logEnd);
+        // Under the override, the operator discards a peer's log by emptying its disk.
+        logEndByPeer.merge(peerId, logEnd, (first, latest) -> isOverridden ? latest : first);
         updateFloor();
     }
 
@@ -100,7 +104,7 @@ final class RejoinGuard {
         LogPosition highest = logEndByPeer.values().stream()
                 .reduce(Objects.requireNonNullElse(witnessPosition, highestWitnessReply), LogPositions::merge);
         boolean hasAllPeers = logEndByPeer.size() == peerIds.size();
-        int logCount = getPeerIdsWithLog().size() + (ownLogEnd.getEntryIndex() >= 0 ? 1 : 0);
+        int logCount = countLogs();
         if (hasAllPeers && logCount > 0 && 2 * logCount <= peerIds.size()) {
             // The lost majority may have deposed a leader that still runs. A new election asks the witnesses.
             highest = highest.toBuilder()
@@ -158,7 +162,30 @@ final class RejoinGuard {
         return floor != null
                 && term > floor.getCurrentTerm()
                 && (request.hasCandidateLastEntry() || acceptsEmptyLog())
-                && (hasCaughtUp || LogPositions.coversEntry(getCandidatePosition(request), floor));
+                && (hasCaughtUp || acceptsLog(getCandidatePosition(request), floor));
+    }
+
+    private boolean acceptsLog(LogPosition logEnd, LogPosition minLogEnd) {
+        return isOverridden
+                ? findPeerIdsAhead(logEnd).isEmpty() && !mayPrecedeSilentPeer(logEnd)
+                : LogPositions.coversEntry(logEnd, minLogEnd);
+    }
+
+    private List<String> findPeerIdsAhead(LogPosition logEnd) {
+        return getPeerIdsWithLog().stream()
+                .filter(id -> !LogPositions.coversEntry(logEnd, logEndByPeer.getOrDefault(id, LogPositions.LOWEST)))
+                .toList();
+    }
+
+    /** Empty replicas vote for any log, so they must not elect an old one while a current survivor may still be starting. */
+    private boolean mayPrecedeSilentPeer(LogPosition logEnd) {
+        boolean mayBeOld = (witnessPosition == null && !hasCheckTimedOut)
+                || !LogPositions.coversEntry(logEnd, highestWitnessReply);
+        return mayBeOld && logEndByPeer.size() < peerIds.size() && 2 * countLogs() <= peerIds.size();
+    }
+
+    private int countLogs() {
+        return getPeerIdsWithLog().size() + (ownLogEnd.getEntryIndex() >= 0 ? 1 : 0);
     }
 
     /** Under the override, two empty replicas would otherwise discard the log of a third, which may still be opening it. */
@@ -177,6 +204,14 @@ final class RejoinGuard {
         return RequestVoteReplyProto.newBuilder()
                 .setServerReply(RaftRpcReplyProto.newBuilder()
                         .setReplyId(request.getServerRequest().getReplyId()))
+                .setTerm(getFloorTerm())
+                .build();
+    }
+
+    /** The rejection makes a leader of a term below the floor step down into that term. */
+    AppendEntriesReplyProto rejectLeader() {
+        return AppendEntriesReplyProto.newBuilder()
+                .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
                 .setTerm(getFloorTerm())
                 .build();
     }
@@ -221,6 +256,14 @@ final class RejoinGuard {
         }
         if (marker == null && longestLogEnd.getEntryIndex() < 0 && !silentIds.isEmpty()) {
             return "the replicas that answer have empty disks; start %s, on an empty disk if its own is lost"
+                    .formatted(silentIds);
+        }
+        if (marker == null && isOverridden && !findPeerIdsAhead(ownLogEnd).isEmpty()) {
+            return "waiting for one of %s to lead, whose log is newer; start it with --trust-catalog-disk, or on an empty disk to discard that log"
+                    .formatted(findPeerIdsAhead(ownLogEnd));
+        }
+        if (marker == null && isOverridden && mayPrecedeSilentPeer(ownLogEnd)) {
+            return "this disk may be older than those of %s; start them, on empty disks if their own are lost"
                     .formatted(silentIds);
         }
         return marker == null ? "waiting for a catalog leader" : "catching up to log index " + marker.getEntryIndex();

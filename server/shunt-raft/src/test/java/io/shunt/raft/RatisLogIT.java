@@ -595,6 +595,56 @@ class RatisLogIT {
     }
 
     @Test
+    void overrideWaitsForTheCurrentSurvivorWhileTheWitnessesAreDown() throws Exception {
+        startCatalog(3);
+        catalog.stop(0);
+        catalog.addRules("second", 1);
+        catalog.waitUntil(() -> catalog.getNode(2).readMetric("rule_version") == 2);
+        catalog.stop(1, 2);
+        catalog.eraseDisk(1);
+        catalog.stopWitnesses();
+
+        catalog.start(0, true);
+        catalog.start(1, true);
+        // Exceeds the time for which replicas wait for the witnesses' positions, and an election.
+        Thread.sleep(Duration.ofSeconds(7));
+        catalog.startWitnesses();
+        catalog.start(2, true);
+
+        assertRules(2, 2);
+    }
+
+    /** The increase tells the replicas without the flag that the log needs a recovery. */
+    @Test
+    void overrideRaisesTheTermAlthoughTheClockIsBehindTheLog() throws IOException {
+        startCatalog(3);
+        long earlierTerm = overrideWithFastClocks();
+
+        catalog.start(0, true);
+        catalog.start(1, true);
+        catalog.waitUntilReady(0, 1);
+
+        assertThat(catalog.getLog(0).getAppliedTerm()).isGreaterThan(earlierTerm + 10_000);
+    }
+
+    @Test
+    void overrideCommitsChangesAlthoughTheClockIsBehindTheWitnesses() throws IOException {
+        startCatalog(3);
+        catalog.waitUntil(() -> catalog.getNode(0).readMetric("rule_version") == 1);
+        catalog.stop(0);
+        catalog.saveDisk(0);
+        catalog.start(0);
+        long earlierTerm = overrideWithFastClocks();
+        catalog.restoreSavedDisk(0);
+
+        catalog.start(0, true);
+        catalog.start(2, true);
+
+        catalog.waitUntil(() -> catalog.getLog(0).getAppliedTerm() > earlierTerm);
+        assertRules(catalog.addRules("third", 1), 2);
+    }
+
+    @Test
     void overrideStartsMajorityWithoutDeadReplica() throws IOException {
         startCatalog(3);
         catalog.waitUntil(() -> catalog.getNode(0).readMetric("rule_version") == 1);
@@ -700,6 +750,18 @@ class RatisLogIT {
                 Files.write(snapshot.toPath(), new byte[] {1}, StandardOpenOption.WRITE);
             }
         }
+    }
+
+    /** Commits version 2 on replicas 0 and 1, stops all three, and returns the term. */
+    private long overrideWithFastClocks() throws IOException {
+        catalog.waitUntil(() -> catalog.getNode(0).readMetric("rule_version") == 1);
+        catalog.stop(0, 1, 2);
+        catalog.start(0, true, Duration.ofHours(1));
+        catalog.start(1, true, Duration.ofHours(1));
+        catalog.waitUntilWitnessed(catalog.addRules("second", 1));
+        long term = catalog.getLog(0).getAppliedTerm();
+        catalog.stop(0, 1);
+        return term;
     }
 
     private void waitUntilFailed(int replicaIndex) {

@@ -89,6 +89,37 @@ class RejoinGuardTest {
         assertThat(guard.onApplied(2, 50)).isFalse();
     }
 
+    @Test
+    void overrideElectsNoLogThatIsBehindAPeers() {
+        guard.onOwnLogEnd(LogPositions.create(1, 1, 5));
+        guard.override(100);
+        List.of("A", "B", "C").forEach(peerId -> guard.onLogEnd(peerId, LogPositions.LOWEST));
+        guard.onLogEnd("L", LogPositions.create(1, 1, 6));
+
+        assertThat(guard.acceptsCandidate(createVoteRequest(101, 1, 5))).isFalse();
+        assertThat(guard.acceptsCandidate(createVoteRequest(101, 1, 6))).isTrue();
+        assertThat(guard.getUnreadyReason()).contains("[L] to lead");
+
+        guard.onLogEnd("L", LogPositions.LOWEST);
+        assertThat(guard.acceptsCandidate(createVoteRequest(101, 1, 5))).isTrue();
+    }
+
+    @Test
+    void overrideLetsEmptyReplicasElectAnOldLogOnlyAfterEveryPeerHasAnswered() {
+        guard.onOwnLogEnd(LogPositions.create(1, 1, 5));
+        guard.override(100);
+        List.of("A", "B", "C").forEach(peerId -> guard.onLogEnd(peerId, LogPositions.LOWEST));
+        assertThat(guard.acceptsCandidate(createVoteRequest(101, 1, 5))).isFalse();
+
+        guard.onWitnessReply(LogPositions.create(1, 1, 6));
+        guard.onCheckTimeout();
+        assertThat(guard.acceptsCandidate(createVoteRequest(101, 1, 5))).isFalse();
+        assertThat(guard.getUnreadyReason()).contains("[L]; start them");
+
+        guard.onLogEnd("L", LogPositions.LOWEST);
+        assertThat(guard.acceptsCandidate(createVoteRequest(101, 1, 5))).isTrue();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void overrideElectsAnEmptyLogOnlyIfEveryPeerReportsOne(boolean isLastLogEmpty) {

@@ -153,7 +153,11 @@ final class TestCatalog implements AutoCloseable {
     }
 
     void start(int index, boolean trustDisk) {
-        TestNode node = new TestNode(getId(index));
+        start(index, trustDisk, Duration.ZERO);
+    }
+
+    void start(int index, boolean trustDisk, Duration clockOffset) {
+        TestNode node = new TestNode(getId(index), clockOffset.toMillis());
         RatisLog log = new RatisLog(node.context, getDirectory(index), trustDisk, SNAPSHOT_INTERVAL_BYTES);
         replicaByIndex.put(index, new Replica(node, log));
         node.start(

@@ -3,6 +3,7 @@ package io.shunt.raft;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.Component;
+import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Metrics;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Topology;
@@ -12,6 +13,7 @@ import io.shunt.transport.NettyEventLoop;
 import io.shunt.transport.NettyNetwork;
 import io.shunt.transport.NodeCredentials;
 import io.shunt.transport.TransportFaults;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -26,12 +28,22 @@ final class TestNode implements AutoCloseable {
     private List<Component> components;
 
     TestNode(String nodeId) {
+        this(nodeId, 0);
+    }
+
+    TestNode(String nodeId, long clockOffsetMillis) {
         Metrics metrics = new Metrics();
         loop = new NettyEventLoop(nodeId, metrics);
         background = new BackgroundThread(nodeId + "-background", loop);
         network = NettyNetwork.createForNode(
                 loop, metrics, new NodeCredentials(nodeId, "secret-of-the-test-cluster", null), faults);
-        context = new NodeContext(nodeId, loop, network, metrics);
+        EventLoop offsetLoop = (EventLoop) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {EventLoop.class},
+                (_, method, arguments) -> method.getName().equals("wallTimeMillis")
+                        ? (Object) (loop.wallTimeMillis() + clockOffsetMillis)
+                        : method.invoke(loop, arguments));
+        context = new NodeContext(nodeId, clockOffsetMillis == 0 ? loop : offsetLoop, network, metrics);
     }
 
     void start(Topology topology, Component... startedComponents) {
