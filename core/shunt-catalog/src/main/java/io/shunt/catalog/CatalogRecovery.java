@@ -76,9 +76,11 @@ final class CatalogRecovery {
 
     /** Returns whether the log may come from a trusted disk, this replica's or a peer's, and so lack entries. */
     boolean isLogOverridden() {
-        return log.isDiskTrusted()
-                || log.getAppliedTerm() - stateMachine.getState().surveyedTerm()
-                        >= ReplicatedLog.MIN_OVERRIDE_TERM_INCREASE;
+        return log.isDiskTrusted() || hasUnsurveyedOverride(stateMachine.getState());
+    }
+
+    private boolean hasUnsurveyedOverride(CatalogState state) {
+        return log.getAppliedTerm() - state.surveyedTerm() >= ReplicatedLog.MIN_OVERRIDE_TERM_INCREASE;
     }
 
     static String describeConflict(Collection<String> nodeIds) {
@@ -182,10 +184,10 @@ final class CatalogRecovery {
         }
     }
 
-    private static boolean hasLostState(CatalogState state, WitnessRecord summary) {
+    private boolean hasLostState(CatalogState state, WitnessRecord summary) {
         long unprovenVersion = findFirstUnprovenVersion(state, summary);
         return hasLostTopology(state.topology(), summary)
-                || omitsSilentNode(state.topology(), summary)
+                || omitsSilentNode(state, summary)
                 || (unprovenVersion > 0 && unprovenVersion <= summary.getHighestVersion())
                 || summary.getHighestVersion()
                         > Math.max(
@@ -193,9 +195,12 @@ final class CatalogRecovery {
                                 state.topology().getLineage().getHighestVersion());
     }
 
-    /** A silent node may be the only one that has recorded a version, so a recovery must skip numbers and name it, once. */
-    private static boolean omitsSilentNode(ClusterState topology, WitnessRecord summary) {
-        return !topology.getLineage().getUnsurveyedNodeIdsList().containsAll(summary.getUnsurveyedNodeIdsList());
+    /** A silent node may be the only one that has recorded a version, so each override must skip numbers and name it, once. */
+    private boolean omitsSilentNode(CatalogState state, WitnessRecord summary) {
+        List<String> namedIds = hasUnsurveyedOverride(state)
+                ? List.of()
+                : state.topology().getLineage().getUnsurveyedNodeIdsList();
+        return !namedIds.containsAll(summary.getUnsurveyedNodeIdsList());
     }
 
     /** Nodes record only committed topologies, whereas the last one on a trusted disk may never have been committed. */
@@ -237,14 +242,14 @@ final class CatalogRecovery {
             TopologyMerger.mergeTopology(
                     topology, Set.copyOf(state.topology().getRevokedTokenIdsList()), state.topology());
         }
+        TopologyMerger.keepUsedScorers(topology, remaining);
         List<Member> members =
                 topology.getMembersList().stream().map(this::resolveMember).toList();
         topology.clearMembers().addAllMembers(members);
         Lineages.continueLineage(
                 topology, topology.build(), Math.max(summary.getHighestVersion(), state.getPublishedVersion()));
-        topology.getLineageBuilder()
-                .addAllUnsurveyedNodeIds(summary.getUnsurveyedNodeIdsList())
-                .setAwaitsRestore(newest.getLineage().getAwaitsRestore());
+        Lineages.recordUnsurveyedNodes(topology, newest.getLineage(), summary.getUnsurveyedNodeIdsList());
+        topology.getLineageBuilder().setAwaitsRestore(newest.getLineage().getAwaitsRestore());
         if (newest.getCatalogId() != state.topology().getCatalogId()) {
             // Replicas ignore the messages of another catalog, so a log keeps its id.
             topology.setCatalogId(state.topology().getCatalogId())

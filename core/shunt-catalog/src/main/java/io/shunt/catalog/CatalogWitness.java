@@ -73,6 +73,11 @@ public final class CatalogWitness implements Component {
     public void onTopology(Topology topology) {
         ClusterState state = topology.getState();
         conflictReport.cancel();
+        if (Lineages.omitsVersion(state, context.nodeId(), record.getHighestVersion())) {
+            LOG.warn(
+                    "the catalog was recovered without this node, and has lost the rule changes up to version={}",
+                    record.getHighestVersion());
+        }
         if (conflictsWith(topology)) {
             record = record.toBuilder().setHasConflict(true).build();
             reportConflict(CatalogMessages.getReplicaIds(topology));

@@ -3,6 +3,7 @@ package io.shunt.catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.CatalogLineage;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,9 +63,23 @@ final class FirstTopology {
                     clusterFile.getRetentionMillis());
         }
         if (summary.getUnsurveyedNodeIdsCount() > 0) {
-            topology.getLineageBuilder().addAllUnsurveyedNodeIds(summary.getUnsurveyedNodeIdsList());
+            Lineages.recordUnsurveyedNodes(
+                    topology,
+                    isHistoryUnknown ? CatalogLineage.getDefaultInstance() : recorded.getLineage(),
+                    summary.getUnsurveyedNodeIdsList());
+            TopologyMerger.recordFileMembers(topology, listFileMemberIds(topology, recorded, survey));
         }
         return topology;
+    }
+
+    /** Returns the running members whose entries come from the cluster file. */
+    private static List<String> listFileMemberIds(
+            ClusterState.Builder topology, ClusterState recorded, WitnessSurvey survey) {
+        Set<Member> recordedMembers = Set.copyOf(recorded.getMembersList());
+        return topology.getMembersList().stream()
+                .filter(member -> survey.hasAnswer(member.getId()) && !recordedMembers.contains(member))
+                .map(Member::getId)
+                .toList();
     }
 
     /**

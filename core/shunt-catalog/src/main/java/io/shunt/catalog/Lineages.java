@@ -51,6 +51,18 @@ final class Lineages {
         topology.clearEmptyGroupIds();
     }
 
+    /** Notes in {@code topology} that its recovery, which continues {@code previous}, did not reach {@code nodeIds}. */
+    static void recordUnsurveyedNodes(ClusterState.Builder topology, CatalogLineage previous, List<String> nodeIds) {
+        if (!nodeIds.isEmpty()) {
+            topology.getLineageBuilder()
+                    .addAllUnsurveyedNodeIds(nodeIds)
+                    .addAllInheritedTokenIds(
+                            previous.getUnsurveyedNodeIdsCount() > 0
+                                    ? previous.getInheritedTokenIdsList()
+                                    : RevokedTokens.listIds(topology.getTokensList()));
+        }
+    }
+
     /** Returns whether the recovery behind {@code topology} did not reach the node, which has a later or unrelated history. */
     static boolean omitsRecord(ClusterState topology, String nodeId, WitnessRecord record) {
         CatalogLineage lineage = topology.getLineage();
@@ -71,6 +83,14 @@ final class Lineages {
                 || getOriginalCatalogId(recorded) != getOriginalCatalogId(topology);
     }
 
+    /** Returns whether the recovery behind {@code topology} did not reach the node, and skipped its {@code version}. */
+    static boolean omitsVersion(ClusterState topology, String nodeId, long version) {
+        CatalogLineage lineage = topology.getLineage();
+        return version > lineage.getHighestVersion()
+                && version <= lineage.getVersionFloor()
+                && lineage.getUnsurveyedNodeIdsList().contains(nodeId);
+    }
+
     /** Returns whether {@code recorded} is of a catalog that has replaced that of {@code topology}. */
     static boolean supersedes(ClusterState recorded, ClusterState topology) {
         return recorded.getEpoch() > topology.getEpoch()
@@ -86,18 +106,21 @@ final class Lineages {
     }
 
     /**
-     * If versions after {@code head} were lost, makes {@code command} activate the rules of {@code head} under a number
-     * above theirs. Clients that have seen a lost version refuse any lower one.
+     * If versions after {@code head} were lost, or an unsurveyed node may know of one, makes {@code command} activate the
+     * rules of {@code head} under a number above theirs. Clients that have seen a lost version refuse any lower one.
      */
     static void republishIfSuperseded(CatalogCommand.Builder command, VersionInfo head, long wallTimeMillis) {
-        long highestVersion = command.getTopology().getLineage().getHighestVersion();
-        if (highestVersion <= head.getVersion()) {
+        CatalogLineage lineage = command.getTopology().getLineage();
+        boolean isLossKnown = lineage.getHighestVersion() > head.getVersion();
+        if (!isLossKnown && lineage.getUnsurveyedNodeIdsCount() == 0) {
             return;
         }
+        String reason = isLossKnown
+                ? "Later changes, up to version %d, were lost.".formatted(lineage.getHighestVersion())
+                : "Nodes that were down may have seen later changes, which are lost.";
         VersionInfo.Builder info = createNextVersionInfo(head.getVersion(), command.getTopology())
                 .setAuthor(RECOVERY_AUTHOR)
-                .setComment("The rules of version %d. Later changes, up to version %d, were lost."
-                        .formatted(head.getVersion(), highestVersion))
+                .setComment("The rules of version %d. %s".formatted(head.getVersion(), reason))
                 .setCreatedAtMillis(wallTimeMillis)
                 .setRuleCount(head.getRuleCount())
                 .setContentHash(ContentHashes.extend(head.getContentHash(), ByteString.EMPTY));

@@ -3,6 +3,7 @@ package io.shunt.catalog;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -37,7 +38,10 @@ final class RevokedTokens {
      * those if a revoked token may have created them, unless that leaves no operator.
      */
     static void mergeTokens(ClusterState.Builder topology, Set<Long> revokedIds, ClusterState recovered) {
-        Set<Long> missedIds = Set.copyOf(topology.getRevokedTokenIdsList());
+        // Releases up to 0.2.0 recorded no revocation, so an inherited token that topology lacks counts as revoked.
+        Set<Long> missedIds = new HashSet<>(recovered.getLineage().getInheritedTokenIdsList());
+        listIds(topology.getTokensList()).forEach(missedIds::remove);
+        missedIds.addAll(topology.getRevokedTokenIdsList());
         boolean hadRevokedOperator = Stream.concat(
                         recovered.getTokensList().stream()
                                 .filter(RevokedTokens::isOperator)
@@ -67,6 +71,13 @@ final class RevokedTokens {
                         grant.getName());
             }
         }
+    }
+
+    static List<Long> listIds(List<TokenGrant> grants) {
+        return grants.stream()
+                .filter(grant -> !grant.getTokenHash().isEmpty())
+                .map(RevokedTokens::getId)
+                .toList();
     }
 
     private static boolean isOperator(TokenGrant grant) {

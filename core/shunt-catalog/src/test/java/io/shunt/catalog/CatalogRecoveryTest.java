@@ -3,6 +3,8 @@ package io.shunt.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.Action;
+import io.shunt.api.Conditions;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.protocol.Cancellable;
@@ -29,13 +31,18 @@ import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The backup has version 1. A station, a revocation and version 2 follow it. */
@@ -112,6 +119,7 @@ class CatalogRecoveryTest {
 
     @Test
     void restoreKeepsActiveVersionIfNoneWasLost() {
+        startAllMembers();
         backup = readBackup();
         loseCatalog(List.of());
 
@@ -202,6 +210,7 @@ class CatalogRecoveryTest {
 
     @Test
     void historyWithGapSurvivesSnapshotAndSecondRestore() {
+        startAllMembers();
         loseCatalog(List.of());
         call(createRestore(RestoreOptions.newBuilder()));
         for (ScriptedLog log : cluster.log.logById.values()) {
@@ -419,6 +428,69 @@ class CatalogRecoveryTest {
         assertThat(pinTopology().getTokensList()).containsExactly(TestCluster.ADMIN);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedRecoveryDropsAFileTokenThatRelease020Revoked(boolean isRevokedAgain) throws IOException {
+        overrideSurveyWithoutSurvivor();
+        clearRevokedTokenIds("intake-0");
+        call(CatalogRequest.newBuilder().setCreateToken(NEW_GRANT));
+        if (isRevokedAgain) {
+            call(CatalogRequest.newBuilder().setRevokeToken("first"));
+        }
+
+        repeatRecoveryAfterConflict("intake-0");
+
+        assertThat(pinTopology().getTokensList()).containsExactly(TestCluster.ADMIN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedRecoveryDropsARecordedTokenThatRelease020Revoked(boolean isOverridden) throws IOException {
+        call(CatalogRequest.newBuilder().setCreateToken(BELT_GRANT));
+        recoverWithoutChanges(isOverridden, CatalogRequest.newBuilder().setRevokeToken("belt"));
+        clearRevokedTokenIds("intake-0");
+        call(CatalogRequest.newBuilder().setCreateToken(NEW_GRANT));
+
+        repeatRecovery(isOverridden);
+
+        assertThat(pinTopology().getTokensList()).containsExactly(TestCluster.ADMIN, NEW_GRANT);
+    }
+
+    @Test
+    void restoreSupersedesTheVersionsThatASilentNodeMayKnow() {
+        backup = readBackup();
+        recoverWithoutChanges(false, TestCluster.createUpsert("later").toBuilder());
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(call(createRestore(RestoreOptions.newBuilder())).getVersion())
+                    .isEqualTo(RECOVERED_VERSION);
+        }
+
+        assertThat(readHistory().getFirst().getComment()).contains("Nodes that were down");
+    }
+
+    @Test
+    void overrideSupersedesTheVersionsThatASilentNodeMayKnow() {
+        recoverWithoutChanges(true, TestCluster.createUpsert("later").toBuilder());
+
+        awaitWorker(RECOVERED_VERSION);
+        assertThat(readHistory().getFirst().getComment()).contains("Nodes that were down");
+    }
+
+    @Test
+    void secondOverrideWithoutTheSameNodeUsesNoVersionAgain() {
+        cluster.log.term = 20_000;
+        recoverWithoutChanges(true);
+        cluster.start("intake-0");
+        cluster.upsert("kept");
+        long lostVersion = cluster.pin("coordinator-0").ruleVersion() + 1;
+        cluster.log.term *= 2;
+
+        recoverWithoutChanges(true, TestCluster.createUpsert("later").toBuilder());
+
+        assertThat(cluster.upsert("next")).isGreaterThan(lostVersion);
+    }
+
     /** intake-1 first starts for the repeated recovery, so it has not noticed its conflict. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -475,6 +547,102 @@ class CatalogRecoveryTest {
         assertThat(pinTopology().getGroupsList()).isEqualTo(changed.getGroupsList());
         assertThat(pinTopology().getScorerDigest()).isEqualTo(7);
         assertThat(pinTopology().getTokensList()).containsExactly(TestCluster.ADMIN, BELT_GRANT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedRecoveryKeepsAGroupThatGrewMeanwhile(boolean isOverridden) {
+        cluster.restartWithOneStation();
+        recoverWithoutChanges(isOverridden, "coordinator-1", List.of(createTokenRequest(BELT_GRANT)));
+        cluster.readyGroupIdsByNodeId.putAll(Map.of("intake-0", Set.of(0, 1), "intake-1", Set.of(0, 1)));
+        cluster.addStation("intake-1");
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        ClusterState grown = cluster.pin("coordinator-0").topology().getState();
+        assertThat(grown.getGroups(0).getReplicasList()).containsExactly("intake-0", "intake-1");
+        cluster.readyGroupIdsByNodeId.clear();
+
+        repeatRecovery(isOverridden);
+
+        assertThat(pinTopology().getTokensList()).contains(BELT_GRANT);
+        assertThat(pinTopology().getGroupsList()).isEqualTo(grown.getGroupsList());
+        assertThat(pinTopology().getStartedGroupIdsList()).containsExactlyInAnyOrder(0, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedRecoveryKeepsAWorkerThatTheClusterFileAdded(boolean hasOtherSurvivors) {
+        Member added = TestCluster.createMember("rule-1", NodeRole.RULE, 0);
+        cluster.clusterFile.clearMembers().addAllMembers(lostTopology.getMembersList());
+        recordOnlyOn("intake-0", BELT_GRANT);
+        cluster.clusterFile.addMembers(added);
+        if (!hasOtherSurvivors) {
+            cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
+        }
+        cluster.log.trustedIds = REPLICA_IDS;
+        loseCatalog(List.of("intake-0"));
+        assertThat(pinTopology().getMembersList()).contains(added);
+
+        repeatRecoveryAfterConflict("intake-0");
+
+        assertThat(pinTopology().getTokensList()).contains(BELT_GRANT);
+        assertThat(pinTopology().getMembersList()).contains(added);
+    }
+
+    /** Each history has taken another of the two workers out of service. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedRecoveryKeepsAWorkerInService(boolean isRemoved) {
+        Member second = TestCluster.createMember("rule-1", NodeRole.RULE, 0);
+        call(CatalogRequest.newBuilder().setAddMember(second));
+        Function<String, CatalogRequest.Builder> createRequest = id -> isRemoved
+                ? CatalogRequest.newBuilder().setRemoveMember(id)
+                : CatalogRequest.newBuilder()
+                        .setSetDraining(SetDraining.newBuilder().setNodeId(id).setDraining(true));
+        recoverWithoutChanges(false, createRequest.apply("rule-1"));
+        call(createRequest.apply("rule-0"));
+
+        repeatRecovery(false);
+
+        assertThat(pinTopology().getMembersList())
+                .filteredOn(member -> member.getRole() == NodeRole.RULE && !member.getDraining())
+                .containsExactly(second);
+    }
+
+    @Test
+    void repeatedRecoveryKeepsACoordinator() {
+        Member added = TestCluster.createMember("coordinator-2", NodeRole.COORDINATOR, 0);
+        ClusterState.Builder missed = ClusterState.newBuilder().addMembers(added);
+        ClusterState.Builder recovered = lostTopology.toBuilder()
+                .addSubjectsChangedSinceRecovery(TopologyChanges.formatMemberSubject(added.getId()));
+
+        TopologyMerger.mergeTopology(missed, Set.of(), recovered.build());
+
+        assertThat(missed.getMembersList())
+                .filteredOn(member -> member.getRole() == NodeRole.COORDINATOR)
+                .map(Member::getId)
+                .containsExactly("coordinator-0", "coordinator-1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void repeatedRecoveryKeepsTheRemovalOfAScorerThatNoRuleUses(boolean isOverridden, boolean isUsed) {
+        call(CatalogRequest.newBuilder()
+                .setActivateScorers(ActivateScorers.newBuilder().setDigest(7).addAllNames(List.of("risk", "density"))));
+        recoverWithoutChanges(
+                isOverridden,
+                CatalogRequest.newBuilder()
+                        .setActivateScorers(
+                                ActivateScorers.newBuilder().setDigest(8).addNames("risk")));
+        if (isUsed) {
+            Conditions conditions =
+                    Conditions.builder().scorer("density").minScore(50).build();
+            cluster.change(List.of(new Rule("dense", Action.BLOCK, "", conditions)), List.of());
+        }
+
+        repeatRecovery(isOverridden);
+
+        assertThat(pinTopology().getScorerDigest()).isEqualTo(isUsed ? 7 : 8);
+        assertThat(pinTopology().getScorerNamesList()).hasSize(isUsed ? 2 : 1);
     }
 
     @Test
@@ -584,6 +752,7 @@ class CatalogRecoveryTest {
 
     @Test
     void workerKeepsTheActiveVersionAcrossSkippedNumbers() {
+        startAllMembers();
         backup = readBackup();
         loseCatalog(List.of());
         call(createRestore(RestoreOptions.newBuilder()));
@@ -602,6 +771,63 @@ class CatalogRecoveryTest {
         cluster.scheduler.runFor(Duration.ofSeconds(3));
         cluster.log.trustedIds = List.of();
         loseCatalog(List.of());
+    }
+
+    private void recoverWithoutChanges(boolean isOverridden, CatalogRequest.Builder... changes) {
+        recoverWithoutChanges(isOverridden, "intake-0", List.of(changes));
+    }
+
+    /** Recovers on an old or empty log, while the only node that has recorded {@code changes} is down. */
+    private void recoverWithoutChanges(boolean isOverridden, String silentId, List<CatalogRequest.Builder> changes) {
+        startAllMembers();
+        List<ByteString> disk = List.copyOf(cluster.log.commands);
+        Map<String, WitnessStore> oldStoreById = new HashMap<>();
+        cluster.witnessStoreById.forEach((id, store) -> oldStoreById.put(id, copyStore(store)));
+        changes.forEach(this::call);
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        oldStoreById.remove(silentId);
+        cluster.witnessStoreById.putAll(oldStoreById);
+        cluster.log.trustedIds = isOverridden ? REPLICA_IDS : List.of();
+        restartCluster(isOverridden ? disk : List.of(), List.of(silentId));
+    }
+
+    private static WitnessStore copyStore(WitnessStore store) {
+        try {
+            WitnessStore copy = new WitnessStore.InMemory();
+            copy.writeRecord(store.readRecord());
+            return copy;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Restarts every node, with the catalog's current log or an empty one. */
+    private void repeatRecovery(boolean isOverridden) {
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        restartCluster(isOverridden ? List.copyOf(cluster.log.commands) : List.of(), List.of());
+    }
+
+    /** The cluster file lacks the added members, so they have not run before. */
+    private void startAllMembers() {
+        List<Member> members = pinTopology().getMembersList();
+        cluster.clusterFile.clearMembers().addAllMembers(members);
+        members.stream()
+                .map(Member::getId)
+                .filter(id -> !cluster.nodeById.containsKey(id))
+                .forEach(cluster::start);
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+    }
+
+    /** Release 0.2.0 kept no list of revocations. */
+    private void clearRevokedTokenIds(String nodeId) throws IOException {
+        WitnessStore store = cluster.witnessStoreById.get(nodeId);
+        WitnessRecord.Builder record = store.readRecord().toBuilder();
+        record.getTopologyBuilder().clearRevokedTokenIds();
+        store.writeRecord(record.build());
+    }
+
+    private static CatalogRequest.Builder createTokenRequest(TokenGrant grant) {
+        return CatalogRequest.newBuilder().setCreateToken(grant);
     }
 
     /** Creates a token, and stops every node. */
@@ -694,12 +920,13 @@ class CatalogRecoveryTest {
     }
 
     private List<Long> listVersions() {
+        return readHistory().stream().map(VersionInfo::getVersion).toList();
+    }
+
+    private List<VersionInfo> readHistory() {
         return call(CatalogRequest.newBuilder().setGetHistory(GetHistory.getDefaultInstance()))
                 .getHistory()
-                .getVersionsList()
-                .stream()
-                .map(VersionInfo::getVersion)
-                .toList();
+                .getVersionsList();
     }
 
     private ClusterState pinTopology() {

@@ -83,7 +83,7 @@ class TrustedDiskTest {
         restartReplicas(List.copyOf(cluster.log.commands), REPLICA_IDS);
         cluster.scheduler.runFor(Duration.ofSeconds(20));
 
-        assertThat(cluster.upsert("jade")).isEqualTo(1_002);
+        assertThat(cluster.upsert("jade")).isEqualTo(1_003);
         assertThat(cluster.getRules(GetRules.newBuilder()).rules())
                 .map(Rule::id)
                 .containsExactly("ivory", "jade");
@@ -254,6 +254,6 @@ class TrustedDiskTest {
 
         assertThat(cluster.await(cluster.startCall("coordinator-1", createUpsert("jade"), TestCluster.ADMIN))
                         .getVersion())
-                .isEqualTo(1_002);
+                .isEqualTo(1_003);
     }
 }

@@ -80,7 +80,7 @@ class UnrecordedChangeTest {
         cluster.log.trustedIds = List.of("catalog-0");
         cluster.restart("catalog-0");
         cluster.scheduler.runFor(Duration.ofSeconds(35));
-        assertThat(cluster.upsert("coral")).isEqualTo(1_002);
+        assertThat(cluster.upsert("coral")).isEqualTo(1_003);
 
         cluster.start("intake-0");
         cluster.scheduler.runFor(Duration.ofSeconds(3));
