@@ -1,6 +1,7 @@
 package io.shunt.catalog;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.wire.ClusterState;
@@ -17,6 +18,9 @@ import java.util.function.Consumer;
 public final class SingleReplicaCheck {
     private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
+    /** How long silent nodes may take while they and the empty ones are a majority, which may have recorded a lost change. */
+    private static final long STRAGGLER_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
     private final NodeContext context;
     private final ClusterState topology;
     private final long highestVersion;
@@ -24,6 +28,7 @@ public final class SingleReplicaCheck {
     private final Consumer<String> onOldDisk;
     private final Set<String> unansweredIds = new HashSet<>();
     private int answerCount;
+    private int emptyCount;
     private boolean isFinished;
 
     public SingleReplicaCheck(
@@ -67,7 +72,24 @@ public final class SingleReplicaCheck {
                                     record.getHighestVersion(),
                                     recorded.getEpoch()));
             isFinished = true;
-        } else if (++answerCount > unansweredIds.size()) {
+            return;
+        }
+        if (!record.hasTopology() && !record.getHasUnrecordedHistory()) {
+            emptyCount++;
+        }
+        int silentCount = unansweredIds.size();
+        if (++answerCount <= silentCount) {
+            return;
+        }
+        if (silentCount == 0 || answerCount - emptyCount >= silentCount + emptyCount) {
+            passCheck();
+        } else {
+            context.loop().schedule(STRAGGLER_TIMEOUT_NANOS, this::passCheck);
+        }
+    }
+
+    private void passCheck() {
+        if (!isFinished) {
             isFinished = true;
             onPassed.run();
         }

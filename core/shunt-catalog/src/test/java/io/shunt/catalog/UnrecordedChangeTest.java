@@ -109,18 +109,45 @@ class UnrecordedChangeTest {
         startCluster(1);
         NodeContext context = cluster.nodeById.get("catalog-0").getContext();
         ClusterState topology = pinTopology();
+        WitnessRecord record = WitnessRecord.newBuilder().setTopology(topology).build();
         CompletableFuture<SingleReplicaCheck> created = new CompletableFuture<>();
         context.loop().execute(() -> {
             var check = new SingleReplicaCheck(context, topology, 1, () -> {}, _ -> {});
-            INTAKE_IDS.subList(0, 3).forEach(id -> check.onRecord(id, WitnessRecord.getDefaultInstance()));
+            INTAKE_IDS.subList(0, 3).forEach(id -> check.onRecord(id, record));
             created.complete(check);
         });
         cluster.scheduler.runFor(Duration.ofMinutes(1));
         assertThat(created.join().isFinished()).isFalse();
 
-        created.join().onRecord("intake-3", WitnessRecord.getDefaultInstance());
+        created.join().onRecord("intake-3", record);
 
         assertThat(created.join().isFinished()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void checkOfASingleReplicaWaitsForLateNodesBehindEmptyDisks(boolean hasLateNode) {
+        startCluster(1);
+        NodeContext context = cluster.nodeById.get("catalog-0").getContext();
+        ClusterState topology = pinTopology();
+        WitnessRecord record = WitnessRecord.newBuilder().setTopology(topology).build();
+        CompletableFuture<Boolean> hasPassed = new CompletableFuture<>();
+        context.loop().execute(() -> {
+            var check = new SingleReplicaCheck(
+                    context, topology, 1, () -> hasPassed.complete(true), _ -> hasPassed.complete(false));
+            INTAKE_IDS.subList(0, 3).forEach(id -> check.onRecord(id, record));
+            check.onRecord("intake-3", WitnessRecord.getDefaultInstance());
+            if (hasLateNode) {
+                context.loop()
+                        .schedule(
+                                Duration.ofSeconds(9).toNanos(),
+                                () -> check.onRecord(
+                                        "rule-0",
+                                        record.toBuilder().setHighestVersion(2).build()));
+            }
+        });
+
+        assertThat(cluster.await(hasPassed)).isNotEqualTo(hasLateNode);
     }
 
     @ParameterizedTest
