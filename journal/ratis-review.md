@@ -14,7 +14,7 @@ its append, commit, truncation, snapshot and election code for more. Reads, leas
 
 ## Findings
 
-"Test" means that a test in `RaftRulesIT` or `FileRecoveryIT` fails without the remedy. There, two scripted peers drive one real replica. The others were only read, and have no test.
+"Test" means that a test in `RaftRulesIT` or `FileRecoveryIT` fails without the remedy. There, two scripted peers drive one real replica. A named test is in `RaftRulesIT` too, and covers the remedy of a behavior that was found by reading.
 
 | Behavior | Effect | Remedy | Evidence |
 | --- | --- | --- | --- |
@@ -25,13 +25,13 @@ its append, commit, truncation, snapshot and election code for more. Reads, leas
 | Entries that are read at a start count as flushed | [An acknowledged entry is not durable](unsynced-log-files.md) | The last segment is written again and synced | Test |
 | A truncation shortens a closed segment, and then renames it | After a kill in between, its name is wrong | It is renamed at the start | Test |
 | A full disk leaves an empty `raft-meta.bootstrap` | The log never opens again | It is deleted at the start | Test |
-| After a truncation, a write completes at once if its index was flushed before | An acknowledgement before the fsync | With one append at a time, its last write always flushes | Read |
-| A truncation can replace a segment by one of the same name | Shunt's own check saw no reason to sync the directory | It syncs after each overlapping append | Read |
-| A leader omits a purged previous entry | Entries are accepted without a comparison, or refused forever | It sends the snapshot | Read |
-| An installation clears the write queue, and a second one can lose its reload | Lost writes, or a state machine that spins | It waits for the flush and the reload | Read |
-| A candidate becomes the leader of its current term after releasing the lock | After a long stall of that thread, a leader without votes | Only a term with counted votes gets appenders | Read |
-| A snapshot's chunks carry the sender's current term | A deposed leader poses as the new one | Chunks are sent only in the term that it won | Read |
-| A candidate that cannot store its term stays one, and requests no votes | No leader after the disks are freed | The log is reopened after 7.4 s of that | Read |
+| After a truncation, a write completes at once if its index was flushed before | An acknowledgement before the fsync | With one append at a time, its last write always flushes | `repeatedAppendIsNotAcknowledgedBeforeItsFlush` |
+| A truncation can replace a segment by one of the same name | Shunt's own check saw no reason to sync the directory | It syncs after each overlapping append | `syncsASegmentThatReplacesOneOfTheSameName` |
+| A leader omits a purged previous entry | Entries are accepted without a comparison, or refused forever | It sends the snapshot | `leaderSendsNoEntriesWithoutThePreviousOne` |
+| An installation clears the write queue, and a second one can lose its reload | Lost writes, or a state machine that spins | It waits for the flush and the reload | `snapshotWaitsForQueuedWrites`, `snapshotWaitsUntilThePreviousOneIsLoaded` |
+| A candidate becomes the leader of its current term after releasing the lock | After a long stall of that thread, a leader without votes | Only a term with counted votes gets appenders | `termWithoutCountedVotesGetsNoAppender` |
+| A snapshot's chunks carry the sender's current term | A deposed leader poses as the new one | Chunks are sent only in the term that it won | `leaderSendsNoSnapshotInATermThatItDidNotWin` |
+| A candidate that cannot store its term stays one, and requests no votes | No leader after the disks are freed | The log is reopened after 7.4 s of that | `candidateThatCouldNotStoreItsTermStandsAgain` |
 
 The leader's commit rule, the comparison of logs in a vote, and the conflict check of an append agree with the paper. A heartbeat's reply never raises a match index.
 
