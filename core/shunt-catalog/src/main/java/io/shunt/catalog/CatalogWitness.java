@@ -15,6 +15,7 @@ import io.shunt.protocol.wire.CatalogPosition;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.LogPosition;
+import io.shunt.protocol.wire.PositionRetraction;
 import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
@@ -127,7 +128,24 @@ public final class CatalogWitness implements Component {
             answerRequest(sender, envelope.getWitness().getRequest());
         } else if (envelope.getWitness().hasSurveyRequest()) {
             sendRecord(sender);
+        } else if (envelope.getWitness().hasRetraction()) {
+            retractPosition(envelope.getWitness().getRetraction());
         }
+    }
+
+    /** A current log is longer than the old one was at its start. Its terms follow those of the retraction, which is repeated. */
+    private void retractPosition(PositionRetraction retraction) {
+        if (retraction.getCatalogId() != record.getTopology().getCatalogId() || !record.hasPosition()) {
+            return;
+        }
+        LogPosition start = retraction.getStart();
+        LogPosition.Builder position = record.getPosition().toBuilder();
+        if (position.getEntryTerm() > start.getCurrentTerm() && position.getEntryTerm() <= retraction.getLastTerm()) {
+            position.setEntryTerm(start.getEntryTerm()).setEntryIndex(start.getEntryIndex() + 1);
+        }
+        position.setCurrentTerm(Math.max(position.getCurrentTerm(), retraction.getLastTerm() + 1));
+        record = record.toBuilder().setPosition(position).build();
+        flushRecord();
     }
 
     private void recordVersions(CatalogPosition position, long headVersion) {

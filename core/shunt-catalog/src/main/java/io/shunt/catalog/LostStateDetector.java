@@ -3,6 +3,7 @@ package io.shunt.catalog;
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.CatalogStateId;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.WitnessMessage;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops every replica when a node that their start did not reach has recorded a change that they lack. See
@@ -22,6 +24,9 @@ final class LostStateDetector {
     private List<String> replicaIds = List.of();
     private boolean isConfirming;
 
+    /** The state in which this replica first became current. */
+    private @Nullable CatalogStateId firstStateId;
+
     LostStateDetector(ReplicaContext replica) {
         this.replica = replica;
     }
@@ -32,7 +37,7 @@ final class LostStateDetector {
 
     void onMessage(Peer sender, WitnessMessage message) {
         if (message.hasLostStateReason() && replicaIds.contains(sender.getId())) {
-            replica.log().halt(message.getLostStateReason());
+            replica.log().haltOldLog(message.getLostStateReason(), hasOwnChanges());
         } else if (message.hasReply()) {
             uncheckedReplyById.put(sender.getId(), message.getReply());
             update();
@@ -41,6 +46,9 @@ final class LostStateDetector {
 
     /** Called after each change of the state or of the leader. */
     void update() {
+        if (firstStateId == null && replica.isCurrent()) {
+            firstStateId = replica.getState().getId();
+        }
         if (isConfirming || uncheckedReplyById.isEmpty() || !replica.isLeader() || !replica.isCurrent()) {
             return;
         }
@@ -69,7 +77,7 @@ final class LostStateDetector {
 
     private void haltReplicas(String nodeId, WitnessReply reply) {
         String reason =
-                "the catalog's disks are old: they lack a change up to version=%d and epoch=%d, which %s has seen (override: --trust-catalog-disk)"
+                "the catalog's disks are old: they lack a change up to version=%d and epoch=%d, which %s has seen; put a current disk back and restart the replicas (override: --trust-catalog-disk)"
                         .formatted(reply.getActiveVersion().getVersion(), reply.getEpoch(), nodeId);
         Envelope envelope = Envelope.newBuilder()
                 .setWitness(WitnessMessage.newBuilder().setLostStateReason(reason))
@@ -77,6 +85,13 @@ final class LostStateDetector {
         replicaIds.stream()
                 .filter(id -> !id.equals(replica.node().nodeId()))
                 .forEach(id -> replica.node().network().getPeer(id).send(envelope));
-        replica.log().halt(reason);
+        replica.log().haltOldLog(reason, hasOwnChanges());
+    }
+
+    private boolean hasOwnChanges() {
+        CatalogStateId stateId = replica.getState().getId();
+        return firstStateId != null
+                && (stateId.getEpoch() != firstStateId.getEpoch()
+                        || !stateId.getHead().equals(firstStateId.getHead()));
     }
 }

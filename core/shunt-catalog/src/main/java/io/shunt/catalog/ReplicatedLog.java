@@ -55,6 +55,15 @@ public interface ReplicatedLog extends Component {
     /** Ends this replica's part in the log until the process restarts, so that it passes its state to no other. */
     default void halt(String reason) {}
 
+    /**
+     * Like {@link #halt}, because the log lacks a committed change. After a restart it yields to a replica with a current disk.
+     *
+     * @param hasOwnChanges whether the state has changed since this replica's start, so that no disk has every change
+     */
+    default void haltOldLog(String reason, boolean hasOwnChanges) {
+        halt(reason);
+    }
+
     /** The deterministic state of a replica. The log calls it from any one thread at a time. */
     interface StateMachine {
         /** Applies the next committed command. An empty command has no effect. */

@@ -14,6 +14,7 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.PositionRetraction;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessReply;
 import io.shunt.protocol.wire.WitnessRequest;
@@ -112,6 +113,21 @@ public final class WitnessQuorum implements Component {
     /** A majority of replicas must already hold the entry, or no replica might ever satisfy the witnesses. */
     public Cancellable storePosition(LogPosition position, Runnable onStored) {
         return startRound(WitnessRequest.newBuilder().setStore(position), _ -> {}, _ -> onStored.run());
+    }
+
+    /** Withdraws this log's positions after {@code start} from every witness, again and again until the process ends. */
+    public void retractPositions(LogPosition start, long lastTerm) {
+        Envelope retraction = Envelope.newBuilder()
+                .setWitness(WitnessMessage.newBuilder()
+                        .setRetraction(PositionRetraction.newBuilder()
+                                .setCatalogId(topology.getCatalogId())
+                                .setStart(start)
+                                .setLastTerm(lastTerm)))
+                .build();
+        witnessById.values().stream()
+                .filter(witness -> witness.peer.isWritable())
+                .forEach(witness -> witness.peer.send(retraction));
+        loop.schedule(REFRESH_RETRY_DELAY_NANOS, () -> retractPositions(start, lastTerm));
     }
 
     /** Stores the head version on a majority that has {@code epoch}. The witness {@code excludedId} does not count. */

@@ -70,6 +70,7 @@ final class RaftChannel implements AutoCloseable {
     private final AtomicInteger downloadCount = new AtomicInteger();
     private volatile long lastReceiptNanos;
     private Topology topology;
+    private boolean hasOldLog;
 
     private record Call(Peer peer, CompletableFuture<ByteString> reply, Runnable onProgress) {}
 
@@ -116,6 +117,15 @@ final class RaftChannel implements AutoCloseable {
 
     void setTopology(Topology newTopology) {
         topology = newTopology;
+    }
+
+    boolean hasOldLog() {
+        return hasOldLog;
+    }
+
+    /** Sets what each later message says of this replica's log. */
+    void setHasOldLog(boolean isOld) {
+        hasOldLog = isOld;
     }
 
     /** Whether a large request of a peer is arriving. Any thread may call it. */
@@ -267,7 +277,9 @@ final class RaftChannel implements AutoCloseable {
             CatalogMessages.send(
                     peer,
                     CatalogMessage.newBuilder()
-                            .setRaft(message.setSenderAddress(ownAddress).setCatalogId(catalogId.getAsLong())));
+                            .setRaft(message.setSenderAddress(ownAddress)
+                                    .setCatalogId(catalogId.getAsLong())
+                                    .setHasOldLog(hasOldLog)));
         }
     }
 

@@ -44,6 +44,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private volatile boolean isClosed;
     private ClusterState knownTopology = ClusterState.getDefaultInstance();
     private @Nullable SingleReplicaCheck singleReplicaCheck;
+    private @Nullable OldLog oldLog;
 
     /** Why the previous session ended, until the current one has caught up. */
     private @Nullable String failure;
@@ -88,7 +89,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                     witnesses,
                     requireNonNull(catalog),
                     this::onSessionStatusChanged,
-                    cause -> halt("%s; keep a copy of %s, empty it and restart".formatted(cause, directory)));
+                    cause -> halt(
+                            "%s, and may have changes that the others lack; to discard them, keep a copy of %s, empty it and restart"
+                                    .formatted(cause, directory)));
         }
         environment.channel().setTopology(topology);
         witnesses.onTopology(topology);
@@ -97,6 +100,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public void start() {
+        oldLog = new OldLog(
+                context, requireNonNull(environment).channel(), directory, trustDisk, this::openFirstSession);
+        oldLog.start();
+    }
+
+    private void openFirstSession() {
         openSession(RaftLog.INVALID_LOG_INDEX, trustDisk);
         witnesses.start();
     }
@@ -140,16 +149,31 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public void onUnansweredPin() {
-        requireNonNull(session).startWitnessTimeout();
+        if (session != null) {
+            session.startWitnessTimeout();
+        }
     }
 
     @Override
     public void halt(String reason) {
-        if (haltReason == null) {
+        if (haltReason == null && session != null) {
             LOG.error("this catalog replica has stopped: {}", reason);
             haltReason = reason;
-            requireNonNull(session).fail(reason);
+            session.fail(reason);
         }
+    }
+
+    @Override
+    public void haltOldLog(String reason, boolean hasOwnChanges) {
+        if (haltReason == null
+                && session != null
+                && requireNonNull(environment).replicaIds().size() > 1) {
+            requireNonNull(oldLog).writeMarker(reason, hasOwnChanges);
+            if (!hasOwnChanges && context.nodeId().equals(session.getLeaderId())) {
+                session.retractPositions();
+            }
+        }
+        halt(reason);
     }
 
     @Override
@@ -160,8 +184,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         }
         RaftMessage message =
                 requireNonNull(environment).channel().receive(sender, CatalogMessages.unwrap(sender, envelope));
-        if (message != null) {
-            requireNonNull(session).onMessage(sender, message);
+        if (message != null && session != null) {
+            session.onMessage(sender, message);
+        } else if (message != null && oldLog != null) {
+            oldLog.onMessage(sender.getId(), message);
         }
     }
 
@@ -175,6 +201,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     public @Nullable String getUnreadyReason() {
         if (haltReason != null) {
             return haltReason;
+        }
+        if (session == null && oldLog != null) {
+            return oldLog.describeWait();
         }
         if (singleReplicaCheck != null && !singleReplicaCheck.isFinished()) {
             return "this disk may be old, and checking it needs most nodes outside the catalog (override: --trust-catalog-disk)";
@@ -218,6 +247,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private void onSessionStatusChanged() {
         if (requireNonNull(session).getUnreadyReason() == null) {
             failure = null;
+            requireNonNull(oldLog).onCaughtUp();
             if (singleReplicaCheck == null
                     && !trustDisk
                     && requireNonNull(environment).replicaIds().size() == 1) {

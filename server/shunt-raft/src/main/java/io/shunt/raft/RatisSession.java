@@ -151,6 +151,14 @@ final class RatisSession {
         return applied == null ? 0 : applied.getTerm();
     }
 
+    /** Withdraws from the witnesses the positions of the entries since this session's start. */
+    void retractPositions() {
+        LogPosition start = guard.getOwnLogEnd();
+        if (start.getEntryIndex() >= 0) {
+            environment.witnesses().retractPositions(start, getAppliedTerm());
+        }
+    }
+
     long getCatalogIndex() {
         return stateMachine.getCatalogIndex();
     }

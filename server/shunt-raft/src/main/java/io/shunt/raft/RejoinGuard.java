@@ -64,6 +64,10 @@ final class RejoinGuard {
         ownLogEnd = logEnd;
     }
 
+    synchronized LogPosition getOwnLogEnd() {
+        return ownLogEnd;
+    }
+
     synchronized boolean needsWitnesses() {
         return !isFloorFinal && ownLogEnd.getEntryIndex() >= 0;
     }

@@ -45,6 +45,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -110,10 +111,18 @@ final class TestCatalog implements AutoCloseable {
 
     /** Waits until every witness has recorded {@code version}. */
     void waitUntilWitnessed(long version) {
+        waitForRecords(record -> record.hasPosition() && record.getHighestVersion() >= version);
+    }
+
+    void waitUntilActivationWitnessed(long version) {
+        waitForRecords(record -> record.hasPosition()
+                && record.getActiveVersionsList().stream().anyMatch(id -> id.getVersion() == version));
+    }
+
+    private void waitForRecords(Predicate<WitnessRecord> condition) {
         waitUntil(() -> witnesses.stream().allMatch(node -> {
             try {
-                WitnessRecord record = getWitnessFile(node).readRecord();
-                return record.hasPosition() && record.getHighestVersion() >= version;
+                return condition.test(getWitnessFile(node).readRecord());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

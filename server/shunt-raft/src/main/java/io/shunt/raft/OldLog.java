@@ -1,0 +1,155 @@
+package io.shunt.raft;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.protocol.DurableFiles;
+import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.wire.RaftMessage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a log closed that is known to lack a committed change, because its newer term would win an election against a
+ * current disk. It is set aside when a peer has a log without such a marker. Only the event loop calls it. See
+ * journal/current-disk-put-back.md.
+ */
+final class OldLog {
+    private static final Logger LOG = LoggerFactory.getLogger(OldLog.class);
+    private static final String MARKER_NAME = "log-is-old";
+
+    /** The marker of an old log that has accepted changes, which only the override may discard. */
+    private static final String DIVERGED_MARKER_NAME = "log-has-diverged";
+
+    private static final long REQUEST_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+    /** Under the override, how long a peer with a current disk may take to answer. It exceeds a replica's warm-up. */
+    private static final long PEER_TIMEOUT_NANOS = SECONDS.toNanos(30);
+
+    private final NodeContext context;
+    private final RaftChannel channel;
+    private final Path root;
+    private final boolean isTrusted;
+    private final Runnable openLog;
+    private final Set<String> answeredIds = new HashSet<>();
+    private boolean isWaiting;
+    private boolean hasDiverged;
+    private long startNanos;
+    private @Nullable String failure;
+
+    /** @param isTrusted the operator's override, with which the old log opens unless a peer has a current one */
+    OldLog(NodeContext context, RaftChannel channel, Path root, boolean isTrusted, Runnable openLog) {
+        this.context = context;
+        this.channel = channel;
+        this.root = root;
+        this.isTrusted = isTrusted;
+        this.openLog = openLog;
+    }
+
+    /** Runs {@code openLog} at once unless the log has a marker. */
+    void start() {
+        hasDiverged = Files.exists(root.resolve(DIVERGED_MARKER_NAME));
+        if (hasDiverged || Files.exists(root.resolve(MARKER_NAME))) {
+            isWaiting = true;
+            startNanos = context.loop().nanoTime();
+            channel.setHasOldLog(true);
+            requestLogEnds();
+        } else {
+            openLog.run();
+        }
+    }
+
+    String describeWait() {
+        if (failure != null) {
+            return failure;
+        }
+        return hasDiverged && !isTrusted
+                ? "this disk is old, and has accepted changes since, so no disk is current (override on every replica: --trust-catalog-disk)"
+                : "the catalog's disks are old; waiting for a replica with a current disk (override: --trust-catalog-disk)";
+    }
+
+    void writeMarker(String reason, boolean hasOwnChanges) {
+        try {
+            DurableFiles.replace(root.resolve(hasOwnChanges ? DIVERGED_MARKER_NAME : MARKER_NAME), reason + "\n");
+        } catch (IOException e) {
+            LOG.error("cannot mark the log in {} as old; move it away before you put a current disk back", root, e);
+        }
+    }
+
+    /** Called when the replica has caught up with a leader. */
+    void onCaughtUp() {
+        try {
+            if (channel.hasOldLog()) {
+                deleteMarker();
+            }
+        } catch (IOException e) {
+            LOG.error("cannot delete the marker of the old log in {}", root, e);
+        }
+    }
+
+    void onMessage(String peerId, RaftMessage message) {
+        if (!isWaiting || (hasDiverged && !isTrusted) || !(message.hasLogEnd() || message.getHasOldLog())) {
+            return;
+        }
+        if (message.getHasOldLog() || message.getLogEnd().getEntryIndex() < 0) {
+            answeredIds.add(peerId);
+            return;
+        }
+        try {
+            setAside();
+        } catch (IOException e) {
+            failure = "cannot set the old log in %s aside: %s".formatted(root, e);
+            return;
+        }
+        endWait();
+    }
+
+    private void requestLogEnds() {
+        if (!isWaiting) {
+            return;
+        }
+        if (isTrusted
+                && failure == null
+                && (answeredIds.containsAll(channel.getPeerIds())
+                        || context.loop().nanoTime() - startNanos >= PEER_TIMEOUT_NANOS)) {
+            endWait();
+            return;
+        }
+        for (String peerId : channel.getPeerIds()) {
+            channel.send(
+                    context.network().getPeer(peerId), RaftMessage.newBuilder().setRejoin(false));
+        }
+        context.loop().schedule(REQUEST_INTERVAL_NANOS, this::requestLogEnds);
+    }
+
+    private void endWait() {
+        isWaiting = false;
+        openLog.run();
+    }
+
+    /** The log may hold the only copy of changes that its replicas accepted before they stopped. */
+    private void setAside() throws IOException {
+        Path source = root.resolve(RatisDirectory.GROUP_ID.getUuid().toString());
+        if (Files.exists(source)) {
+            Path target = root.resolve("old-log-" + context.loop().wallTimeMillis());
+            Files.move(source, target, ATOMIC_MOVE);
+            DurableFiles.sync(root);
+            LOG.warn("a peer has another log, so the old one has moved to {}; delete it after the recovery", target);
+        }
+        deleteMarker();
+    }
+
+    private void deleteMarker() throws IOException {
+        Files.deleteIfExists(root.resolve(MARKER_NAME));
+        Files.deleteIfExists(root.resolve(DIVERGED_MARKER_NAME));
+        DurableFiles.sync(root);
+        channel.setHasOldLog(false);
+    }
+}

@@ -1,0 +1,122 @@
+package io.shunt.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.Rule;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Three replicas have started on disks that lack version 2, while the witnesses were down. Their current disks are saved. */
+class OldDisksIT {
+    @TempDir
+    private Path root;
+
+    private TestCatalog catalog;
+
+    @BeforeEach
+    void serveFromOldDisks() throws IOException {
+        catalog = new TestCatalog(root, 3);
+        catalog.start(0, 1, 2);
+        catalog.addRules("first", 1);
+        waitUntilActive(1);
+        // Without a restart, the current logs stay in a lower term than the old ones will have.
+        for (int index = 0; index < 3; index++) {
+            TestCatalog.copyTree(catalog.getDirectory(index), root.resolve("old-" + index));
+        }
+        catalog.waitUntilActivationWitnessed(catalog.addRules("second", 1));
+        waitUntilActive(2);
+        catalog.stop(0, 1, 2);
+        catalog.stopWitnesses();
+        catalog.restartCoordinator();
+        for (int index = 0; index < 3; index++) {
+            catalog.saveDisk(index);
+            catalog.eraseDisk(index);
+            TestCatalog.copyTree(root.resolve("old-" + index), catalog.getDirectory(index));
+        }
+        catalog.start(0, 1, 2);
+        assertThat(catalog.getRules().version()).isEqualTo(1);
+        catalog.waitUntilReady(0, 1, 2);
+    }
+
+    @AfterEach
+    void closeCatalog() throws IOException {
+        catalog.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "3, false", "1, true"})
+    void catalogContinuesFromTheDisksThatArePutBack(int currentDiskCount, boolean isTrusted) throws IOException {
+        stopAfterReport();
+        for (int index = 0; index < currentDiskCount; index++) {
+            catalog.restoreSavedDisk(index);
+        }
+
+        IntStream.of(2, 1, 0).forEach(index -> catalog.start(index, isTrusted));
+
+        catalog.waitUntilReady(0, 1, 2);
+        assertThat(catalog.getRules().rules()).map(Rule::id).containsExactly("first-0", "second-0");
+        assertThat(catalog.addRules("third", 1)).isEqualTo(3);
+    }
+
+    @Test
+    void oldDisksServeAgainOnlyUnderTheOverride() throws IOException {
+        stopAfterReport();
+        catalog.start(0, 1, 2);
+        waitUntilReported("waiting for a replica with a current disk");
+        catalog.stop(0, 1, 2);
+
+        IntStream.range(0, 3).forEach(index -> catalog.start(index, true));
+        catalog.waitUntilReady(0, 1, 2);
+        catalog.stop(0, 1, 2);
+        catalog.start(0, 1, 2);
+
+        assertThat(catalog.getRules().version()).isEqualTo(1_003);
+    }
+
+    @Test
+    void diskThatLacksAChangeOfTheOldDisksIsNotCurrent() throws IOException {
+        catalog.createToken("belt");
+        stopAfterReport();
+        catalog.restoreSavedDisk(0);
+
+        catalog.start(0, 1, 2);
+
+        catalog.waitUntil(
+                () -> String.valueOf(catalog.getNode(1).getUnreadyReason()).contains("no disk is current"));
+        assertThat(catalog.call(TestCatalog.createRead(), Duration.ofSeconds(2))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo("CATALOG_UNAVAILABLE");
+
+        catalog.stop(0, 1, 2);
+        IntStream.range(0, 3).forEach(index -> catalog.start(index, true));
+        catalog.waitUntilReady(0, 1, 2);
+        assertThat(catalog.getRules().rules()).map(Rule::id).containsExactly("first-0", "second-0");
+        assertThat(catalog.getDirectory(1)).isDirectoryContaining("glob:**/old-log-*");
+    }
+
+    private void waitUntilActive(long version) {
+        catalog.waitUntil(() ->
+                IntStream.range(0, 3).allMatch(index -> catalog.getNode(index).readMetric("rule_version") == version));
+    }
+
+    private void stopAfterReport() throws IOException {
+        catalog.startWitnesses();
+        waitUntilReported("put a current disk back");
+        catalog.stop(0, 1, 2);
+    }
+
+    private void waitUntilReported(String reasonPart) {
+        catalog.waitUntil(() -> IntStream.range(0, 3)
+                .allMatch(index -> String.valueOf(catalog.getNode(index).getUnreadyReason())
+                        .contains(reasonPart)));
+    }
+}
