@@ -94,7 +94,8 @@ class RatisLogIT {
             catalog.waitUntil(lock::hasQueuedThreads);
             limit.setInt(cache, -1);
             eviction.signal();
-            catalog.waitUntil(() -> lock.hasQueuedThread(evictionThread));
+            // The session may notice the closing server first, and then interrupts the thread.
+            catalog.waitUntil(() -> lock.hasQueuedThread(evictionThread) || !evictionThread.isAlive());
         }
 
         stop.get(30, SECONDS);
