@@ -27,10 +27,17 @@ final class ListCell {
 
     private static final Pattern CONVERSION_MARK = Pattern.compile("[#:+-]");
 
-    /** A comma between digits can be a decimal or thousands separator, and {@code 0507 9601} one code or two. */
+    private static final String HEADING = "(?:\\d{4}|\\d\\d\\.\\d\\d)";
+
+    /**
+     * A comma between digits can be a decimal or thousands separator. {@code 0507 9601}, {@code 93.01 93.02} and
+     * {@code 36 93} can be one code or two, and {@code 9301..9302} a range.
+     */
     private static final Syntax CODES = new Syntax(
             Pattern.compile("[|｜\\v\\t;；、]|(?<!\\d)[,，]|[,，](?!\\d)"),
-            Pattern.compile("[,，]|[\\h/-](?<=\\d{4}.|\\d\\.\\d\\d.)(?=[\\h/-]*\\d{4})"));
+            Pattern.compile("[,，]|[\\h/-](?<=\\d{4}.)(?=[\\h/-]*\\d{4})"
+                    + "|[\\h/-](?<=\\d\\.\\d\\d.|^\\d\\d.|\\d\\..)(?=[\\h/-]*" + HEADING + ")"
+                    + "|\\h(?<=^\\d\\d.)(?=\\h*\\d\\d$)|\\.(?=\\h*\\.)"));
 
     /**
      * A comma between digits is part of a name, as in {@code 2,4-D}, and so is a slash between digits or single letters, as in

@@ -135,6 +135,14 @@ class RuleFileTest {
             party = 11-Jul
             hs_prefix = 0507 9601
             hs_prefix = 0507.10 9601
+            hs_prefix = 93.01 93.02
+            hs_prefix = 93.01. 93.02
+            hs_prefix = 9306.30 93.07
+            hs_prefix = 93.01..93.02
+            hs_prefix = 9301..9302
+            hs_prefix = 36 9301
+            hs_prefix = 36 93.01
+            hs_prefix = 36 93
             """)
     void rejectsAmbiguousCellButImportsItsExport(String field, String text) throws IOException {
         assertThatThrownBy(() -> parse(createCsv(field, text.replace("~", "\r\n"))))
@@ -145,6 +153,15 @@ class RuleFileTest {
                 .formatted(field, text.replace("~", "\\r\\n"))
                 .getBytes(UTF_8));
         assertThat(parse(exportCsv(rules))).isEqualTo(rules);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"93.06", "93 06 30", "93.06.30", "93.06 30", "9306 30 10", "9306.30 10", "9306 30.10"})
+    void readsAnHsPrefixWithSeparatorsAsOneItem(String prefix) throws IOException {
+        assertThat(parse(createCsv("hs_prefix", prefix)))
+                .singleElement()
+                .extracting(rule -> RuleField.HS_PREFIX.getValues(rule))
+                .isEqualTo(List.of(prefix));
     }
 
     @ParameterizedTest
