@@ -26,7 +26,10 @@ import java.util.function.Consumer;
  * names what it has not searched. Only the event loop calls it.
  */
 final class DecisionCollector {
-    private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
+    private static final long MAX_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
+    /** The first poll only starts a search, so a short timeout must leave time for further ones. */
+    private static final int MIN_POLL_INTERVALS_PER_TIMEOUT = 10;
+
     private static final int MAX_MISSED_POLL_COUNT = 3;
     private static final int MAX_LOOKUP_COUNT = 32;
 
@@ -50,7 +53,7 @@ final class DecisionCollector {
         if (lookups.size() == MAX_LOOKUP_COUNT) {
             throw new ShuntException(ErrorCode.OVERLOADED, lookups.size() + " decision searches are running");
         }
-        Lookup lookup = new Lookup(request, coordinators, onResponse);
+        Lookup lookup = new Lookup(request, coordinators, timeoutNanos, onResponse);
         lookups.add(lookup);
         lookup.deadlineTimer =
                 loop.schedule(timeoutNanos - Math.min(timeoutNanos / 4, SECONDS.toNanos(1)), lookup::finish);
@@ -61,11 +64,13 @@ final class DecisionCollector {
         private final AdminRequest request;
         private final Consumer<AdminResponse> onResponse;
         private final Map<String, DecisionReport> reportByNode = new LinkedHashMap<>();
+        private final long pollIntervalNanos;
         private int endedCount;
 
         private Cancellable deadlineTimer = () -> {};
 
-        Lookup(AdminRequest request, List<Member> coordinators, Consumer<AdminResponse> onResponse) {
+        Lookup(AdminRequest request, List<Member> coordinators, long timeoutNanos, Consumer<AdminResponse> onResponse) {
+            this.pollIntervalNanos = Math.min(MAX_POLL_INTERVAL_NANOS, timeoutNanos / MIN_POLL_INTERVALS_PER_TIMEOUT);
             this.request = request;
             this.onResponse = onResponse;
             for (Member member : coordinators) {
@@ -90,7 +95,7 @@ final class DecisionCollector {
                 if (reply == null
                         ? newMissCount < MAX_MISSED_POLL_COUNT
                         : !reply.report().getDecisions().getFinished()) {
-                    loop.schedule(POLL_INTERVAL_NANOS, () -> pollCoordinator(nodeId, newMissCount));
+                    loop.schedule(pollIntervalNanos, () -> pollCoordinator(nodeId, newMissCount));
                 } else if (++endedCount == reportByNode.size()) {
                     finish();
                 }

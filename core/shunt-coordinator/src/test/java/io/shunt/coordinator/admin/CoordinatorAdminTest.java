@@ -37,6 +37,7 @@ import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.VirtualScheduler;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +51,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CoordinatorAdminTest {
     private static final TokenGrant OPERATOR =
@@ -335,6 +337,26 @@ class CoordinatorAdminTest {
                         report,
                         DecisionCodec.createEmptyReport("coordinator-1", "the coordinator did not answer")
                                 .build());
+    }
+
+    /** The first poll only starts a search. */
+    @ParameterizedTest
+    @ValueSource(longs = {20, 100, 200})
+    void returnsTheDecisionReportOfAFastSearchWithinAShortDeadline(long timeoutMillis) {
+        startCluster(0);
+        DecisionReport finished = DecisionReport.newBuilder().setFinished(true).build();
+        for (CoordinatorAdmin admin : admins) {
+            var reports = new ArrayDeque<>(List.of(DecisionReport.getDefaultInstance(), finished));
+            admin.setDecisionSource(_ -> reports.remove());
+        }
+        AdminRequest request = AdminRequest.newBuilder()
+                .setDecisions(DecisionsRequest.newBuilder().setParcel("P"))
+                .build();
+
+        CompletableFuture<AdminResponse> response = submit(request, OPERATOR, Duration.ofMillis(timeoutMillis));
+        scheduler.runFor(Duration.ofMillis(timeoutMillis));
+
+        assertThat(response.resultNow().getDecisions().getReportsList()).containsExactly(finished, finished);
     }
 
     private void startCluster(int ruleWorkerCount) {
