@@ -263,9 +263,14 @@ final class Merge {
         };
         var copy = new Read(
                 query,
-                page -> appendRows(page, offset -> !localKeys.contains(Rows.getKey(page.getArray(), offset))),
+                page -> appendRows(page, offset -> addKey(localKeys, Rows.getKey(page.getArray(), offset))),
                 () -> runAfterCommit(() -> finishPartition(query)));
         readLocally(new Read(query, collectKeys, () -> readFromPeer(copy)));
+    }
+
+    /** Returns whether {@code keys} lacked {@code key}. The peer's log can have a row many times. */
+    private static boolean addKey(Set<RowKey> keys, RowKey key) {
+        return keys.size() < MAX_LOCAL_KEY_COUNT * 3 / 2 ? keys.add(key) : !keys.contains(key);
     }
 
     private void finishPartition(RowQuery query) {

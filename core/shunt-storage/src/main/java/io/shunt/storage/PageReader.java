@@ -132,6 +132,7 @@ final class PageReader {
                     : findTailPosition(filter, query.getTailBytes());
             DiskRead read = planDiskRead(filter, firstSecond, position, visitor, onPage);
             if (isForMerge) {
+                endAtPosition(read.page(), cursor.hasLogPosition() ? cursor.getEndLogPosition() : getEndPosition());
                 queuedReads.addFirst(read);
             } else {
                 queuedReads.addLast(read);
@@ -140,6 +141,20 @@ final class PageReader {
             startReads();
         } else {
             onPage.accept(null);
+        }
+    }
+
+    private long getEndPosition() {
+        Map.Entry<Integer, Segment> last = store.getSegments().lastEntry();
+        return last == null ? 0 : Segment.toPosition(last.getKey(), last.getValue().length);
+    }
+
+    /** Replicas that merge from each other would otherwise follow each other's logs without end. */
+    private static void endAtPosition(RowPage.Builder page, long endPosition) {
+        if (page.hasNextCursor() && page.getNextCursor().getLogPosition() < endPosition) {
+            page.getNextCursorBuilder().setEndLogPosition(endPosition);
+        } else {
+            page.clearNextCursor();
         }
     }
 

@@ -3,18 +3,22 @@ package io.shunt.storage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.api.RowKey;
+import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.wire.DigestPage;
 import io.shunt.protocol.wire.DigestQuery;
 import io.shunt.protocol.wire.RepairRequest;
 import io.shunt.protocol.wire.RowDigest;
 import io.shunt.storage.TestCluster.Intake;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MergeLimitsTest {
@@ -64,6 +68,46 @@ class MergeLimitsTest {
         assertThat(cluster.readKeys(0)).hasSize(3_000);
     }
 
+    /** Each replica copies from another, so a row that arrives meanwhile is in each log again and again. */
+    @Test
+    void copiesNoRowAroundACycleOfReplicasThatRestartTogether() {
+        Instant time = cluster.getTime();
+        Set<RowKey> keys = new HashSet<>();
+        for (int index = 0; index < 4; index++) {
+            keys.addAll(cluster.storeWithout(index, createScans(time, 3_000)));
+        }
+
+        for (int index = 0; index < 4; index++) {
+            cluster.restart(index, cluster.get(index).disk).readNanos = MILLISECONDS.toNanos(20);
+        }
+        for (int count = 0; count < 20; count++) {
+            keys.addAll(cluster.store(createScans(time, 2_000)));
+        }
+        cluster.runFor(Duration.ofSeconds(5));
+
+        for (int index = 0; index < 4; index++) {
+            assertThat(cluster.get(index).getMetric("storage_rows")).isLessThanOrEqualTo(2L * keys.size());
+            assertThat(cluster.readKeys(index).equals(keys)).isTrue();
+        }
+    }
+
+    @Test
+    void recoversWhileThePeersLogsGrowFasterThanTheyAreRead() {
+        Instant time = cluster.getTime();
+        cluster.store(createScans(time, 10_000));
+        cluster.restartAll();
+        cluster.storeWithout(0, createScans(time, 1));
+        List.of(1, 2, 3).forEach(index -> cluster.get(index).readNanos = MILLISECONDS.toNanos(100));
+
+        Intake intake = cluster.restart(0, cluster.get(0).disk);
+        for (int count = 0; count < 60 && !intake.isReady(); count++) {
+            cluster.storeWithout(0, createScans(time, 5_000));
+            cluster.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(intake.isReady()).isTrue();
+    }
+
     @Test
     void comparesALongRetentionInPagesOfBoundedSize() {
         NavigableMap<Long, Bucket> peerBuckets = new TreeMap<>();
@@ -107,5 +151,9 @@ class MergeLimitsTest {
         }
 
         assertThat(index.getCacheBytes() + index.memory.getFreeBytes()).isLessThan(ScanIndex.MAX_CACHE_BYTES * 9 / 8);
+    }
+
+    private List<EncodedScan> createScans(Instant time, int count) {
+        return Stream.generate(() -> cluster.createScan(0, time)).limit(count).toList();
     }
 }
