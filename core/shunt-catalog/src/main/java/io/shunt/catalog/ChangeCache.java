@@ -24,11 +24,12 @@ final class ChangeCache {
     private final Map<ByteString, Long> compiledBytesByUpsert = new HashMap<>();
     private final Map<ByteString, Long> compiledBytesByStoredRule = new HashMap<>();
     private long remainingBytes = MAX_INLINE_BYTES;
+    private volatile boolean isInterrupted;
     private @Nullable Base base;
     private @Nullable CatalogCommand command;
     private @Nullable ShuntException refusal;
 
-    /** The change needs more than {@link #MAX_INLINE_BYTES}, and {@link #removeLimit} was not called. */
+    /** The change needs more than {@link #MAX_INLINE_BYTES}, and {@link #removeLimit} was not called, or it is interrupted. */
     static final class InlineLimitException extends RuntimeException {
         private static final long serialVersionUID = 1;
     }
@@ -44,8 +45,13 @@ final class ChangeCache {
         remainingBytes = Long.MAX_VALUE;
     }
 
+    /** While it is set, an evaluation ends before the next rule that it would compile. Any thread may call it. */
+    void setInterrupted(boolean newIsInterrupted) {
+        isInterrupted = newIsInterrupted;
+    }
+
     void checkLimit(int encodedBytes) {
-        if (encodedBytes > remainingBytes) {
+        if (encodedBytes > remainingBytes || isInterrupted) {
             throw new InlineLimitException();
         }
     }

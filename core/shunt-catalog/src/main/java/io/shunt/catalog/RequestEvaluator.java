@@ -85,7 +85,7 @@ final class RequestEvaluator {
         }
     }
 
-    /** Returns work for another thread, which fills the cache of a rule change. Its decision is not used. */
+    /** Returns work for another thread, which fills the cache of a rule change. Its decision tells only whether it was interrupted. */
     Callable<Decision> createCompilation(CatalogState state, Request request) {
         request.getChangeCache().removeLimit();
         var evaluator =

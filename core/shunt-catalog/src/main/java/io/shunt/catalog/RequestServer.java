@@ -48,6 +48,12 @@ final class RequestServer {
     /** A request that its coordinator has not polled for this long has ended. */
     private static final long POLL_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
+    /** A change interrupts the compilation of one whose payload is this many times as large. */
+    private static final int MIN_OVERTAKING_SIZE_RATIO = 4;
+
+    /** Each time, the larger change is parsed again. */
+    private static final int MAX_OVERTAKEN_COUNT = 4;
+
     private final ReplicaContext replica;
 
     private final RequestEvaluator evaluator;
@@ -65,12 +71,12 @@ final class RequestServer {
             new PriorityQueue<>(Comparator.comparing(Read::isBulk).thenComparingLong(Read::sequence));
 
     /** Rule changes that are too large to compile while other writes wait. */
-    private final Queue<Write> compileQueue = new ArrayDeque<>();
+    private final Deque<Write> compileQueue = new ArrayDeque<>();
 
     /** The last one that left that queue. The next waits for its outcome, because it may replace the same rules. */
     private @Nullable Call compiledCall;
 
-    private boolean isCompiling;
+    private @Nullable Write compilingWrite;
     private long readCount;
     private boolean isReading;
     private boolean isWriting;
@@ -85,6 +91,7 @@ final class RequestServer {
         CatalogResponse heldResponse;
 
         long awaitedVersion;
+        int overtakenCount;
 
         /** Until it has ended, the response is held too. */
         @Nullable
@@ -262,28 +269,53 @@ final class RequestServer {
     }
 
     private void startCompilation() {
-        while (!isCompiling
+        while (compilingWrite == null
                 && !compileQueue.isEmpty()
                 && (compiledCall == null || compiledCall.heldResponse != null || !isUnfinished(compiledCall))) {
-            Write write = compileQueue.remove();
+            Write first = compileQueue.element();
+            Write write = Objects.requireNonNullElse(findOvertakingWrite(first), first);
+            compileQueue.remove(write);
             if (!isUnfinished(write.call()) || isAbandoned(write.call())) {
                 forget(write.call());
                 continue;
             }
-            isCompiling = true;
+            first.call().overtakenCount += write.equals(first) ? 0 : 1;
+            compilingWrite = write;
             compiledCall = write.call();
             // The next evaluation repeats a failure, and reports it.
-            Runnable onEnd = () -> {
-                isCompiling = false;
-                writeQueue.add(write);
-                update();
-            };
+            Consumer<Object> onEnd = outcome -> endCompilation(write, outcome instanceof Decision.Compile);
             replica.background()
                     .submit(
                             () -> evaluator.createCompilation(replica.getState(), write.request()),
-                            compilation -> compileExecutor.submit(compilation, _ -> onEnd.run(), _ -> onEnd.run()),
-                            _ -> onEnd.run());
+                            compilation -> compileExecutor.submit(compilation, onEnd::accept, onEnd::accept),
+                            onEnd::accept);
         }
+        if (compilingWrite != null && findOvertakingWrite(compilingWrite) != null) {
+            compilingWrite.request().getChangeCache().setInterrupted(true);
+        }
+    }
+
+    private @Nullable Write findOvertakingWrite(Write large) {
+        long maxBytes = large.request().getPayload().size() / MIN_OVERTAKING_SIZE_RATIO;
+        return compileQueue.stream()
+                .filter(write -> large.call().overtakenCount < MAX_OVERTAKEN_COUNT
+                        && !write.equals(large)
+                        && write.request().getPayload().size() <= maxBytes)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** An interrupted change keeps its position, and the rules that it has compiled. */
+    private void endCompilation(Write write, boolean wasInterrupted) {
+        compilingWrite = null;
+        write.request().getChangeCache().setInterrupted(false);
+        if (wasInterrupted) {
+            compiledCall = null;
+            compileQueue.addFirst(write);
+        } else {
+            writeQueue.add(write);
+        }
+        update();
     }
 
     private boolean isAbandoned(Call call) {

@@ -51,6 +51,20 @@ class LargeChangeTest {
     }
 
     @Test
+    void bansThatNeedACompilationInterruptAMuchLargerOneAtMostFourTimes() {
+        cluster.compilationNanos = Duration.ofSeconds(2).toNanos();
+        CompletableFuture<CatalogResponse> large = startChange(encodeUpserts(createRules("rule", 30_000)));
+
+        List<CompletableFuture<CatalogResponse>> bans = IntStream.range(0, 5)
+                .mapToObj(index -> startChange(encodeUpserts(List.of(createList("ban" + index)))))
+                .toList();
+
+        assertThat(bans).map(ban -> cluster.await(ban).getVersion()).containsExactly(2L, 3L, 4L, 5L, 7L);
+        assertThat(cluster.await(large).getVersion()).isEqualTo(6);
+        assertThat(cluster.getRules(GetRules.newBuilder()).rules()).hasSize(30_005);
+    }
+
+    @Test
     void banOvertakesTheDeletionOfALargeRule() {
         cluster.change(List.of(createList("list"), createList("other")), List.of());
         CompletableFuture<CatalogResponse> deletion =
