@@ -48,6 +48,9 @@ final class FirstTopology {
             }
             Lineages.continueLineage(topology, recorded, summary.getHighestVersion());
             topology.getLineageBuilder().addSupersededCatalogIds(recorded.getCatalogId());
+        } else if (!isHistoryUnknown) {
+            // The file has no group for a station that entered it after its initialization.
+            TopologyChanges.placeNewStations(topology);
         }
         if (isHistoryUnknown && trustsClusterFile) {
             topology.clearTokens()
