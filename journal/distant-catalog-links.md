@@ -11,6 +11,8 @@
 
 Raising the target whenever a chunk of the smallest size is slow was rejected. Two followers that share a slow link then take each other's chunks for distance, and raise their targets in turn.
 
-**Test.** `DistantLinkTest`.
+**Open.** A running transfer does not notice that the round trip has grown, because a further measurement would include the other follower's chunks.
 
-**Cost.** One more round trip for each entry over 8 KiB. The next transfer, not a running one, notices that the round trip has grown.
+**Test.** `DistantLinkTest`, with an expected failure for the open part.
+
+**Cost.** One more round trip for each entry over 8 KiB.

@@ -6,11 +6,13 @@ import com.google.protobuf.ByteString;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.VirtualScheduler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,6 +40,18 @@ class DistantLinkTest {
         assertThat(countChunks(1)).isLessThan(100);
 
         assertThat(countChunks(roundTripMillis)).isLessThan(100);
+    }
+
+    @Test
+    void chunksStayLargeIfTheRoundTripRisesDuringATransfer() {
+        loop.schedule(
+                Duration.ofMillis(20).toNanos(),
+                () -> roundTripNanos = Duration.ofMillis(250).toNanos());
+
+        int count = countChunks(1);
+
+        KnownIssue.expectFailure(
+                "chunk count", () -> assertThat(count).as("chunk count").isLessThan(200));
     }
 
     private int countChunks(int roundTripMillis) {
