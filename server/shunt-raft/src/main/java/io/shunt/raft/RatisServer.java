@@ -8,12 +8,15 @@ import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.wire.LogPosition;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -42,11 +45,13 @@ final class RatisServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RatisServer.class);
     private static final long SNAPSHOT_TIMEOUT_MILLIS = 60_000;
     private static final long TRANSFER_TIMEOUT_MILLIS = 1_000;
+    private static final Duration UPDATER_POLL_INTERVAL = Duration.ofMillis(100);
 
     private final RatisDirectory directory;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final @Nullable Thread cacheEvictionThread;
+    private final Runnable updaterWatchdog;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong lastCallId = new AtomicLong();
 
@@ -83,6 +88,7 @@ final class RatisServer implements AutoCloseable {
             division = server.getDivision(GROUP_ID);
             directory.syncSnapshotDirectories();
             cacheEvictionThread = detachCacheEvictionThread(division.getRaftLog());
+            updaterWatchdog = createUpdaterWatchdog(division);
         } catch (IOException | RuntimeException e) {
             server.close();
             throw e;
@@ -101,6 +107,34 @@ final class RatisServer implements AutoCloseable {
             return thread.getAndSet(null);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("cannot find the cache eviction thread of this version of Ratis", e);
+        }
+    }
+
+    /**
+     * Returns a task that runs until the state machine's thread ends, and stops that thread if it has thrown. Ratis 3.3.1 checks
+     * that only before it joins the thread, which otherwise spins forever. See journal/close-spins-after-failure.md.
+     */
+    private static Runnable createUpdaterWatchdog(RaftServer.Division division) {
+        try {
+            Object updater = ((Supplier<?>) readField(readField(division, "state"), "stateMachineUpdater")).get();
+            Thread thread = (Thread) readField(updater, "updater");
+            Field state = updater.getClass().getDeclaredField("state");
+            Method stop = updater.getClass().getDeclaredMethod("stop");
+            state.setAccessible(true);
+            stop.setAccessible(true);
+            return () -> {
+                try {
+                    while (!thread.join(UPDATER_POLL_INTERVAL)) {
+                        if (state.get(updater).toString().equals("EXCEPTION")) {
+                            stop.invoke(updater);
+                        }
+                    }
+                } catch (ReflectiveOperationException | InterruptedException e) {
+                    LOG.error("cannot stop the Raft thread {}", thread.getName(), e);
+                }
+            };
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot find the state machine's thread of this version of Ratis", e);
         }
     }
 
@@ -234,6 +268,7 @@ final class RatisServer implements AutoCloseable {
         if (cacheEvictionThread != null) {
             cacheEvictionThread.interrupt();
         }
+        Thread.startVirtualThread(updaterWatchdog);
         server.close();
     }
 }

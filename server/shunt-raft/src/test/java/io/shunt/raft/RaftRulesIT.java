@@ -8,6 +8,7 @@ import io.shunt.raft.ScriptedGroup.ScriptedPeer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -342,6 +343,23 @@ class RaftRulesIT {
         Files.deleteIfExists(link);
 
         group.waitUntil(group::isLeader);
+    }
+
+    @Test
+    void logReopensAfterTheStateMachineThrowsDuringItsClose() {
+        CompletableFuture<Boolean> applyStart = group.blockStateMachine();
+        oldLeader.replicate(1, null, 1, BASE, STALE);
+        group.waitUntil(applyStart::isDone);
+        group.getSessionField("stateMachine", RatisStateMachine.class)
+                .notifyLogFailed(new IOException("disk full"), null);
+        group.waitUntil(() -> Thread.getAllStackTraces().values().stream()
+                .anyMatch(stack -> Arrays.toString(stack).matches(".*Thread[.]join.*stopAndJoin.*")));
+
+        group.failBlockedCommand();
+
+        group.waitUntilReady();
+        oldLeader.replicate(1, STALE, 2, STALE_TAIL);
+        group.assertAppliedCommands("base", "stale", "stale tail");
     }
 
     private GuardedRpc getRpc() {

@@ -128,6 +128,12 @@ final class ScriptedGroup implements AutoCloseable {
         return applyStart;
     }
 
+    /** Makes the blocked command throw, and lets later ones pass. */
+    void failBlockedCommand() {
+        beforeApply = () -> {};
+        applyRelease.completeExceptionally(new IllegalStateException("injected failure"));
+    }
+
     Path resolvePath(String name) {
         return root.resolve("catalog/" + RatisDirectory.GROUP_ID.getUuid()).resolve(name);
     }
