@@ -17,8 +17,8 @@ final class ListCell {
     private static final Pattern ESCAPE = Pattern.compile("\\\\([^\\p{L}\\p{N}])");
     private static final Pattern BAR = Pattern.compile("[|｜]");
 
-    /** Characters that look like a bar. */
-    private static final String BARS = "¦￤│┃∣‖￨❘";
+    /** Characters that look like a bar, and the bullet. */
+    private static final String BARS = "¦￤│┃∣‖￨❘•";
 
     /** What a spreadsheet saves for an error, a long number or a presumed date such as 7-11. */
     private static final Pattern CONVERTED_VALUE =
@@ -45,7 +45,7 @@ final class ListCell {
      */
     private static final Syntax KEYWORDS = new Syntax(
             BAR,
-            Pattern.compile("[\\v\\t;；؛，、､،" + BARS + "]|(?<!\\d),|,(?!\\d)"
+            Pattern.compile("[\\v\\t;；؛，、､،・･" + BARS + "]|(?<!\\d),|,(?!\\d)"
                     + "|(?!(?<=\\d).\\d|(?<=(?<!\\p{L})[A-Za-z]).[A-Za-z](?!\\p{L}))[/／]"));
 
     /** Commas are common within names, as in {@code Acme Co., Ltd.} and {@code FAMILY, Given}. */
@@ -87,7 +87,7 @@ final class ListCell {
         boolean hasEscapes = text.contains("\\");
         String masked = hasEscapes
                 ? ESCAPE.matcher(text)
-                        .replaceAll(escape -> "_".repeat(escape.group().length()))
+                        .replaceAll(escape -> "*".repeat(escape.group().length()))
                 : text;
         List<String> items = new ArrayList<>();
         int start = 0;

@@ -52,10 +52,17 @@ public final class RuleCsv {
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .ofCsvRecord(text);
         long nextLineNumber = 1;
+        var shiftDetector = new RowShiftDetector(table);
         int rowIndex = 0;
         try {
             for (CsvRecord row : reader) {
-                table.addRow(row.getStartingLineNumber(), rowIndex++, row.getFields());
+                String shiftError = shiftDetector.findError(row.getFields());
+                if (shiftError == null) {
+                    table.addRow(row.getStartingLineNumber(), rowIndex, row.getFields());
+                } else {
+                    collector.addError(row.getStartingLineNumber(), shiftError);
+                }
+                rowIndex++;
                 nextLineNumber = row.getStartingLineNumber() + 1;
                 for (String cell : row.getFields()) {
                     nextLineNumber += RuleFile.countLineBreaks(cell);

@@ -127,6 +127,8 @@ class RuleFileTest {
             party = Acme Ltd│Norte SA
             hs_prefix = 12.11.1990
             keyword = ivory~rhino horn
+            keyword = ivory • horn
+            keyword = 象牙・犀角
             keyword = 8.71235E+12
             party = Acme Ltd~Norte SA
             party = Acme Ltd; Norte SA
@@ -251,6 +253,40 @@ class RuleFileTest {
         assertThat(parse("id,action,party\n'#NV,block,x\nset-12,block,x\n1.2.10,block,x\n".getBytes(UTF_8)))
                 .extracting(Rule::id)
                 .containsExactly("#NV", "set-12", "1.2.10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,action,party,keyword\nz,block,x,\na,block,Acme Co.,Ltd.,\n",
+                "\nid,action,party,keyword\na,block,Acme Co., Ltd.,\n",
+                "id;action;keyword;party;note\nz;block;x;;\na;block;ivory;tusk;;\n",
+                "id,action,party,keyword,note,base_digest=5f0c5f0c5f0c5f0c,base_version=1\nz,block,x,,,,\na,block,Acme, Ltd.,,,,\n"
+            })
+    void rejectsARowThatAnUnquotedSeparatorHasShifted(String content) {
+        assertRejected(content.getBytes(UTF_8), "line 3: the row has");
+    }
+
+    @Test
+    void acceptsATrailingSeparator() {
+        List<Rule> expected = parse("id,action,party,keyword\na,block,x,y\nb,block,x,\n".getBytes(UTF_8));
+
+        assertThat(parse("id,action,party,keyword\na,block,x,y,\nb,block,x,,\n".getBytes(UTF_8)))
+                .isEqualTo(expected);
+        assertThat(parse("id, action, party, keyword\na, block, x, y,\nb, block, x,,\n".getBytes(UTF_8)))
+                .isEqualTo(expected);
+        assertThat(parse("id,action,party,keyword\na,block,x,y\nb,block,x,,\n".getBytes(UTF_8)))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"#E;", "#N/A,", "#A|"})
+    void importsTheExportOfAKeywordWithPunctuation(String keyword) throws IOException {
+        List<Rule> rules = parse("[{\"id\": \"a\", \"action\": \"block\", \"keyword\": \"%s\"}]"
+                .formatted(keyword)
+                .getBytes(UTF_8));
+
+        assertThat(parse(exportCsv(rules))).isEqualTo(rules);
     }
 
     @Test
