@@ -2,6 +2,7 @@ package io.shunt.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.api.Scorer;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.ClusterState;
@@ -53,6 +54,21 @@ class AdminRequestTest {
         cluster.workers.get(nodeIds.getLast()).node.getLoop().resume();
         cluster.scheduler.runFor(Duration.ofSeconds(1));
         assertThat(requestReadiness().hasAdmin()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"intake-2", "rule-1"})
+    void isReadyOnlyWhileSomeWorkerHasTheActiveScorers(String nodeId) {
+        Map<Long, Scorer> scorerByDigest = Map.copyOf(cluster.workers.get(nodeId).scorerByDigest);
+        cluster.workers.values().forEach(worker -> worker.scorerByDigest.clear());
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(requestReadiness().getFailure().getMessage()).contains("active scorers");
+
+        cluster.workers.get(nodeId).scorerByDigest.putAll(scorerByDigest);
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(requestReadiness().hasAdmin()).isTrue();
+        assertThat(cluster.await(cluster.screen(TestCluster.createScans(1), 150)).hasResult()).isTrue();
     }
 
     @Test

@@ -348,11 +348,13 @@ public final class QueryEngine implements Component {
     /** Probes the workers that have been quiet, and returns which kind has no responsive one yet, or null. */
     public @Nullable String probeWorkers() {
         long nowNanos = loop.nanoTime();
-        boolean hasJoinWorker = health.probeForResponsiveNode(model.getJoinPool(), nowNanos);
-        boolean hasIntakeNode = health.probeForResponsiveNode(model.getIntakePool(), nowNanos);
+        boolean hasJoinWorker = health.probeForResponsiveNode(model.getJoinPool(), /* needsScorers= */ false, nowNanos);
+        boolean hasIntakeNode = health.probeForResponsiveNode(model.getIntakePool(), /* needsScorers= */ false, nowNanos);
+        boolean hasScorers = health.probeForResponsiveNode(model.getJoinPool(), /* needsScorers= */ true, nowNanos)
+                || health.probeForResponsiveNode(model.getIntakePool(), /* needsScorers= */ true, nowNanos);
         scheduleDispatch();
         if (hasJoinWorker && hasIntakeNode) {
-            return null;
+            return hasScorers ? null : "no worker that can run the active scorers answers coordinator=" + context.nodeId();
         }
         return "no %s answers coordinator=%s"
                 .formatted(hasJoinWorker ? "intake node" : "rule or mixed worker", context.nodeId());

@@ -101,7 +101,7 @@ public final class Worker implements Component {
     }
 
     public WorkerLoad describeLoad() {
-        WorkerLoad.Builder load = estimator.describeLoad(loop.nanoTime()).setDraining(draining);
+        WorkerLoad.Builder load = estimator.describeLoad(loop.nanoTime()).setDraining(draining).setCannotScore(!scorerExecutor.canScore());
         if (ruleVersions != null) {
             load.setNewestRuleVersion(ruleVersions.getNewestVersion())
                     .setRuleVersionMask(ruleVersions.getVersionMask());

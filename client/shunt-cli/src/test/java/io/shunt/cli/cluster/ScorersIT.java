@@ -1,6 +1,7 @@
 package io.shunt.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.Action;
@@ -22,6 +23,8 @@ import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.protocol.FailedRows;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.AdminRequest;
+import io.shunt.protocol.wire.ReadinessRequest;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import java.io.IOException;
@@ -182,6 +185,10 @@ class ScorersIT {
         }
         try {
             assertThatThrownBy(ScorersIT::screenScan).hasMessageContaining("confidential");
+            TestCluster.waitUntilAsserted(() -> {
+                assertThatThrownBy(ScorersIT::screenScan).hasMessageContaining("confidential");
+                assertThatThrownBy(ScorersIT::checkReadiness).hasMessageContaining("active scorers");
+            });
         } finally {
             for (String workerId : WORKER_IDS) {
                 Files.delete(CLUSTER.getDirectory().getDataDirectory(workerId).resolve("broken"));
@@ -189,10 +196,17 @@ class ScorersIT {
         }
 
         waitUntilEveryWorkerScores();
+        TestCluster.waitUntilAsserted(() -> assertThatCode(ScorersIT::checkReadiness).doesNotThrowAnyException());
         assertThat(CLUSTER.getDirectory().getLogFile("rule-0"))
                 .content()
                 .contains("IllegalStateException at Model.score")
                 .doesNotContain("confidential");
+    }
+
+    /** Sends the request on which a gateway's readiness depends. */
+    private static void checkReadiness() {
+        AdminRequest request = AdminRequest.newBuilder().setReadiness(ReadinessRequest.getDefaultInstance()).build();
+        CLUSTER.getClient().callAdmin(request, Duration.ofMillis(800)).join();
     }
 
     private static void waitUntilEveryWorkerScores() {

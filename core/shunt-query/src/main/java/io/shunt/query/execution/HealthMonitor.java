@@ -247,10 +247,10 @@ public final class HealthMonitor {
     }
 
     /** Returns whether a healthy node of {@code pool} has replied lately, and probes the quiet ones that precede it. */
-    public boolean probeForResponsiveNode(NodePool pool, long nowNanos) {
+    public boolean probeForResponsiveNode(NodePool pool, boolean needsScorers, long nowNanos) {
         for (NodeModel node : pool.getNodes()) {
             refresh(node, nowNanos);
-            if (node.isHealthy() && !probedLinks.contains(linkById.get(node.getId()))) {
+            if (node.isHealthy() && !probedLinks.contains(linkById.get(node.getId())) && !(needsScorers && node.getLoad().getCannotScore())) {
                 return true;
             }
         }

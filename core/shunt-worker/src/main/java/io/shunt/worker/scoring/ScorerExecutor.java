@@ -109,8 +109,16 @@ public final class ScorerExecutor {
         health = new ScorerHealth(loop);
         maxRunCpuNanos = (long) (ScoreRun.MAX_WALL_NANOS * Math.min(0.5, cpuCores));
         metrics.registerGauge("scorer_overdue_calls", () -> overdueCallCount);
-        metrics.registerGauge(
-                "scorer_broken", () -> health.isBroken() || overdueCallCount >= MAX_OVERDUE_CALL_COUNT ? 1 : 0);
+        metrics.registerGauge("scorer_broken", () -> isBroken() ? 1 : 0);
+    }
+
+    /** Returns whether this worker holds the active scorers, and they are not known to fail. */
+    public boolean canScore() {
+        return source.findScorers(activeDigest) != null && !isBroken();
+    }
+
+    private boolean isBroken() {
+        return health.isBroken() || overdueCallCount >= MAX_OVERDUE_CALL_COUNT;
     }
 
     public void setRunObserver(RunObserver newObserver) {
