@@ -9,6 +9,7 @@ import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -41,7 +42,7 @@ public final class Sockets {
 
     private Sockets() {}
 
-    static IoHandlerFactory createIoHandlerFactory() {
+    public static IoHandlerFactory createIoHandlerFactory() {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
@@ -58,10 +59,14 @@ public final class Sockets {
     static ServerBootstrap createServerBootstrap(NettyEventLoop loop, Consumer<Channel> initializer) {
         return new ServerBootstrap()
                 .group(loop.getIoLoop())
-                .channelFactory(
-                        () -> Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel())
+                .channelFactory(Sockets::createServerChannel)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(new Initializer(initializer));
+    }
+
+    /** Returns a listening socket for the threads of {@link #createIoHandlerFactory}. */
+    public static ServerChannel createServerChannel() {
+        return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     }
 
     /** Parses {@code host:port} or {@code [IPv6]:port}, without a name lookup. */

@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
+import io.shunt.transport.SocketBacklog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -60,8 +61,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             ReferenceCountUtil.release(message);
             return;
         }
+        long arrivalNanos = System.nanoTime();
+        if (message instanceof HttpRequest) {
+            SocketBacklog backlog = SocketBacklog.measureBacklog(channel);
+            if (backlog.isAbandoned()) {
+                closesAfterRequest = true;
+                ReferenceCountUtil.release(message);
+                var _ = channel.close();
+                return;
+            }
+            arrivalNanos -= backlog.waitNanos();
+        }
         int objectCount = 1 + countFields(message);
-        inbox.add(new ReceivedMessage((HttpObject) message, System.nanoTime(), objectCount));
+        inbox.add(new ReceivedMessage((HttpObject) message, arrivalNanos, objectCount));
         waitingObjectCount += objectCount;
         processInbox();
         if (!isAuthenticated && waitingObjectCount > MAX_ANONYMOUS_WAITING_OBJECT_COUNT) {

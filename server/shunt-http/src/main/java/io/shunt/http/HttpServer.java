@@ -11,8 +11,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -20,6 +18,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.shunt.protocol.Metrics;
+import io.shunt.transport.SocketBacklog;
+import io.shunt.transport.Sockets;
 import io.shunt.transport.TlsFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -57,7 +57,7 @@ public final class HttpServer implements AutoCloseable {
         this.ioThreads = new MultiThreadIoEventLoopGroup(
                 Math.max(MIN_IO_THREAD_COUNT, backend.getLoopCount()),
                 new DefaultThreadFactory("http", /* daemon= */ true),
-                NioIoHandler.newFactory());
+                Sockets.createIoHandlerFactory());
         this.context = new ServerContext(
                 limits,
                 new Router(backend, Router.createRoutes(backend), limits, bulkExecutor),
@@ -70,13 +70,17 @@ public final class HttpServer implements AutoCloseable {
         metrics.registerGauge("http_connections", connectionCount::get);
         this.binding = new ServerBootstrap()
                 .group(ioThreads)
-                .channel(NioServerSocketChannel.class)
+                .channelFactory(Sockets::createServerChannel)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 // An overloaded I/O thread polls rarely. With 16 accepts a poll, new connections would wait for
                 // seconds.
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
+                .handler(new AcceptQueue(
+                        channel -> SocketBacklog.measureBacklog(channel).isAbandoned(), System::nanoTime))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {

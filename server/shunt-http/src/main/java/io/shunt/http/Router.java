@@ -83,7 +83,8 @@ final class Router {
             if (route.needsToken()) {
                 ByteString tokenHash = hashBearerToken(request);
                 client = authenticate(tokenHash);
-                requestRates.admitRequest(tokenHash, arrivalNanos);
+                // The rate limiter would refuse an arrivalNanos that is far before another connection's.
+                requestRates.admitRequest(tokenHash, System.nanoTime());
                 checkRole(route, tokenHash);
                 checkParameters(route, uri.parameters());
             }

@@ -1,0 +1,29 @@
+# Reconnecting callers collapsed an overloaded HTTP server (K52, and one cause of K53)
+
+**Found by** the runs in [http-overload.md](http-overload.md).
+
+**Cause.** A caller that times out closes its connection and opens another. The server set up every such connection, and parsed and served every request in it, oldest first,
+although its caller had left. A deadline started only when the request was read, so a request that had expired in its socket looked fresh, and its answer was late.
+
+**Fix.**
+
+- The server uses epoll where it can, and reads each request's age from `TCP_INFO`. That age counts against the deadline.
+- It drops a request that has waited for 50 ms if its caller has closed the connection.
+- `AcceptQueue` sets up 16 new connections for each poll, or one while polls are over 20 ms apart. The newest go first. None is refused, and the oldest go first after 1 s.
+
+**Measured** on one coordinator pinned to one CPU of a shared machine, with one node of each other role on a second CPU. An open-loop generator sent screens of 2 scans with deadlines
+of 150 ms for 6 s at each rate, and closed a connection after 200 ms. Cells are the range over the last 5 s, in queries a second.
+
+| Offered | Answered before | Timed out before | Answered after | Timed out after |
+| --- | --- | --- | --- | --- |
+| 10,000 | 0 to 305 | 9,379 to 9,593 | 4,771 to 9,257 | 0 to 124 |
+| 20,000 | 0 | All | 3,088 to 4,881 | 10,407 to 11,361 |
+
+**Open.** At 20,000, over half of the callers still time out instead of getting 429, probably because their new connections cost the CPU that the refusals need. `LoadShedderTest` has the
+expected failure, on a modelled thread without the accept queue.
+
+**What failed.** The first version also gave the earlier arrival time to the token's rate limiter, which refuses a time that is a second behind another connection's.
+
+**Tests.** `AcceptQueueTest`, and `SocketBacklogTest` on real sockets.
+
+**Cost.** One `getsockopt` for each request and each connection. A new connection to a saturated server can wait about 1 s. After a pause, an expired request gets 504 instead of a late answer.
