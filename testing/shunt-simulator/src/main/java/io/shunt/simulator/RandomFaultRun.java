@@ -65,7 +65,7 @@ public record RandomFaultRun(
             failures.addAll(report.violations());
             if (recalls != null) {
                 recalls.runFinalRecall();
-                failures.addAll(simulation.checkRecalls(recalls));
+                failures.addAll(simulation.checkRecalls(recalls, faults));
             }
             LivenessVerdict verdict = LivenessVerdict.judgeReport(report, ledger);
             failures.addAll(verdict.failures());

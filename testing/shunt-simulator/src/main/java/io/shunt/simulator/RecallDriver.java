@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.shunt.api.Conditions;
 import io.shunt.api.RecallRequest;
 import io.shunt.api.ShuntException;
+import io.shunt.checker.CatalogOutage;
 import io.shunt.checker.CheckerSettings;
 import io.shunt.checker.ClientClocks;
 import io.shunt.checker.HistoryChecker;
@@ -84,7 +85,10 @@ final class RecallDriver {
     }
 
     List<String> findViolations(
-            ScanGenerator generator, Iterator<Event> controlHistory, List<Iterator<Event>> loadHistories) {
+            ScanGenerator generator,
+            Iterator<Event> controlHistory,
+            List<Iterator<Event>> loadHistories,
+            List<CatalogOutage> outages) {
         List<Event> controlEvents = new ArrayList<>();
         controlHistory.forEachRemaining(controlEvents::add);
         var checker = new HistoryChecker(
@@ -95,7 +99,7 @@ final class RecallDriver {
                         Duration.ofMillis(1),
                         /* ordersDeliveries= */ true),
                 new ControlHistory(generator, controlEvents).getChanges(),
-                List.of());
+                outages);
         loadHistories.forEach(history -> addStores(generator, history));
         steps.sort(Comparator.comparingLong(Step::timeNanos));
         steps.forEach(step -> step.action().accept(checker));

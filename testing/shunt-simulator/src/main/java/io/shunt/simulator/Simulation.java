@@ -13,6 +13,7 @@ import io.shunt.workload.load.Caller;
 import io.shunt.workload.load.ControlDriver;
 import io.shunt.workload.load.LoadDriver;
 import io.shunt.workload.load.Session;
+import io.shunt.workload.report.CatalogOutages;
 import io.shunt.workload.report.Report;
 import io.shunt.workload.report.ReportBuilder;
 import java.time.Duration;
@@ -102,11 +103,12 @@ public final class Simulation {
     }
 
     /** Returns the violations of the recalls that {@code driver} has sent. It must follow {@link #createReport}. */
-    List<String> checkRecalls(RecallDriver driver) {
+    List<String> checkRecalls(RecallDriver driver, List<FaultMark> faults) {
         return driver.findViolations(
                 generator,
                 controlHistory.closeAndRead(),
-                loadHistories.stream().map(MemoryHistory::closeAndRead).toList());
+                loadHistories.stream().map(MemoryHistory::closeAndRead).toList(),
+                CatalogOutages.find(workload, faults, TOLERANCES.signalDelay().toNanos()));
     }
 
     SimulatedCluster getCluster() {

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.workload.Workload;
 import io.shunt.workload.WorkloadParser;
+import io.shunt.workload.fault.FaultMark;
 import io.shunt.workload.report.Report;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -156,6 +158,25 @@ class SimulationTest {
         Report report = simulate("adaptive", Map.of("faults[0].target", "{\"role\": \"catalog\", \"count\": 2}"));
         assertThat(report.classes().get("belt").missed()).isPositive();
         assertThat(report.violations()).isEmpty();
+    }
+
+    @Test
+    void refusesRecallsWithoutCatalogMajority() {
+        Workload workload = WorkloadParser.parse(WORKLOAD, Map.of("duration_s", "12", "faults", """
+                [{"kind": "pause", "target": {"role": "catalog", "count": 2}, "at_s": 0.5, "for_s": 7}]"""));
+        var simulation = new Simulation(new Scenario(workload, "adaptive", Map.of(), false));
+        RecallDriver recalls = RecallDriver.start(simulation, workload.createRandom("recalls", 0));
+        List<FaultMark> faults = simulation.runFaults(simulation.getCluster(), workload.getEndNanos());
+        simulation.finishLoad();
+        assertThat(simulation.createReport(faults, Map.of()).violations()).isEmpty();
+        recalls.runFinalRecall();
+
+        assertThat(simulation.checkRecalls(recalls, faults)).isEmpty();
+        // The final recall was answered, which the checker must report if the outage had lasted.
+        var endlessPause = new FaultMark(
+                0, 0, "pause", 0.5, 1_000, false, faults.getFirst().nodes());
+        assertThat(simulation.checkRecalls(recalls, List.of(endlessPause)))
+                .anySatisfy(violation -> assertThat(violation).contains("P7", "recall"));
     }
 
     @Test

@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Finds the spans in which the applied faults certainly left the catalog without a majority. */
-final class CatalogOutages {
+public final class CatalogOutages {
     private CatalogOutages() {}
 
     /** A fault counts from {@code marginNanos} after its start, because a signal takes time to arrive. */
-    static List<CatalogOutage> find(Workload workload, List<FaultMark> marks, long marginNanos) {
+    public static List<CatalogOutage> find(Workload workload, List<FaultMark> marks, long marginNanos) {
         List<String> replicaIds =
                 workload.cluster().getNodes(Role.CATALOG).stream().map(Node::id).toList();
         List<FaultMark> stops = marks.stream()
