@@ -19,7 +19,16 @@ of 150 ms for 6 s at each rate, and closed a connection after 200 ms. Cells are 
 | 10,000 | 0 to 305 | 9,379 to 9,593 | 4,771 to 9,257 | 0 to 124 |
 | 20,000 | 0 | All | 3,088 to 4,881 | 10,407 to 11,361 |
 
-**Open.** At 20,000, over half of the callers still time out instead of getting 429, probably because their new connections cost the CPU that the refusals need. `LoadShedderTest` has the
+A second measurement used another generator, and pinned the other nodes to one CPU. The host's load average was about 45. Cells are the mean of one run's last 5 s.
+
+| Offered | Answered before | Timed out before | Answered after | Timed out after |
+| --- | --- | --- | --- | --- |
+| 6,000 | 6,000 | 0 | 6,015 | 0 |
+| 10,000 | 604 | 8,520 | 9,090 | 94 |
+| 15,000 | 8,452 | 378 | 5,834 | 2,304 |
+| 20,000 | 0 | All | 7,530 | 2,097 |
+
+**Open.** At 20,000, a tenth to over half of the callers still time out instead of getting 429, probably because their new connections cost the CPU that the refusals need. `LoadShedderTest` has the
 expected failure, on a modelled thread without the accept queue.
 
 **What failed.** The first version also gave the earlier arrival time to the token's rate limiter, which refuses a time that is a second behind another connection's.

@@ -68,7 +68,9 @@ class AdminRequestTest {
         cluster.workers.get(nodeId).scorerByDigest.putAll(scorerByDigest);
         cluster.scheduler.runFor(Duration.ofSeconds(1));
         assertThat(requestReadiness().hasAdmin()).isTrue();
-        assertThat(cluster.await(cluster.screen(TestCluster.createScans(1), 150)).hasResult()).isTrue();
+        assertThat(cluster.await(cluster.screen(TestCluster.createScans(1), 150))
+                        .hasResult())
+                .isTrue();
     }
 
     @Test

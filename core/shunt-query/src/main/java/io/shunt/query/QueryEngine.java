@@ -349,12 +349,15 @@ public final class QueryEngine implements Component {
     public @Nullable String probeWorkers() {
         long nowNanos = loop.nanoTime();
         boolean hasJoinWorker = health.probeForResponsiveNode(model.getJoinPool(), /* needsScorers= */ false, nowNanos);
-        boolean hasIntakeNode = health.probeForResponsiveNode(model.getIntakePool(), /* needsScorers= */ false, nowNanos);
+        boolean hasIntakeNode =
+                health.probeForResponsiveNode(model.getIntakePool(), /* needsScorers= */ false, nowNanos);
         boolean hasScorers = health.probeForResponsiveNode(model.getJoinPool(), /* needsScorers= */ true, nowNanos)
                 || health.probeForResponsiveNode(model.getIntakePool(), /* needsScorers= */ true, nowNanos);
         scheduleDispatch();
         if (hasJoinWorker && hasIntakeNode) {
-            return hasScorers ? null : "no worker that can run the active scorers answers coordinator=" + context.nodeId();
+            return hasScorers
+                    ? null
+                    : "no worker that can run the active scorers answers coordinator=" + context.nodeId();
         }
         return "no %s answers coordinator=%s"
                 .formatted(hasJoinWorker ? "intake node" : "rule or mixed worker", context.nodeId());

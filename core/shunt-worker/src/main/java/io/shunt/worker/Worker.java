@@ -101,7 +101,10 @@ public final class Worker implements Component {
     }
 
     public WorkerLoad describeLoad() {
-        WorkerLoad.Builder load = estimator.describeLoad(loop.nanoTime()).setDraining(draining).setCannotScore(!scorerExecutor.canScore());
+        WorkerLoad.Builder load = estimator
+                .describeLoad(loop.nanoTime())
+                .setDraining(draining)
+                .setCannotScore(!scorerExecutor.canScore());
         if (ruleVersions != null) {
             load.setNewestRuleVersion(ruleVersions.getNewestVersion())
                     .setRuleVersionMask(ruleVersions.getVersionMask());

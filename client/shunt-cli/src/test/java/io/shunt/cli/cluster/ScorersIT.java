@@ -24,9 +24,9 @@ import io.shunt.node.config.ScorerConfig;
 import io.shunt.protocol.FailedRows;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.AdminRequest;
-import io.shunt.protocol.wire.ReadinessRequest;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.ReadinessRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -196,7 +196,8 @@ class ScorersIT {
         }
 
         waitUntilEveryWorkerScores();
-        TestCluster.waitUntilAsserted(() -> assertThatCode(ScorersIT::checkReadiness).doesNotThrowAnyException());
+        TestCluster.waitUntilAsserted(
+                () -> assertThatCode(ScorersIT::checkReadiness).doesNotThrowAnyException());
         assertThat(CLUSTER.getDirectory().getLogFile("rule-0"))
                 .content()
                 .contains("IllegalStateException at Model.score")
@@ -205,7 +206,9 @@ class ScorersIT {
 
     /** Sends the request on which a gateway's readiness depends. */
     private static void checkReadiness() {
-        AdminRequest request = AdminRequest.newBuilder().setReadiness(ReadinessRequest.getDefaultInstance()).build();
+        AdminRequest request = AdminRequest.newBuilder()
+                .setReadiness(ReadinessRequest.getDefaultInstance())
+                .build();
         CLUSTER.getClient().callAdmin(request, Duration.ofMillis(800)).join();
     }
 

@@ -16,6 +16,8 @@ import io.shunt.cli.TestCluster.CommandResult;
 import io.shunt.node.config.ClusterSpec;
 import java.io.File;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -158,14 +160,7 @@ class QueryCommandsIT {
 
     @Test
     void gatewayAnswersWhileEitherCoordinatorIsPaused() throws Exception {
-        Process gateway = TestCluster.createCommandProcess(
-                        "gateway",
-                        "--port",
-                        "0",
-                        "--dir",
-                        CLUSTER.getDirectory().getRoot().toString())
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start();
+        Process gateway = startGateway();
         try {
             String baseUrl = gateway.inputReader().readLine().replace("Listening on ", "");
             ApiCaller api = new ApiCaller(baseUrl, CLUSTER.getDirectory().readToken());
@@ -200,6 +195,54 @@ class QueryCommandsIT {
             gateway.destroy();
             gateway.waitFor();
         }
+    }
+
+    @Test
+    void gatewayAnswersNoScreenThatExpiredWhileItWasPaused() throws Exception {
+        Process gateway = startGateway();
+        try {
+            URI baseUrl = URI.create(gateway.inputReader().readLine().replace("Listening on ", ""));
+            String token = CLUSTER.getDirectory().readToken();
+            String body = "{\"deadline_ms\": 1000, \"scans\": []}";
+            ApiCaller api = new ApiCaller(baseUrl.toString(), token);
+            TestCluster.waitUntilAsserted(() -> api.post("/v1/screen", body).assertSuccess());
+
+            sendSignal(gateway, "STOP");
+            TestCluster.waitUntilAsserted(() -> assertThat(Path.of("/proc/" + gateway.pid(), "status"))
+                    .content()
+                    .contains("(stopped)"));
+            try (var socket = new Socket(baseUrl.getHost(), baseUrl.getPort())) {
+                socket.getOutputStream()
+                        .write("POST /v1/screen HTTP/1.0\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+                                .formatted(token, body.length(), body)
+                                .getBytes(UTF_8));
+                Thread.sleep(1_200);
+                sendSignal(gateway, "CONT");
+
+                assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                        .contains("DEADLINE_EXCEEDED");
+            }
+        } finally {
+            gateway.destroyForcibly().waitFor();
+        }
+    }
+
+    private static Process startGateway() throws IOException {
+        return TestCluster.createCommandProcess(
+                        "gateway",
+                        "--port",
+                        "0",
+                        "--dir",
+                        CLUSTER.getDirectory().getRoot().toString())
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+    }
+
+    private static void sendSignal(Process process, String signalName) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(signalName, process.pid()))
+                        .start()
+                        .waitFor())
+                .isZero();
     }
 
     private static String formatScan(String station, String parcel, String description) {

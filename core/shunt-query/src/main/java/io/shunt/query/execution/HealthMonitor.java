@@ -250,7 +250,9 @@ public final class HealthMonitor {
     public boolean probeForResponsiveNode(NodePool pool, boolean needsScorers, long nowNanos) {
         for (NodeModel node : pool.getNodes()) {
             refresh(node, nowNanos);
-            if (node.isHealthy() && !probedLinks.contains(linkById.get(node.getId())) && !(needsScorers && node.getLoad().getCannotScore())) {
+            if (node.isHealthy()
+                    && !probedLinks.contains(linkById.get(node.getId()))
+                    && !(needsScorers && node.getLoad().getCannotScore())) {
                 return true;
             }
         }
