@@ -7,7 +7,7 @@
 
 **Fix.** Scorers with settings get a second hash over the old digest and each name and value with its length. Catalogs keep the digest of
 0.2.0 until the next activation. A worker resolves it through `scorers/` first, where the manifest has the real settings, and reports its
-configured scorers under the old digest if they are the same. It loads them once.
+configured scorers under the old digest if they are the same. It loads them once, unless they have a [class path](scorer-class-path-shadowed.md).
 
 Keeping the old digest for settings without `, ` or `=` was rejected. The corrected settings above are of that kind, so on an upgraded
 cluster they would still take the stored digest and replace its copy.

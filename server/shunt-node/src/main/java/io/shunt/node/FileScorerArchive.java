@@ -98,7 +98,7 @@ public final class FileScorerArchive implements ScorerArchive {
         DirectoryTrees.delete(versionDirectory);
         Files.move(stagingDirectory, versionDirectory, StandardCopyOption.ATOMIC_MOVE);
         DurableFiles.sync(directory);
-        return new Version(staged.digest(), staged.legacyDigest(), copies, versionDirectory);
+        return new Version(staged.digest(), staged.legacyDigest(), copies, versionDirectory, isLegacy);
     }
 
     private static void copyEntry(Path source, Path target) throws IOException {
@@ -128,7 +128,7 @@ public final class FileScorerArchive implements ScorerArchive {
         if (!version.hasDigest(digest)) {
             throw new IOException(versionDirectory + " does not match its digest");
         }
-        return Optional.of(version);
+        return Optional.of(version.resolveDigest(digest));
     }
 
     @Override

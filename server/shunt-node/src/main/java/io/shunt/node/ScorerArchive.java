@@ -32,10 +32,22 @@ public interface ScorerArchive {
      * Scorers whose class paths are relative to {@code baseDirectory}.
      *
      * @param legacyDigest the digest of release 0.2.0, which a catalog may still hold. Different settings can share it
+     * @param isParentFirst whether the class paths are loaded as in 0.2.0: after the node's own, and not as the context class loader
      */
-    record Version(long digest, long legacyDigest, List<ScorerConfig> scorers, Path baseDirectory) {
+    record Version(
+            long digest, long legacyDigest, List<ScorerConfig> scorers, Path baseDirectory, boolean isParentFirst) {
         public boolean hasDigest(long expectedDigest) {
             return expectedDigest == digest || expectedDigest == legacyDigest;
+        }
+
+        /** Returns this version as it scores under {@code activeDigest}, which is one of its two. */
+        public Version resolveDigest(long activeDigest) {
+            return new Version(
+                    digest,
+                    legacyDigest,
+                    scorers,
+                    baseDirectory,
+                    activeDigest != digest && ScorerDigests.hasClassPath(scorers));
         }
     }
 

@@ -12,16 +12,29 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Loads a scorer's class path. An entry that is neither a jar nor a directory is a resource under its file name. */
+/**
+ * Loads a scorer's class path, in preference to the node's own libraries. An entry that is neither a jar nor a directory is a
+ * resource under its file name.
+ */
 final class ScorerClassLoader extends URLClassLoader {
+    private static final String API_PREFIX = Scorer.class.getPackageName() + ".";
+    private static final String SERVICES_PREFIX = "META-INF/services/";
+
     static {
         registerAsParallelCapable();
     }
 
     private final Map<String, URL> dataFileByName = new HashMap<>();
+    private final boolean isParentFirst;
 
     ScorerClassLoader(List<String> classPath, Path baseDirectory) throws IOException {
+        this(classPath, baseDirectory, /* isParentFirst= */ false);
+    }
+
+    /** With {@code isParentFirst}, the node's libraries take precedence, as in release 0.2.0. */
+    ScorerClassLoader(List<String> classPath, Path baseDirectory, boolean isParentFirst) throws IOException {
         super(new URL[0], Scorer.class.getClassLoader());
+        this.isParentFirst = isParentFirst;
         for (String entry : classPath) {
             Path path = baseDirectory.resolve(entry);
             URL url = path.toRealPath().toUri().toURL();
@@ -31,6 +44,42 @@ final class ScorerClassLoader extends URLClassLoader {
                 dataFileByName.putIfAbsent(resourceName, url);
             }
         }
+    }
+
+    @Override
+    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+        synchronized (getClassLoadingLock(name)) {
+            return findLoadedClass(name) == null && prefersOwnClass(name)
+                    ? findClass(name)
+                    : super.loadClass(name, resolve);
+        }
+    }
+
+    private boolean prefersOwnClass(String className) {
+        String path = className.replace('.', '/') + ".class";
+        return !isParentFirst
+                && !className.startsWith(API_PREFIX)
+                && findResource(path) != null
+                && getPlatformClassLoader().getResource(path) == null;
+    }
+
+    @Override
+    public @Nullable URL getResource(String name) {
+        URL url = isParentFirst ? null : findResource(name);
+        return url != null ? url : super.getResource(name);
+    }
+
+    @Override
+    public Enumeration<URL> getResources(String name) throws IOException {
+        if (isParentFirst) {
+            return super.getResources(name);
+        }
+        List<URL> urls = Collections.list(findResources(name));
+        // The node's providers implement the node's copy of a service.
+        if (!name.startsWith(SERVICES_PREFIX) || !prefersOwnClass(name.substring(SERVICES_PREFIX.length()))) {
+            urls.addAll(Collections.list(getParent().getResources(name)));
+        }
+        return Collections.enumeration(urls);
     }
 
     @Override

@@ -47,7 +47,11 @@ public final class ScorerDigests {
                 .map(entry -> Objects.toString(findResourceName(baseDirectory.resolve(entry)), ""))
                 .toList();
         return new ScorerArchive.Version(
-                extendDigest(legacyDigest, scorers, resourceNames), legacyDigest, scorers, baseDirectory);
+                extendDigest(legacyDigest, scorers, resourceNames),
+                legacyDigest,
+                scorers,
+                baseDirectory,
+                /* isParentFirst= */ false);
     }
 
     /** Returns a digest that tells apart the settings which share a legacy digest. Like that, it omits the names of data files. */
@@ -66,10 +70,17 @@ public final class ScorerDigests {
                 .anyMatch(text -> text.indexOf('=') != text.lastIndexOf('='));
     }
 
-    /** Adds the names of data files, and the settings with their lengths: in {@code legacyDigest}, a value can imitate further settings. */
+    static boolean hasClassPath(List<ScorerConfig> scorers) {
+        return scorers.stream().anyMatch(scorer -> !scorer.classPath().isEmpty());
+    }
+
+    /**
+     * Adds the names of data files, and the settings with their lengths: in {@code legacyDigest}, a value can imitate further
+     * settings. The result also differs for any class path, because release 0.2.0 loads that in another order.
+     */
     private static long extendDigest(long legacyDigest, List<ScorerConfig> scorers, List<String> resourceNames)
             throws IOException {
-        if (resourceNames.stream().allMatch(String::isEmpty)
+        if (!hasClassPath(scorers)
                 && scorers.stream().allMatch(scorer -> scorer.settings().isEmpty())) {
             return legacyDigest;
         }
@@ -100,7 +111,7 @@ public final class ScorerDigests {
         var output = new DataOutputStream(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
         output.writeLong(settingsDigest);
         for (ScorerConfig scorer : scorers) {
-            // A class on the node's own class path takes precedence.
+            // The class may be on the node's own class path.
             try (InputStream classFile = scorer.className() == null
                     ? null
                     : Scorer.class.getResourceAsStream("/" + scorer.className().replace('.', '/') + ".class")) {

@@ -240,6 +240,7 @@ final class ScorerVersions implements Component, ScorerSource {
         if (version.isPresent()) {
             return Optional.of(
                     version.get().digest() == configuredVersion.digest()
+                                    && !version.get().isParentFirst()
                             ? configuredScorers
                             : loader.loadScorers(version.get()));
         }

@@ -25,7 +25,7 @@ public final class Scorers {
         for (ScorerConfig config : configs) {
             scorers.add(
                     config.standInCostUs() == null
-                            ? loadScorer(config, baseDirectory)
+                            ? loadScorer(config, baseDirectory, /* isParentFirst= */ false)
                             : createStandIn(config, processor));
         }
         return scorers;
@@ -40,21 +40,50 @@ public final class Scorers {
     }
 
     /** Returns the scorers by name, in order, for use outside a worker. Stand-ins burn no CPU. */
-    public static Map<String, Scorer> createWithoutCost(ClusterFile clusterFile) throws IOException {
+    public static Map<String, Scorer> createWithoutCost(ClusterFile clusterFile, boolean isParentFirst)
+            throws IOException {
         Map<String, Scorer> scorers = new LinkedHashMap<>();
         for (ScorerConfig config : clusterFile.config().scorers()) {
             scorers.put(
                     config.name(),
                     config.standInCostUs() == null
-                            ? loadScorer(config, clusterFile.path().resolveSibling(""))
+                            ? loadScorer(config, clusterFile.path().resolveSibling(""), isParentFirst)
                             : StandInScorer.createWithoutCost(config.name()));
         }
         return scorers;
     }
 
-    /** Creates a scorer class in this process. */
-    public static Scorer loadScorer(ScorerConfig config, Path baseDirectory) throws IOException {
-        var loader = new ScorerClassLoader(config.classPath(), baseDirectory);
+    /** Creates a scorer class in this process. {@code isParentFirst} is that of {@link ScorerArchive.Version}. */
+    public static Scorer loadScorer(ScorerConfig config, Path baseDirectory, boolean isParentFirst) throws IOException {
+        var loader = new ScorerClassLoader(config.classPath(), baseDirectory, isParentFirst);
+        if (isParentFirst) {
+            return createInstance(config, loader);
+        }
+        Scorer scorer;
+        ClassLoader outerLoader = swapContextClassLoader(loader);
+        try {
+            scorer = createInstance(config, loader);
+        } finally {
+            swapContextClassLoader(outerLoader);
+        }
+        return scan -> {
+            ClassLoader callerLoader = swapContextClassLoader(loader);
+            try {
+                return scorer.score(scan);
+            } finally {
+                swapContextClassLoader(callerLoader);
+            }
+        };
+    }
+
+    /** Returns the previous context class loader of this thread. */
+    private static ClassLoader swapContextClassLoader(ClassLoader loader) {
+        ClassLoader previous = Thread.currentThread().getContextClassLoader();
+        Thread.currentThread().setContextClassLoader(loader);
+        return previous;
+    }
+
+    private static Scorer createInstance(ScorerConfig config, ClassLoader loader) throws IOException {
         try {
             Class<? extends Scorer> type = loader.loadClass(config.className()).asSubclass(Scorer.class);
             boolean takesSettings = Arrays.stream(type.getConstructors())

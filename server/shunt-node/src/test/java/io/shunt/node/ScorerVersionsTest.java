@@ -58,11 +58,13 @@ class ScorerVersionsTest {
         ScorerVersions versions = startWorker(JOINED_SETTINGS);
 
         assertThat(computeActiveScore(versions)).isEqualTo(100);
-        assertThat(loadCount).isOne();
-        assertThat(createReport(versions).getScorerDigest()).isEqualTo(LEGACY_DIGEST);
+        assertThat(loadCount).isEqualTo(2);
+        assertThat(lastLoadedVersion.isParentFirst()).isTrue();
+        String newDigest = HexFormat.of().toHexDigits(computeDigest(JOINED_SETTINGS));
+        assertThat(createReport(versions).getScorerDigest()).isEqualTo(newDigest);
         assertThat(createReport(versions).getHeldScorersList())
                 .extracting(HeldScorers::getDigest)
-                .containsExactly(LEGACY_DIGEST);
+                .containsExactly(newDigest, LEGACY_DIGEST);
         assertThat(computeActiveScore(startWorker(SPLIT_SETTINGS))).isEqualTo(100);
     }
 

@@ -10,6 +10,7 @@ import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
 import io.shunt.json.ScanFile;
 import io.shunt.launcher.ClusterDirectory;
+import io.shunt.node.ScorerArchive;
 import io.shunt.node.ScorerDigests;
 import io.shunt.node.Scorers;
 import io.shunt.node.config.ClusterFile;
@@ -23,9 +24,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -60,6 +63,9 @@ final class TestCommand implements Callable<Integer> {
             description = "The score of every scan. Default: run the scorers that --dir configures.")
     private Map<String, Integer> fixedScores = new LinkedHashMap<>();
 
+    /** Whether the cluster loads its scorers as release 0.2.0 did. */
+    private boolean isParentFirst;
+
     @Override
     public Integer call() throws IOException {
         if (draft != null && version != null) {
@@ -69,9 +75,9 @@ final class TestCommand implements Callable<Integer> {
         try (InputStream input = Files.newInputStream(scanFile)) {
             scans = ScanFile.readScans(input);
         }
-        Map<String, Scorer> scorers = createScorers();
-        List<String> scorerNames = new ArrayList<>(scorers.keySet());
+        List<String> scorerNames = listScorerNames();
         RuleIndex index = RuleIndex.build(loadRules(scorerNames), scorerNames);
+        Map<String, Scorer> scorers = createScorers();
 
         TextTable table = new TextTable("PARCEL", "STATION", "ID", "VERDICT");
         List<Verdict> verdicts = new ArrayList<>();
@@ -96,11 +102,24 @@ final class TestCommand implements Callable<Integer> {
         return 0;
     }
 
+    /** In the order of {@link #createScorers}. */
+    private List<String> listScorerNames() throws IOException {
+        Set<String> names = new LinkedHashSet<>();
+        if (connection.getDirectory() != null) {
+            ClusterDirectory.open(connection.getDirectory())
+                    .getConfig()
+                    .scorers()
+                    .forEach(scorer -> names.add(scorer.name()));
+        }
+        names.addAll(fixedScores.keySet());
+        return List.copyOf(names);
+    }
+
     private Map<String, Scorer> createScorers() throws IOException {
         Map<String, Scorer> scorers = new LinkedHashMap<>();
         if (connection.getDirectory() != null) {
             scorers.putAll(Scorers.createWithoutCost(
-                    ClusterDirectory.open(connection.getDirectory()).getClusterFile()));
+                    ClusterDirectory.open(connection.getDirectory()).getClusterFile(), isParentFirst));
         }
         fixedScores.forEach((name, score) -> scorers.put(name, _ -> score));
         return scorers;
@@ -136,8 +155,10 @@ final class TestCommand implements Callable<Integer> {
         }
         ClusterFile file = ClusterDirectory.open(connection.getDirectory()).getClusterFile();
         long activeDigest = catalog.getScorerDigest();
-        if (!ScorerDigests.describeVersion(file.config().scorers(), file.path().resolveSibling(""))
-                .hasDigest(activeDigest)) {
+        ScorerArchive.Version configured = ScorerDigests.describeVersion(
+                file.config().scorers(), file.path().resolveSibling(""));
+        isParentFirst = configured.resolveDigest(activeDigest).isParentFirst();
+        if (!configured.hasDigest(activeDigest)) {
             throw new IllegalArgumentException(
                     "the scorers in %s differ from the active scorer_digest=%016x; pass --score SCORER=N, or test them on an export with --draft"
                             .formatted(file.path(), activeDigest));

@@ -124,7 +124,7 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
         long startNanos = System.nanoTime();
         var process = new ScorerProcess(crashReportFile);
         try {
-            process.loadScorers(classConfigs);
+            process.loadScorers(classConfigs, version.isParentFirst());
             verifyFiles();
         } catch (IOException e) {
             process.kill();
@@ -402,7 +402,7 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
         }
 
         private ScorerProcess loadScorers(ScorerProcess process) throws IOException {
-            process.loadScorers(classConfigs);
+            process.loadScorers(classConfigs, version.isParentFirst());
             ByteString payload = warmUpPayload;
             if (payload != null && equals(shared)) {
                 // If a call ends the process or never returns, the next start does without it.

@@ -40,7 +40,11 @@ public final class SandboxProcessor extends ForwardingProcessor {
         IsolatedThread thread = super.runIsolated(
                 nowNanos -> {
                     CURRENT_CALLER.set(caller);
-                    return steps.runStep(nowNanos);
+                    boolean hasNextStep = steps.runStep(nowNanos);
+                    if (!hasNextStep) {
+                        CURRENT_CALLER.remove();
+                    }
+                    return hasNextStep;
                 },
                 onFinished);
         return throttled -> {

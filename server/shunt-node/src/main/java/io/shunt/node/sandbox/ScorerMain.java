@@ -81,6 +81,7 @@ public final class ScorerMain {
     /** Answers with a list of errors, which is empty after a success. */
     private static List<Scorer> loadScorers(Connection control) throws IOException {
         control.readMap().forEach(System::setProperty);
+        boolean isParentFirst = control.input.readBoolean();
         List<ScorerConfig> configs = new ArrayList<>();
         for (int remainingCount = control.input.readInt(); remainingCount > 0; remainingCount--) {
             List<String> names = control.readStrings();
@@ -90,7 +91,7 @@ public final class ScorerMain {
         List<Scorer> scorers = new ArrayList<>();
         try {
             for (ScorerConfig config : configs) {
-                scorers.add(Scorers.loadScorer(config, Path.of("")));
+                scorers.add(Scorers.loadScorer(config, Path.of(""), isParentFirst));
             }
             EXIT_LOGGER.setLevel(Level.FINE);
             EXIT_LOGGER.setFilter(_ -> {

@@ -70,12 +70,13 @@ final class ScorerProcess {
     }
 
     /** Blocks until the process has created {@code scorers}, whose class paths are absolute, or has ended. */
-    void loadScorers(List<ScorerConfig> scorers) throws IOException {
+    void loadScorers(List<ScorerConfig> scorers, boolean isParentFirst) throws IOException {
         Connection connection = awaitFirstConnection();
         control = connection;
         connection.writeMap(System.getProperties().stringPropertyNames().stream()
                 .filter(name -> name.startsWith("shunt."))
                 .collect(Collectors.toMap(name -> name, System::getProperty)));
+        connection.output.writeBoolean(isParentFirst);
         connection.output.writeInt(scorers.size());
         for (ScorerConfig scorer : scorers) {
             connection.writeStrings(List.of(scorer.name(), requireNonNull(scorer.className())));
