@@ -202,13 +202,33 @@ public final class Backups {
         if (lineage.getAwaitsRestore()) {
             topology.setRetentionMillis(backup.getRetentionMillis());
         }
-        restoreStations(topology, backup);
+        if (!retiresStations(current, backup)) {
+            restoreStations(topology, backup);
+        }
         Lineages.continueLineage(topology, backup, floor);
         return TopologyChanges.apply(
                 topology.build(),
                 CatalogRequest.newBuilder()
                         .setCreateToken(options.getNewToken())
                         .build());
+    }
+
+    /**
+     * Returns whether {@code current} is a new cluster that omits stations of {@code backup} on purpose. An outdated cluster
+     * file has a token of the backup, and lacks only added stations, each of which has a group of its own.
+     */
+    private static boolean retiresStations(ClusterState current, ClusterState backup) {
+        Topology configured = new Topology(current);
+        List<ReplicaGroup> incompleteGroups = backup.getGroupsList().stream()
+                .filter(group -> group.getStationsList().stream().anyMatch(id -> configured.findMember(id) == null))
+                .toList();
+        if (incompleteGroups.isEmpty() || !current.getLineage().equals(CatalogLineage.getDefaultInstance())) {
+            return false;
+        }
+        List<Long> tokenIds = RevokedTokens.listIds(current.getTokensList());
+        return incompleteGroups.stream().anyMatch(group -> group.getStationsCount() > 1)
+                || (Collections.disjoint(tokenIds, RevokedTokens.listIds(backup.getTokensList()))
+                        && Collections.disjoint(tokenIds, backup.getRevokedTokenIdsList()));
     }
 
     /** A cluster file has the groups of the first stations only. On other machines, the backup's groups hold no scans. */

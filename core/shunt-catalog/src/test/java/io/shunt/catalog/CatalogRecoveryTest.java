@@ -271,6 +271,29 @@ class CatalogRecoveryTest {
                 .isEqualTo(lostTopology.getGroupsList().subList(0, 2));
     }
 
+    /** Without new tokens, the omitted station shares a group with another, so the backup's cluster file had it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreIntoANewClusterAddsNoRetiredStation(boolean hasNewTokens) throws IOException {
+        BackupPage.Builder page = BackupPage.parseFrom(backup).toBuilder();
+        if (hasNewTokens) {
+            page.getTopologyBuilder().clearTokens().addTokens(BELT_GRANT);
+        } else {
+            page.getTopologyBuilder()
+                    .addMembers(TestCluster.createMember("intake-5", NodeRole.INTAKE, 1))
+                    .getGroupsBuilder(1)
+                    .addStations("intake-5");
+        }
+        backup = page.build().toByteString();
+        cluster.witnessStoreById.clear();
+        loseCatalog(List.of());
+
+        call(createRestore(RestoreOptions.newBuilder().setVersionFloor(2).setNewToken(NEW_GRANT)));
+
+        assertThat(pinTopology().getMembersList()).isEqualTo(cluster.clusterFile.getMembersList());
+        assertThat(pinTopology().getGroupsList()).isEqualTo(cluster.clusterFile.getGroupsList());
+    }
+
     @Test
     void backupAfterTheHighestFloorCanBeRestoredWithoutSurvivors() {
         long floor = 1_000_000_000_000L;
