@@ -20,10 +20,12 @@ with nodes down, the operator's statement is `--trust-catalog-disk`. [Stale disk
 | `cluster init` writes a permit, which the first start deletes | Rejected. Nodes cannot write their configuration, and a lost machine is rebuilt from the copy that has the permit |
 | Let the file's tokens, or a permit, expire | Rejected. It is wrong on both sides of any duration: a first start can be late, and a loss early |
 | Tolerate a small share of silent nodes | Rejected. The survivors of a fire can be one rack, which is also the last to start |
+| Let the file's tokens do only what a restore needs | Done over disks of 0.1.0, which prove an earlier cluster. With no disk left, it would restrict every first start too. It is no full fix either: a restore needs only a backup, which anyone can make, and returns a new `admin` token |
+| Over disks of 0.1.0, accept only a new credential from a replica's disk or the cluster secret | Possible, but not built. It is the outside input, as removing the token from the file is. Every such recovery would lose its status and its documented restore, even in a cluster that never revoked a token |
 | Check the caller's token against the backup | Rejected. The caller supplies the backup |
 | Overwrite `admin.token` with the new token | Rejected. Operators put the revoked token's successor there |
 
 **Tests.** `DisasterRecoveryIT.restoreWithoutSurvivorsNeedsFloorAndReplacesTokens`, which used to restore with the revoked token. In `CatalogRecoveryTest`: `newClusterStartsUnderTheOverrideWhileOneNodeIsDown`, and the
-expected failures `revocationSurvivesTheLossOfEveryDisk` and `newClusterStartsWhileOneNodeIsDown`.
+expected failures `revocationSurvivesTheLossOfEveryDisk`, `revocationSurvivesTheLossOfTheCatalogOverDisksWithoutARecord` and `newClusterStartsWhileOneNodeIsDown`.
 
 **Cost.** None.

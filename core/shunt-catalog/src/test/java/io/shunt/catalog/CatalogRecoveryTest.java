@@ -199,6 +199,18 @@ class CatalogRecoveryTest {
     }
 
     @Test
+    void revocationSurvivesTheLossOfTheCatalogOverDisksWithoutARecord() throws IOException {
+        loseCatalogAndRecords();
+        List<ByteString> hashes = pinTopology().getTokensList().stream()
+                .map(TokenGrant::getTokenHash)
+                .toList();
+
+        KnownIssue.expectFailure(
+                "tokens before the restore",
+                () -> assertThat(hashes).as("tokens before the restore").doesNotContain(FILE_GRANT.getTokenHash()));
+    }
+
+    @Test
     void changeBeforeTheRestoreDoesNotBecomeTheWholeCatalog() {
         loseCatalog(List.of());
 
