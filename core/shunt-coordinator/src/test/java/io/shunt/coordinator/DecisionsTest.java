@@ -49,6 +49,19 @@ class DecisionsTest {
                         && message.getResponse().getResult().getFlaggedScansCount() == 0);
     }
 
+    /** Such a sweep was measured to retain 1,800 bytes in the log. See journal/small-sweeps-in-log-backlog.md. */
+    @Test
+    void countsTheFixedMemoryOfASweepWithOneFlaggedRow() {
+        cluster.storeEverywhere(createScans(2));
+
+        cluster.await(cluster.sweep(1_000));
+
+        assertThat(cluster.loggedDecisions).singleElement().satisfies(decisions -> {
+            assertThat(decisions.count()).isEqualTo(1);
+            assertThat(decisions.heapBytes()).isBetween(1_800L, 8_000L);
+        });
+    }
+
     @Test
     void logsNothingForAResultThatIsCompleteOnlyAfterTheDeadline() {
         long requestId = cluster.screen(createScans(8), 150);

@@ -9,7 +9,7 @@ import java.util.List;
  * The verdicts that a caller was sent: all those of a screen, or the flagged ones of a sweep. They no longer change, so
  * any thread may iterate them.
  *
- * @param heapBytes what they retain, which is at most what their query had reserved
+ * @param heapBytes what they retain while they wait for the log
  */
 public record Decisions(
         long queryId, boolean isSweep, Snapshot snapshot, int count, long heapBytes, Iterable<Decision> items) {

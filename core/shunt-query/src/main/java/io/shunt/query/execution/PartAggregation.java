@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges the results of a sweep's parts, whose rows are disjoint. It passes their pages on without decoding a row. */
 final class PartAggregation implements Aggregation {
+    /** The heap that a sweep's entry in the decision log takes beside its pages. */
+    private static final int LOG_ENTRY_BYTES = 2 << 10;
+    /** The heap that a retained page takes beside its rows. */
+    private static final int PAGE_OVERHEAD_BYTES = 512;
 
     private final List<ResultSummary> summaries = new ArrayList<>();
     private final Deque<List<ByteString>> pages = new ArrayDeque<>();
@@ -140,7 +144,9 @@ final class PartAggregation implements Aggregation {
 
     @Override
     public @Nullable Decisions findDecisions(long queryId, Snapshot snapshot) {
-        int count = flaggedPages.stream().mapToInt(page -> page.scans().size()).sum();
+        // The decisions must not retain this object, which has the summary of every part.
+        List<FlaggedPage> loggedPages = flaggedPages;
+        int count = loggedPages.stream().mapToInt(page -> page.scans().size()).sum();
         return count == 0
                 ? null
                 : new Decisions(
@@ -148,8 +154,8 @@ final class PartAggregation implements Aggregation {
                         true,
                         snapshot,
                         count,
-                        resultBytes,
-                        () -> flaggedPages.stream()
+                        resultBytes + LOG_ENTRY_BYTES + (long) PAGE_OVERHEAD_BYTES * loggedPages.size(),
+                        () -> loggedPages.stream()
                                 .flatMap(FlaggedPage::decodeDecisions)
                                 .iterator());
     }
