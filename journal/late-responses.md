@@ -10,3 +10,7 @@ The collapse was [repeated on real processes](http-reconnect-collapse.md), but t
 | A refusal uses the thread of the answers. Once refusals are late, callers reconnect, and that cost keeps them late | [Partly fixed](http-reconnect-collapse.md) | `LoadShedderTest`, an expected failure with the real shedder on a modelled thread |
 
 The timer needs `deadline_ms` within the first 256 bytes of a body that is still arriving, or within either end of a complete one. It costs one timer for each connection.
+
+**The Java client on real processes.** On a loaded host, bursts of 2,000 to 50,000 screens with deadlines of 150 ms had their last outcome 24 to 106 ms late. No single large call was the cause: a screen of
+10,000 scans, a sweep of 520,000 rows, and a change and a read of 200,000 rules each delayed another task by at most 24 ms of the thread's CPU time. A second thread for timeouts would run callbacks
+concurrently in programs that rely on the documented single thread, so it was not added.
