@@ -18,3 +18,18 @@ The checker's matcher was updated from the specification alone, by another model
 
 **Cost.** A list that mixes forms, with no space after a separator, has a further reading: `8471 3010,8507` also matches chapter 30.
 `8507 9306/3010 8471` is read as two complete codes, which is what it looks like.
+
+## Matches of 0.2.0 that had been lost
+
+An independent tester (a model) of the upgrade saw a field that matched only under 0.2.0. So both releases read 200,000 generated lists of one to three codes, with 11 inner separators,
+17 outer ones and 8 labels. A list counts as missed if any of its codes is not found.
+
+| Matcher | Missed lists | Distinct lists with a code that only 0.2.0 finds |
+| --- | --- | --- |
+| 0.2.0 | 65,229 | |
+| With the fix above | 5,563 | 1,857 |
+| With inner marks, and split codes that start with more than 4 digits | 2,841 | 11 |
+
+0.2.0 read `·`, `'` and `*` as hyphens, and matching version 3 only as list separators. Now both readings count.
+The last 11 are like `1) 850760 3604`, where 0.2.0 counted the label's digit and so found two codes. The missed lists that were sampled are of the kind
+of `8507 9306`, which is also one code, or write a heading as `93:06` or `93/06`.

@@ -56,6 +56,10 @@ final class HsCodes {
         if (!joined.equals(simplified)) {
             addSegments(joined, codes);
         }
+        String dotted = SplitHsCodes.replaceInnerMarks(field);
+        if (!dotted.equals(field)) {
+            addSegments(WrittenCodes.simplifyField(dotted), codes);
+        }
         for (Matcher number = SCIENTIFIC_NUMBER.matcher(field); number.find(); ) {
             long value = new BigDecimal(number.group().replace(',', '.')).longValue();
             new HsCodes(Long.toString(value), /* followsLetter= */ false, codes).addSegment();

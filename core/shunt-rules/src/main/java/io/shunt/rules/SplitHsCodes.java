@@ -11,12 +11,26 @@ import java.util.stream.Collectors;
 final class SplitHsCodes {
     private static final String LINK = "(?:,| , )";
     private static final Pattern SPLIT_CODE =
-            Pattern.compile("(?<!\\d\\.?)(?:\\d{3,4}|\\d{1,2}(?=" + LINK + "\\d\\d(?!\\d)))(?:" + LINK + "\\d++)++");
+            Pattern.compile("(?<!\\d\\.?)(?:\\d{3,}+|\\d{1,2}(?=" + LINK + "\\d\\d(?!\\d)))(?:" + LINK + "\\d++)++");
     private static final Pattern LINK_PATTERN = Pattern.compile(LINK);
     private static final Pattern COMPLETE_CODE_OR_NO_DIGIT =
             Pattern.compile("\\D*+(?:\\d{3,4}([-. ])\\d\\d(?:\\1?\\d\\d){0,2}\\D*+)?");
 
+    private static final Pattern MARK_BETWEEN_DIGITS =
+            Pattern.compile("(?<=\\p{Nd})[\\p{Po}\\p{Ps}\\p{Pe}\\p{Pi}\\p{Pf}\\p{S}](?=\\p{Nd})");
+    private static final String LIST_MARKS = ",;:|/+&、";
+
     private SplitHsCodes() {}
+
+    /** Returns {@code field} with a period for each mark between two digits that is unusual in a list, as in {@code 93·06}. */
+    static String replaceInnerMarks(String field) {
+        return MARK_BETWEEN_DIGITS
+                .matcher(field)
+                .replaceAll(mark -> LIST_MARKS.contains(
+                                CharacterFolding.decompose(mark.group().codePointAt(0)))
+                        ? "$0"
+                        : ".");
+    }
 
     /** Returns a result of {@link WrittenCodes#simplifyField} with a period for each link of its split codes. */
     static String joinCodes(String simplified) {
