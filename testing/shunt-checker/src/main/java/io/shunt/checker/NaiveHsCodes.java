@@ -3,6 +3,9 @@ package io.shunt.checker;
 import static io.shunt.checker.NaiveCodes.keepDigits;
 import static io.shunt.checker.NaiveCodes.splitText;
 
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.text.Normalizer2;
+import com.ibm.icu.text.UnicodeSet;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,9 +23,11 @@ final class NaiveHsCodes {
     private static final Pattern GROUP = Pattern.compile("(\\D*)(\\d+)");
     private static final Pattern LINK = Pattern.compile("(?: , |,)");
     private static final Pattern SPLIT_CODE =
-            Pattern.compile("(?<!\\d|\\d\\.)(?:\\d{3,4}|\\d{1,2}(?=" + LINK + "\\d{2}(?!\\d)))(?:" + LINK + "\\d+)+");
+            Pattern.compile("(?<!\\d|\\d\\.)(?:\\d{3,}|\\d{1,2}(?=" + LINK + "\\d{2}(?!\\d)))(?:" + LINK + "\\d+)+");
     private static final Pattern COMPLETE_PART =
             Pattern.compile("\\D*\\d{3,4}([-. ])(?:\\d\\d)+(?:\\1(?:\\d\\d)+)*\\D*");
+    private static final UnicodeSet MARKS = new UnicodeSet("[[[:S:][:P:]]-[[:Pd:][:Pc:]]]").freeze();
+    private static final List<String> LIST_MARKS = List.of(",", ";", ":", "|", "/", "+", "&", "、");
     private static final Pattern SCIENTIFIC_NUMBER =
             Pattern.compile("(?<!\\d)\\d[.,]\\d{1,15}[Ee]\\+?(?:0?\\d|1[01])(?!\\d)");
 
@@ -32,6 +37,7 @@ final class NaiveHsCodes {
     static List<String> parseField(String field) {
         String text = NaiveCodes.classifyCharacters(field);
         String dottedText = SEGMENT.matcher(text).replaceAll(segment -> replaceLinks(segment.group()));
+        String unmarkedText = NaiveCodes.classifyCharacters(replaceInnerMarks(field));
         Stream<String> numbers = SCIENTIFIC_NUMBER
                 .matcher(field)
                 .results()
@@ -39,9 +45,27 @@ final class NaiveHsCodes {
                         .toBigInteger()
                         .toString());
         return Stream.concat(
-                        Stream.of(text, dottedText).distinct().flatMap(NaiveHsCodes::parseText), expandCodes(numbers))
+                        Stream.of(text, dottedText, unmarkedText).distinct().flatMap(NaiveHsCodes::parseText),
+                        expandCodes(numbers))
                 .distinct()
                 .toList();
+    }
+
+    /** Returns {@code field} with a period instead of each inner mark. */
+    private static String replaceInnerMarks(String field) {
+        int[] codePoints = field.codePoints().toArray();
+        var replaced = new StringBuilder();
+        for (int index = 0; index < codePoints.length; index++) {
+            boolean isInnerMark = index > 0
+                    && index < codePoints.length - 1
+                    && UCharacter.isDigit(codePoints[index - 1])
+                    && UCharacter.isDigit(codePoints[index + 1])
+                    && MARKS.contains(codePoints[index])
+                    && !LIST_MARKS.contains(
+                            Normalizer2.getNFKDInstance().normalize(Character.toString(codePoints[index])));
+            replaced.appendCodePoint(isInnerMark ? '.' : codePoints[index]);
+        }
+        return replaced.toString();
     }
 
     /** Returns {@code segment} with a period instead of each link of a split code. */
