@@ -62,7 +62,7 @@ public final class DecisionSearch {
         this.from = Objects.requireNonNullElse(from, Instant.MIN);
         this.reader = new LogReader(directory, shared, new Collector());
         reader.reportLaterDeletedRecords();
-        reader.skipFilesBefore(this.from.truncatedTo(ChronoUnit.MILLIS));
+        reader.skipRecordsBefore(this.from.truncatedTo(ChronoUnit.MILLIS));
     }
 
     /** Searches log directories on this machine, with no limit on time or size. Each path stands for its coordinator. */

@@ -37,6 +37,9 @@ final class LogFiles implements Closeable {
     private PreviousFiles previousFiles = new PreviousFiles(0, null);
     private boolean isDirectorySynced;
 
+    /** Of the last file that this instance created. A reader notices a deleted file only if its number is not reused. */
+    private long sequenceNumber = -1;
+
     /** {@code header} returns the first line of a file. */
     LogFiles(Path directory, long maxBytes, Function<PreviousFiles, byte[]> header) {
         this.directory = directory;
@@ -73,6 +76,7 @@ final class LogFiles implements Closeable {
 
     /** Appends all of {@code lines}, or throws and appends none. */
     void append(ByteBuffer lines) throws IOException {
+        replaceDeletedFile();
         if (writer != null
                 && writer.getChannel().size() > 0
                 && writer.getChannel().size() + LineChecksums.computeMaxSize(lines) > maxBytes / FILES_PER_LOG) {
@@ -83,9 +87,22 @@ final class LogFiles implements Closeable {
 
     /** Makes the appended lines survive a power loss. Here and in {@link #append}, {@link SyncFailedException} means that they may be lost. */
     void sync() throws IOException {
+        replaceDeletedFile();
         if (writer != null) {
             forceChannel(writer);
         }
+    }
+
+    private void replaceDeletedFile() throws IOException {
+        if (writer != null && Files.notExists(getPath(sequenceNumber))) {
+            close();
+            write(createFile(), ByteBuffer.allocate(0));
+        }
+    }
+
+    private Path getPath(long number) {
+        String digits = Long.toString(number);
+        return directory.resolve(PREFIX + "0".repeat(10 - digits.length()) + digits + SUFFIX);
     }
 
     private void forceChannel(BulkFileWriter target) throws SyncFailedException {
@@ -130,10 +147,10 @@ final class LogFiles implements Closeable {
                 Files.delete(file);
             }
         }
-        String digits = Long.toString(files.isEmpty() ? 0 : parseSequenceNumber(files.getLast()) + 1);
+        long nextNumber = Math.max(sequenceNumber, files.isEmpty() ? -1 : parseSequenceNumber(files.getLast())) + 1;
         checksums = new LineChecksums();
-        writer = new BulkFileWriter(
-                directory.resolve(PREFIX + "0".repeat(10 - digits.length()) + digits + SUFFIX), CREATE_NEW);
+        writer = new BulkFileWriter(getPath(nextNumber), CREATE_NEW);
+        sequenceNumber = nextNumber;
         return writer;
     }
 

@@ -86,6 +86,12 @@ final class LogReader {
     private boolean isLastLineOrdered;
     private @Nullable Instant runStartTime;
 
+    private Instant startTime = Instant.MIN;
+    private boolean maySeek;
+
+    /** Whether {@link #lineNumber} lacks lines that a seek has skipped. */
+    private boolean hasSkippedLines;
+
     /** The first problem since {@link #lastIntactLine}. */
     private @Nullable String gapReason;
 
@@ -124,8 +130,9 @@ final class LogReader {
         }
     }
 
-    /** Skips the files whose records are all earlier than {@code time}. It must precede the first read. */
-    void skipFilesBefore(Instant time) {
+    /** Skips most of the records that are earlier than {@code time}. It must precede the first read. */
+    void skipRecordsBefore(Instant time) {
+        startTime = time;
         for (; fileIndex + 1 < files.size(); fileIndex++) {
             Instant endTime = files.get(fileIndex + 1).headerTime();
             if (endTime == null || !endTime.isBefore(time)) {
@@ -152,13 +159,33 @@ final class LogReader {
             fileIndex++;
             offset = 0;
             lineNumber = 0;
+            hasSkippedLines = false;
+            maySeek = false;
             checksums = new LineChecksums();
             hasChecksums = false;
+        } else if (maySeek && gapReason == null) {
+            seekInFile(files.get(fileIndex));
         }
         if (fileIndex == files.size()) {
             closeGap(null);
         }
         return fileIndex < files.size();
+    }
+
+    /** Both ends of the file are still read, since they show the gaps between files. */
+    private void seekInFile(LogFile file) {
+        maySeek = false;
+        Instant lastTime = getLastTime();
+        LineSeeker.Position position = lastTime != null && lastTime.isBefore(startTime)
+                ? LineSeeker.findLineBefore(file.path(), offset, file.size() - 1, startTime)
+                : null;
+        if (position != null) {
+            offset = position.endOffset();
+            hasSkippedLines = true;
+            checksums = position.checksums();
+            lastIntactLine =
+                    position.line().substring(0, Math.min(position.line().length(), HEAD_BYTES));
+        }
     }
 
     @Nullable
@@ -261,6 +288,15 @@ final class LogReader {
         if (firstTime == null) {
             firstTime = parseTime(record);
         }
+        if (lineNumber == 2) {
+            // After a backward step of the clock, an early record can report a loss at later times.
+            Instant previousTime = parseTime(lastIntactLine);
+            Instant recordTime = parseTime(record);
+            maySeek = isFileOrdered
+                    && hasChecksums
+                    && recordTime != null
+                    && (previousTime == null || !recordTime.isBefore(previousTime));
+        }
         if (startsRun(record)) {
             runStartTime = parseTime(record);
         }
@@ -338,7 +374,8 @@ final class LogReader {
 
     private void openGap(String problem) {
         if (gapReason == null) {
-            gapReason = files.get(fileIndex).path().getFileName() + ":" + lineNumber + ": " + problem;
+            String location = hasSkippedLines ? ", before byte " + offset : ":" + lineNumber;
+            gapReason = files.get(fileIndex).path().getFileName() + location + ": " + problem;
         }
     }
 

@@ -166,6 +166,70 @@ class DecisionGapTest {
         assertThat(searchOnline("P", time.plusSeconds(10)).gaps()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void searchFromATimeSkipsTheEarlierPartOfAFile(boolean stepsClock) throws IOException {
+        startRun(1 << 30);
+        logFiller(2);
+        if (stepsClock) {
+            loop.stepWallClock(-1_000);
+            logFiller(1);
+            startRun(1 << 30);
+        }
+        logFiller(40);
+        Instant time = logScreen(log, "P");
+        logFiller(1);
+
+        var search = new DecisionSearch("coordinator-0", directory, "P", time);
+        int blockCount = 1;
+        while (!search.searchBlock().getFinished()) {
+            blockCount++;
+        }
+
+        assertThat(blockCount).isLessThan(10);
+        assertThat(searchOnline("P", time).decisions()).hasSize(1);
+        assertThat(searchOnline("P", time).gaps()).isEmpty();
+    }
+
+    @Test
+    void searchFromATimeIsNotMisledByDamagedTimes() throws IOException {
+        startRun(1 << 30);
+        logFiller(10);
+        Instant time = logScreen(log, "P");
+        runFor(200);
+        logFiller(30);
+        stopRun();
+        Path file = LogFiles.list(directory).getLast();
+        String content = Files.readString(file);
+        int offset = content.indexOf('\n', content.indexOf("\"P\""));
+        String year = "\"at\":\"" + time.toString().substring(0, 4);
+        Files.writeString(
+                file, content.substring(0, offset) + content.substring(offset).replace(year, "\"at\":\"1000"));
+
+        assertThat(searchOnline("P", time).decisions()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void coversTheVerdictsOfAFileThatWasDeletedWhileItWasOpen(boolean restarts) throws IOException {
+        startRun(1 << 30);
+        stopRun();
+        startRun(1 << 30);
+        Instant time = logScreen(log, "P");
+        runFor(200);
+
+        Files.delete(LogFiles.list(directory).getLast());
+        if (restarts) {
+            stopRun();
+            startRun(1 << 30);
+        }
+        logScreen(log, "later");
+        runFor(200);
+
+        assertCovered("P", time);
+        assertThat(searchOnline("later", null).decisions()).hasSize(1);
+    }
+
     @Test
     void continuedSearchesReturnEveryRecordOfOneLargeQueryOnce() throws IOException {
         startRun(1 << 30);
@@ -309,6 +373,14 @@ class DecisionGapTest {
         Instant time = Instant.ofEpochMilli(loop.wallTimeMillis());
         runFor(200);
         return time;
+    }
+
+    /** Each query's records take about half of a block. */
+    private void logFiller(int queryCount) {
+        for (int count = 0; count < queryCount; count++) {
+            log.onQueryEnded(new DecisionLogTest.Query(true, createScan("filler"), Match.CLEAR, 2_000));
+            runFor(200);
+        }
     }
 
     /** A block takes 10 ms. */
