@@ -20,6 +20,6 @@ Under the override, a marked log opens once every peer has reported a marked or 
 
 **Limits.** A witness that is down from the report until the restart keeps its position, and so do all if the old disks had restarted before the report. The current disk may then be reported as old, and the override continues from it without a loss.
 
-**Test.** `OldDisksIT`.
+**Tests.** `OldDisksIT`, and `WitnessTest.retractionAdmitsOnlyALongerLogAndSparesLaterTerms`.
 
 **Cost.** After the report, a restart of the replicas without the late node no longer serves. A log that was set aside stays on the disk until the operator deletes it. One field and one message in the wire protocol.

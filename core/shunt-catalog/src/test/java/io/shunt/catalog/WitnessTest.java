@@ -108,6 +108,19 @@ class WitnessTest {
         assertThat(releasedIds).containsExactly("A", "B", "C");
     }
 
+    @Test
+    void retractionAdmitsOnlyALongerLogAndSparesLaterTerms() {
+        leader.acknowledge(3, 9, "A", "B");
+
+        leader.node.getLoop().execute(() -> leader.witnesses.retractPositions(LogPositions.create(2, 1, 5), 3));
+        runUntilIdle();
+
+        assertThat(candidate.readPosition()).isCompletedWithValue(LogPositions.create(4, 1, 6));
+        candidate.acknowledge(5, 7, "A", "B");
+        scheduler.runFor(Duration.ofSeconds(3));
+        assertThat(candidate.readPosition()).isCompletedWithValue(LogPositions.create(5, 5, 7));
+    }
+
     /** Otherwise a query could return the version, one holder die, and the others restart on old disks. */
     @Test
     void commitsOnlyAfterMostWitnessesHaveSyncedThePosition() throws IOException {
