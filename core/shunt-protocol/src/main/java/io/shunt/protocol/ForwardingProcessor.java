@@ -29,6 +29,11 @@ public abstract class ForwardingProcessor implements Processor {
     }
 
     @Override
+    public long getBlockedTimeNanos() {
+        return delegate.getBlockedTimeNanos();
+    }
+
+    @Override
     public void burn(long cpuNanos) {
         delegate.burn(cpuNanos);
     }

@@ -36,6 +36,11 @@ public interface Processor {
     /** Returns the CPU time of the calling thread. Only differences within one slice are meaningful. */
     long getCpuTimeNanos();
 
+    /** Like {@link #getCpuTimeNanos}, for the time in which scorers are known to have blocked. Waiting for a core is not blocking. */
+    default long getBlockedTimeNanos() {
+        return 0;
+    }
+
     /** Consumes CPU time on the calling thread. The stand-in operators call it from within a slice. */
     void burn(long cpuNanos);
 

@@ -3,6 +3,7 @@ package io.shunt.node;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
@@ -139,6 +140,19 @@ class ProcessSandboxTest {
         }
 
         assertThat(score).hasValue(7);
+    }
+
+    @Test
+    void reportsTheTimeForWhichACallBlocked() throws IOException {
+        assumeThat(Path.of("/proc/thread-self/schedstat")).exists();
+        var processor = new SandboxProcessor(null);
+        try (ProcessSandbox sandbox = openSandbox()) {
+            long startNanos = processor.getBlockedTimeNanos();
+
+            computeScore(sandbox, "1");
+
+            assertThat(processor.getBlockedTimeNanos() - startNanos).isGreaterThan(SECONDS.toNanos(1) / 2);
+        }
     }
 
     @Test

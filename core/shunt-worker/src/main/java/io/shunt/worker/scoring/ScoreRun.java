@@ -48,6 +48,8 @@ final class ScoreRun implements Processor.Steps {
     private int timedRowCount;
     private long timedNanos;
     private long timedCpuNanos;
+    private long startBlockedNanos;
+    private long timedBlockedNanos;
 
     ScoreRun(Processor processor, StageProfile profile, List<ByteString> payloads, long maxCpuNanos) {
         this.processor = processor;
@@ -68,6 +70,8 @@ final class ScoreRun implements Processor.Steps {
             timedNanos = nowNanos;
             startCpuNanos = processor.getCpuTimeNanos();
             timedCpuNanos = startCpuNanos;
+            startBlockedNanos = processor.getBlockedTimeNanos();
+            timedBlockedNanos = startBlockedNanos;
         }
         if (!advancePosition(nowNanos)) {
             return false;
@@ -110,6 +114,7 @@ final class ScoreRun implements Processor.Steps {
         timedRowCount = rowIndex;
         timedNanos = nowNanos;
         timedCpuNanos = cpuNanos;
+        timedBlockedNanos = processor.getBlockedTimeNanos();
     }
 
     /** Returns {@link Long#MAX_VALUE} if no call is running. */
@@ -152,6 +157,10 @@ final class ScoreRun implements Processor.Steps {
 
     long getCpuNanos() {
         return timedCpuNanos - startCpuNanos;
+    }
+
+    long getBlockedNanos() {
+        return timedBlockedNanos - startBlockedNanos;
     }
 
     long getWallNanos() {

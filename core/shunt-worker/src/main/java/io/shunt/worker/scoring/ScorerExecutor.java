@@ -515,7 +515,9 @@ public final class ScorerExecutor {
                 assignments.remove(this);
                 double blockedNanos = Math.min((double) run.getWallNanos(), run.getCpuNanos() / profile.getCpuShare())
                         - run.getCpuNanos();
-                observer.onRunEnded(run.getCpuNanos(), loop.nanoTime() - startNanos - (long) Math.max(0, blockedNanos));
+                observer.onRunEnded(
+                        run.getCpuNanos(),
+                        loop.nanoTime() - startNanos - (long) Math.max((double) run.getBlockedNanos(), blockedNanos));
             }
             dispatchRuns();
         }
@@ -577,7 +579,7 @@ public final class ScorerExecutor {
             int rowCount = run.getFinishedRowCount();
             // A scorer that throws at once does not show its cost.
             if (rowCount > 0 && run.findFailure(rowCount - 1) == null) {
-                profile.recordRun(rowCount, run.getCpuNanos(), run.getWallNanos());
+                profile.recordRun(rowCount, run.getCpuNanos(), run.getWallNanos(), run.getBlockedNanos());
             }
             if (!detached) {
                 releaseRows(rowCount, rowCount);

@@ -60,6 +60,8 @@ final class StageProfile {
     }
 
     private final double[] recentCpuShares = new double[WINDOW_RUN_COUNT];
+    private final long[] recentCpuNanos = new long[WINDOW_RUN_COUNT];
+    private final long[] recentBlockedNanos = new long[WINDOW_RUN_COUNT];
     private long runCount;
     private double cpuShare = 1;
     private double meanRowCpuNanos;
@@ -75,12 +77,21 @@ final class StageProfile {
         return !controlPayload.equals(INITIAL_CONTROL_PAYLOAD);
     }
 
-    void recordRun(int rowCount, long cpuNanos, long wallNanos) {
-        recentCpuShares[(int) (runCount++ % WINDOW_RUN_COUNT)] = Math.min(1, (cpuNanos + 1.0) / (wallNanos + 1.0));
-        cpuShare = 0;
-        for (double share : recentCpuShares) {
-            cpuShare = Math.max(cpuShare, share);
+    void recordRun(int rowCount, long cpuNanos, long wallNanos, long blockedNanos) {
+        int runIndex = (int) (runCount++ % WINDOW_RUN_COUNT);
+        recentCpuShares[runIndex] = Math.min(1, (cpuNanos + 1.0) / (wallNanos + 1.0));
+        recentCpuNanos[runIndex] = cpuNanos;
+        // An overdue call no longer counts against the cores.
+        recentBlockedNanos[runIndex] = Math.min(blockedNanos, getOverdueNanos());
+        double maxShare = 0;
+        double totalCpuNanos = 1;
+        double totalBlockedNanos = 0;
+        for (int index = 0; index < WINDOW_RUN_COUNT; index++) {
+            maxShare = Math.max(maxShare, recentCpuShares[index]);
+            totalCpuNanos += (double) recentCpuNanos[index];
+            totalBlockedNanos += (double) recentBlockedNanos[index];
         }
+        cpuShare = Math.min(maxShare, totalCpuNanos / (totalCpuNanos + totalBlockedNanos));
         double weight = 1.0 / (double) Math.min(runCount, WINDOW_RUN_COUNT);
         // One call that took seconds says little about the next.
         double maxSampleNanos = (double) getOverdueNanos();
@@ -90,7 +101,8 @@ final class StageProfile {
 
     /**
      * Returns the share of a core that one thread uses, which is below 1 if the scorers block. It is the maximum of the
-     * recent runs, because waiting for a core lowers only some of them, and more threads would not help with that.
+     * recent runs, because waiting for a core lowers only some of them, and more threads would not help with that. It is
+     * lower if their measured blocked time shows that, as for a scorer that blocks on only some rows.
      */
     double getCpuShare() {
         return cpuShare;

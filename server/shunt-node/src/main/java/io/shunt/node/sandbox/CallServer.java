@@ -30,6 +30,7 @@ final class CallServer {
     private final CallThrottle throttle;
     private final SuspendableThread thread = new SuspendableThread(this::serveCalls, "scorer");
     private final ScanParser parser = new ScanParser();
+    private final BlockingMeter blockingMeter = new BlockingMeter();
 
     /** The thread's CPU time at the end of the previous call. */
     private volatile long reportedCpuNanos;
@@ -85,6 +86,7 @@ final class CallServer {
     private void serveCall() throws IOException {
         Scorer scorer = scorers.get(connection.input.readInt());
         byte[] payload = connection.input.readNBytes(connection.input.readInt());
+        blockingMeter.startCall();
         int score = 0;
         ScoreFailure failure = null;
         try {
@@ -104,6 +106,7 @@ final class CallServer {
         var _ = Thread.interrupted();
         long cpuNanos = THREADS.getCurrentThreadCpuTime();
         connection.output.writeLong(cpuNanos - reportedCpuNanos);
+        connection.output.writeLong(blockingMeter.finishCall(cpuNanos - reportedCpuNanos));
         reportedCpuNanos = cpuNanos;
         connection.output.writeInt(score);
         connection.output.writeBoolean(failure != null);

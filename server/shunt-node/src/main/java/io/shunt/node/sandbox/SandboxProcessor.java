@@ -20,6 +20,9 @@ public final class SandboxProcessor extends ForwardingProcessor {
         /** The CPU time in scorer processes. Only the calling thread uses it. */
         long cpuNanos;
 
+        /** The time for which those calls have blocked. */
+        long blockedNanos;
+
         /** The process of the first call. The further rows of the run may be what made it fail, so they stay there. */
         @Nullable
         ScorerProcess process;
@@ -54,6 +57,11 @@ public final class SandboxProcessor extends ForwardingProcessor {
             caller.isThrottled = throttled;
             thread.setThrottled(throttled && !caller.usesSandbox);
         };
+    }
+
+    @Override
+    public long getBlockedTimeNanos() {
+        return CURRENT_CALLER.get().blockedNanos;
     }
 
     @Override

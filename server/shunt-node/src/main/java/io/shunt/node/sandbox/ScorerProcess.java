@@ -128,6 +128,7 @@ final class ScorerProcess {
             payload.writeTo(connection.output);
             connection.output.flush();
             caller.cpuNanos += connection.input.readLong();
+            caller.blockedNanos += connection.input.readLong();
             int score = connection.input.readInt();
             ScoreFailure failure =
                     connection.input.readBoolean() ? ScoreFailure.parseDelimitedFrom(connection.input) : null;
