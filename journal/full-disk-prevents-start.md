@@ -10,6 +10,7 @@
 | --- | --- |
 | Every start copied the scorers again | The scorer archive reuses a verified copy |
 | A merge waited for its rows to be durable, so a full disk that lacked one row of a peer never answered a read | If the disk is not known to have lost rows, merged rows stay in the writer's buffer, and reads list them first. The next start merges again. Writes are dropped meanwhile, to leave that buffer to the merge |
+| A full disk that was known to be old or empty still waited for its rows to be durable | Its rows stay in the buffer too. Until they are written, its state keeps the loss, and no peer relies on it. Only a damaged file still needs them durable |
 | All groups merged at once, with about 14 MiB each | Two merges of a node read rows at a time. Comparing digests needs no permit |
 | Up to 32 MiB of free chunks were outside the cache's limit | They count against it |
 
@@ -21,7 +22,14 @@
 
 The replicas that have more rows still recover, because they can merge from those with fewer.
 
-**Tests.** `DiskFaultTest.answersReadsAfterStartingOnAFullDiskThatLacksRows`, `leavesReadsToItsPeersWhileAFullDiskLacksMoreRowsThanItsMemoryHolds` and `hasAReadQuorumAfterStartingOnFullDisksOfVeryDifferentSizes`;
+The manual still promises that a full disk answers reads, so this is a known issue. Two further options were thought through, and not built:
+
+| Option | Why not |
+| --- | --- |
+| Skip the merge once the catalog replicas have shown that the disk is current | They miss the last second under load, so one old disk could cause a wrong answer where there is now a refusal |
+| Skip the seconds for which W peers report equal digests, because a write quorum has them without this node | It is safe, but needs every peer at the start, so it helps only if two of them stop afterwards. With one peer down, the refusal stays |
+
+**Tests.** `DiskFaultTest.answersReadsAfterStartingOnAFullDiskThatLacksRows`, `answersReadsOnAFullOldDiskButVouchesForNoPeerUntilItHasWrittenTheRows`, the expected failure `…ThatLacksMoreRowsThanItsMemoryHolds`, `leavesReadsToItsPeersWhileAFullDiskLacksMoreRowsThanItsMemoryHolds` and `hasAReadQuorumAfterStartingOnFullDisksOfVeryDifferentSizes`;
 `MergeLimitsTest.copiesRowsOfOnlyAFewGroupsAtATime` and `countsFreeChunksAgainstTheLimitOfTheCache`.
 
 **Cost.** A node in many groups copies their rows two groups at a time.

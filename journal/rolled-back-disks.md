@@ -39,6 +39,10 @@ No design closes that without enlarging the write quorum:
 
 Waiting for every coordinator at a start would cover one that is only cut off, but one dead coordinator would then stop the sweeps of each restarted group.
 
+Sending the coordinator's report to the restarted node too was built for that case. It refused the reads in the test, but it arrives after the node may have recovered from its peers, and marks that node as lost again.
+If another disk is lost before the second recovery ends, the group needs `accept-loss` although it has every scan. `RandomFaultTest` failed that way in 1 of 200 seeds, with one bad disk at a time. That fault is far likelier than this one, so the change was undone.
+A version that marks a loss only once W replicas have had such a report needs a further exchange between them, and was not built.
+
 Both forms of a report for each commit were built, and run once in the simulator on `larkspur` (400 intake nodes, no faults, 2 s of warm-up and 4 s measured):
 
 | Reports | Catalog cores, of 5 | Missed screens, of 79,776 | Screens' median, ms | Stores |
@@ -56,7 +60,7 @@ The second would also make a slow or full catalog disk stop all storing.
 | Recognize a copy by its inode or creation time | A block-level snapshot keeps both, and moving a stopped node's directory would count as a loss |
 | Confirm only on all N replicas | One node's restart would stop storing |
 
-**Tests.** In `LostDisksTest`: `refusesReadsOnceAPeerRemembersAnIncarnationThatTheDisksNeverHad`, the cases named `refusesReadsAfterAllDisks…`, of which the one with a crashed coordinator is
+**Tests.** In `LostDisksTest`: `refusesReadsOnceAPeerRemembersAnIncarnationThatTheDisksNeverHad`, the cases named `refusesReadsAfterAllDisks…`, of which those with a crashed or cut-off coordinator are
 expected to fail, and `answersNoReadUntilAMajorityOfTheWitnessesHasAnswered`. The cases named `takesNo…` and `suspectsNoDiskThatHasRecoveredWhileAPeerWasDown` guard against false alarms.
 
 **Cost.** About one small message a second from each intake node to each catalog replica, up to 20 syncs a second on each catalog replica, 9 bytes in each acknowledgement, and 256 bytes in each repair

@@ -68,6 +68,9 @@ final class GroupReplica implements Merge.Owner {
     /** Whether the disk had an incarnation when the store was opened. */
     private boolean hasState;
 
+    /** Whether the replica became ready with the rows that it had lost in memory, and its state files still record the loss. */
+    private boolean hasUnwrittenRepair;
+
     private boolean isClosed;
     /** Whether the topology is from before the group grew. Its smaller quorums would miss confirmed rows. */
     private boolean isOutdated;
@@ -210,6 +213,10 @@ final class GroupReplica implements Merge.Owner {
         return ready && store.isLoaded();
     }
 
+    boolean hasUnwrittenRepair() {
+        return hasUnwrittenRepair;
+    }
+
     boolean canAnswerReads() {
         return isReady() && replicasWithMisplacedRows == 0;
     }
@@ -319,6 +326,13 @@ final class GroupReplica implements Merge.Owner {
             startIncarnation();
             return;
         }
+        if (hasUnwrittenRepair && isReady()) {
+            if (canClearLoss()) {
+                store.state.setLostRows(group.getId(), false);
+            } else {
+                hasUnwrittenRepair = store.state.hasLostRows(group.getId());
+            }
+        }
         if (ready || incarnation == 0 || merge != null || !store.isLoaded()) {
             return;
         }
@@ -329,16 +343,21 @@ final class GroupReplica implements Merge.Owner {
         // A first incarnation has acknowledged nothing, so no read quorum relies on it for any row.
         if (!isNewGroup && !(recovery.isComplete(lostRows, loop.nanoTime()) && tryInheritWatermark(lostRows))) {
             startMerge(peerIndex -> recovery.needsMerge(peerIndex, lostRows) && (failedPeers & (1 << peerIndex)) == 0);
-        } else if (store.state.hasLostRows(group.getId())) {
+        } else if (canClearLoss()) {
             store.state.setLostRows(group.getId(), false);
         } else {
             LOG.info("Recovered group {} with {} rows copied from peers", group.getId(), mergedRowCount);
             ready = true;
+            hasUnwrittenRepair = store.state.hasLostRows(group.getId());
             suspect = false;
             isNewGroup = false;
             scheduleTimer();
             onReady.run();
         }
+    }
+
+    private boolean canClearLoss() {
+        return store.state.hasLostRows(group.getId()) && !store.writer.hasUnwrittenRowsToRead();
     }
 
     /**
@@ -364,8 +383,14 @@ final class GroupReplica implements Merge.Owner {
         return recovery.hasEnoughIntactPeers() || isLossAccepted();
     }
 
+    /** A ready replica records the damage of files as repaired. */
     @Override
-    public boolean hasLostRows() {
+    public boolean needsDurableRows() {
+        return store.findDamagedFile() != null;
+    }
+
+    /** Also true for a ready replica whose replaced rows wait in memory for a full disk. */
+    private boolean hasLostRows() {
         return store.state.hasLostRows(group.getId()) || store.findDamagedFile() != null;
     }
 
@@ -484,13 +509,15 @@ final class GroupReplica implements Merge.Owner {
     }
 
     private void answerRequest(int peerIndex, RepairRequest request) {
+        // Digests omit the rows in memory, so a peer cannot recover them from this replica.
+        boolean isRecovered = isReady() && !hasUnwrittenRepair;
         RepairReply.Builder reply = RepairReply.newBuilder()
                 .setGroupId(group.getId())
                 .addAllIncarnations(getIncarnations())
                 .setStatus(createStatus())
                 .setRequestId(request.getRequestId())
-                .setReady(isReady())
-                .setSuspect(!isReady() && (suspect || hasLostRows()));
+                .setReady(isRecovered)
+                .setSuspect(!isRecovered && (suspect || hasLostRows()));
         if (request.hasRowQuery()) {
             RowQuery query = request.getRowQuery();
             readInIncarnation(

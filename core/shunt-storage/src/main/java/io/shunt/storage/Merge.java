@@ -47,7 +47,7 @@ final class Merge {
         void onRowsMerged(int rowCount);
 
         /** If it returns false, merged rows that a full disk cannot take may stay in memory. The next start merges again. */
-        boolean hasLostRows();
+        boolean needsDurableRows();
 
         /** Called once, unless the merge is cancelled. */
         void onMergeEnded(Merge merge, boolean succeeded);
@@ -382,7 +382,7 @@ final class Merge {
                 action.run();
             }
         };
-        if (owner.hasLostRows()) {
+        if (owner.needsDurableRows()) {
             store.writer.runAfterCommit(step);
         } else {
             store.writer.runWhenReadable(step);

@@ -87,6 +87,11 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             @Override
             public void onCommit() {
                 rollbackDetector.reportProgress();
+                for (GroupReplica replica : replicaByGroupId.values()) {
+                    if (replica.hasUnwrittenRepair()) {
+                        replica.advance();
+                    }
+                }
             }
 
             @Override
@@ -222,6 +227,9 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                                 .findFirst()
                                 .map(GroupReplica::describeRecovery)
                                 .orElse(null),
+                        replicaByGroupId.values().stream().anyMatch(GroupReplica::hasUnwrittenRepair)
+                                ? "writing the scans that were copied from peers"
+                                : null,
                         // Until the first rule version no sweep runs, and a restore can still correct the groups.
                         hasRuleVersion ? stationCheck.getFailure() : null,
                         store.purgePolicy.getUnreadyReason())
@@ -321,7 +329,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     /** Returns whether this node's replica of a group both answers reads and acknowledges writes. */
     public boolean isGroupReady(int groupId) {
         GroupReplica replica = replicaByGroupId.get(groupId);
-        return replica != null && replica.isReady() && replica.canAcknowledge();
+        return replica != null && replica.isReady() && replica.canAcknowledge() && !replica.hasUnwrittenRepair();
     }
 
     private boolean isGroupRecovered(int groupId) {

@@ -11,6 +11,7 @@ import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.wire.StoreState;
 import io.shunt.storage.TestCluster.Intake;
 import io.shunt.storage.TestCluster.Write;
+import io.shunt.testkit.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -295,6 +296,24 @@ class DiskFaultTest {
         assertThat(cluster.get(0).getMetric("storage_rows")).isEqualTo(keys.size());
     }
 
+    /** The witness reveals that the disk is old. */
+    @Test
+    void answersReadsOnAFullOldDiskButVouchesForNoPeerUntilItHasWrittenTheRows() {
+        cluster.addWitness();
+        cluster.restartAll();
+        Set<RowKey> keys = restartOnFullDiskWithout(10_000);
+        assertThat(cluster.readKeys(0).equals(keys)).isTrue();
+
+        cluster.get(3).node.crash();
+        cluster.restart(1, new MemoryDisk());
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.readStatus(1)).isEqualTo(UNAVAILABLE);
+        cluster.get(0).disk.setCapacity(Long.MAX_VALUE);
+        cluster.waitUntil(cluster.get(1)::isReady);
+        assertThat(cluster.readKeys(1).equals(keys)).isTrue();
+    }
+
     /** The disk is old, so an answer from it would omit confirmed rows. See journal/full-disk-prevents-start.md. */
     @Test
     void leavesReadsToItsPeersWhileAFullDiskLacksMoreRowsThanItsMemoryHolds() {
@@ -306,6 +325,15 @@ class DiskFaultTest {
         cluster.get(0).disk.setCapacity(Long.MAX_VALUE);
         cluster.waitUntilAllReady();
         assertThat(cluster.readKeys(0).equals(keys)).isTrue();
+    }
+
+    /** Known issue: it has no space for the rows, and must not answer without them. */
+    @Test
+    void answersReadsAfterStartingOnAFullDiskThatLacksMoreRowsThanItsMemoryHolds() {
+        restartOnFullDiskWithout(100_000);
+        var status = cluster.readStatus(0);
+
+        KnownIssue.expectFailure("UNAVAILABLE", () -> assertThat(status).isEqualTo(COMPLETE));
     }
 
     @Test

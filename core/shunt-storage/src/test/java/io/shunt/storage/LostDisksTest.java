@@ -169,6 +169,21 @@ class LostDisksTest {
         assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
     }
 
+    /** Known issue: only the coordinator has a record of the last commit. See journal/rolled-back-disks.md. */
+    @Test
+    void refusesReadsAfterAllDisksLostTheLastCommitUnderLoadAndItsCoordinatorCannotReachTheCatalog() {
+        cluster.addWitness();
+        cluster.network.partition(List.of(TestCluster.COORDINATOR_ID), List.of("catalog-0"));
+
+        rollBackAllDisks(() -> storeSeparately(50), () -> {}, () -> {
+            cluster.getIntakes().forEach(intake -> intake.node.crash());
+            cluster.runFor(Duration.ofSeconds(5));
+        });
+
+        KnownIssue.expectFailure(
+                "COMPLETE", () -> assertThat(cluster.readStatus(0)).isEqualTo(UNAVAILABLE));
+    }
+
     /** The first witness has missed the write. The nodes restart once before the others answer. */
     @Test
     void answersNoReadUntilAMajorityOfTheWitnessesHasAnswered() {
