@@ -220,9 +220,13 @@ class CatalogRecoveryTest {
         assertRecovered();
     }
 
-    @Test
-    void historyWithGapSurvivesSnapshotAndSecondRestore() {
-        startAllMembers();
+    /** A restore while a member is silent gives the rules a further version. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void historyWithGapSurvivesSnapshotAndSecondRestore(boolean hasSilentMembers) {
+        if (!hasSilentMembers) {
+            startAllMembers();
+        }
         loseCatalog(List.of());
         call(createRestore(RestoreOptions.newBuilder()));
         for (ScriptedLog log : cluster.log.logById.values()) {
@@ -233,8 +237,9 @@ class CatalogRecoveryTest {
 
         call(createRestore(RestoreOptions.newBuilder()));
 
-        assertThat(listVersions()).containsExactly(RECOVERED_VERSION, 1L);
-        assertThat(cluster.upsert("next")).isEqualTo(2_004);
+        assertThat(listVersions())
+                .isEqualTo(hasSilentMembers ? List.of(2_004L, RECOVERED_VERSION, 1L) : List.of(RECOVERED_VERSION, 1L));
+        assertThat(cluster.upsert("next")).isEqualTo(hasSilentMembers ? 2_005 : 2_004);
     }
 
     @Test

@@ -238,6 +238,15 @@ class ScreenTest {
                         .getFailure()
                         .getCode())
                 .isEqualTo("NO_RULE_VERSION");
+
+        // The next screen arrives under a lease, and the newest pin has no version.
+        int earlierWriteCount = cluster.writeCount;
+        assertThat(cluster.hasTokenLease).isTrue();
+        assertThat(cluster.await(cluster.screen(createScans(1), 150))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo("NO_RULE_VERSION");
+        assertThat(cluster.writeCount).isEqualTo(earlierWriteCount);
     }
 
     @Test

@@ -52,6 +52,7 @@ class ScorerVersionsTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void keepsScoringUnderTheLegacyDigestAndIgnoresALaterEdit(boolean hasArchive) throws IOException {
+        hasPeer = !hasArchive;
         if (hasArchive) {
             copyFixture("scorers");
         }
@@ -65,11 +66,13 @@ class ScorerVersionsTest {
         assertThat(createReport(versions).getHeldScorersList())
                 .extracting(HeldScorers::getDigest)
                 .containsExactly(newDigest, LEGACY_DIGEST);
+        hasPeer = false;
         assertThat(computeActiveScore(startWorker(SPLIT_SETTINGS))).isEqualTo(100);
     }
 
     @Test
     void settingsThatAreEditedAtTheUpgradeStayInactive() throws IOException {
+        hasPeer = false;
         copyFixture("scorers");
         ScorerVersions versions = startWorker(SPLIT_SETTINGS);
 

@@ -11,21 +11,18 @@ import io.shunt.api.ScreenRequest;
 import io.shunt.api.ShuntException;
 import io.shunt.cli.TestCluster;
 import io.shunt.protocol.wire.NodeRole;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A coordinator with a heap of 96 MiB refuses requests that are within the stated limits but do not fit. */
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SmallHeapIT {
     private static final int RULE_COUNT = 1_000;
 
@@ -54,14 +51,17 @@ class SmallHeapIT {
         assertLimitExceeded(CLUSTER.getClient().screen(new ScreenRequest(scans, TestCluster.TIMEOUT)));
         assertLimitExceeded(CLUSTER.getClient().store(scans, TestCluster.TIMEOUT));
 
+        assertAnswersLargeScreen();
+    }
+
+    private static void assertAnswersLargeScreen() {
         var request = new ScreenRequest(createScans(2_000), TestCluster.TIMEOUT);
         assertThat(CLUSTER.getClient().screen(request).join().result().rows()).hasSize(2_000);
     }
 
     /** Each scan has 200 kB of rule ids. The 150 scans exceed one message of this coordinator, and the 2,000 its heap. */
     @Test
-    @Order(Integer.MAX_VALUE) // Its verdicts hold 35 MiB until the decision log has written them.
-    void refusesScreenWhoseMatchesDoNotFitAndPagesOneWhoseMatchesDo() {
+    void refusesScreenWhoseMatchesDoNotFitAndPagesOneWhoseMatchesDo() throws IOException {
         Instant now = Instant.now();
         List<Scan> scans = IntStream.range(0, 2_000)
                 .mapToObj(index -> Scan.builder("intake-0", "1", now, "parcel-" + index)
@@ -75,6 +75,12 @@ class SmallHeapIT {
         assertThat(CLUSTER.getClient().screen(request).join().result().rows())
                 .hasSize(150)
                 .allMatch(row -> row.ruleIds().size() == RULE_COUNT);
+
+        // The verdicts hold 35 MiB until the decision log has written them. Then a large screen must fit again.
+        ApiCaller api = ApiCaller.create(CLUSTER, "coordinator-0");
+        TestCluster.waitUntilAsserted(() -> assertThat(api.getText("/metrics"))
+                .containsPattern("(?m)^shunt_decision_log_backlog_bytes\\S* 0(\\.0)?$"));
+        assertAnswersLargeScreen();
     }
 
     private static List<Scan> createScans(int count) {
