@@ -5,9 +5,10 @@ with the keyword `Ltd.`, so the ban needed that word in the description.
 
 **Cause.** Surplus fields were ignored if they were empty, because some programs end each row with a separator.
 
-**Fix.** `RowShiftDetector` refuses a row with surplus fields if a text is followed by another, and either the row is longer than the first or only that field starts with a space.
+**Fix.** `RowShiftDetector` refuses a row with surplus fields if a value directly follows another, and the row is the only one, is longer than some other row, or only that field starts with a space.
+The first version compared with the first row alone and ignored numbers. A tester (a model) of the fix shifted the first row, and wrote a weight as `2,500`.
 
-**Limit.** A row that omits as many trailing fields as it has stray commas is well-formed, and means what it says.
+**Limit.** A row that omits as many trailing fields as it has stray commas is well-formed, and means what it says. So does a file whose rows are all shifted alike, with no space.
 
 **Tests.** `RuleFileTest.rejectsARowThatAnUnquotedSeparatorHasShifted` and `acceptsATrailingSeparator`.
 

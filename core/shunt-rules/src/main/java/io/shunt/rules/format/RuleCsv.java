@@ -56,13 +56,8 @@ public final class RuleCsv {
         int rowIndex = 0;
         try {
             for (CsvRecord row : reader) {
-                String shiftError = shiftDetector.findError(row.getFields());
-                if (shiftError == null) {
-                    table.addRow(row.getStartingLineNumber(), rowIndex, row.getFields());
-                } else {
-                    collector.addError(row.getStartingLineNumber(), shiftError);
-                }
-                rowIndex++;
+                shiftDetector.addRow(row.getStartingLineNumber(), row.getFields());
+                table.addRow(row.getStartingLineNumber(), rowIndex++, row.getFields());
                 nextLineNumber = row.getStartingLineNumber() + 1;
                 for (String cell : row.getFields()) {
                     nextLineNumber += RuleFile.countLineBreaks(cell);
@@ -72,6 +67,7 @@ public final class RuleCsv {
             Throwable cause = e.getCause() == null ? e : e.getCause();
             throw collector.createError(nextLineNumber, "malformed or truncated CSV: " + cause.getMessage());
         }
+        shiftDetector.reportErrors(collector);
         return new RuleFile(
                 collector.getRules(),
                 table.getBaseVersion(),
