@@ -11,3 +11,13 @@
 **Limit.** Deleting the newest files while the coordinator is stopped is like replacing its disk, and is not noticed.
 
 **Test.** `DecisionGapTest.coversTheVerdictsOfAFileThatWasDeletedWhileItWasOpen`.
+
+## Corrections
+
+Two independent testers (models) of this fix found more losses outside every gap.
+
+| Case | Correction | Test in `DecisionGapTest` |
+| --- | --- | --- |
+| A copy takes the open file's name, as in a move to another disk | The same `stat` compares the inode and the size. The next header has the size that was written | `coversTheVerdictsOfAnOpenFileThatWasReplacedOrTruncated` |
+| The files are deleted while the coordinator is idle, and it then crashes | `decisions.unlogged` stays until the stop is logged, so the next run reports a gap | `coversTheVerdictsOfAFileThatWasDeletedBeforeACrash` |
+| A file before a backward clock step is missing or ends damaged, and an older one remains | The gap extends to `previous_files_end` after any loss, not only before the oldest file | `coversALostVerdictBetweenAnOlderFileAndABackwardStep` |

@@ -12,9 +12,12 @@ import java.io.SyncFailedException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,9 @@ final class LogFiles implements Closeable {
 
     /** Of the last file that this instance created. A reader notices a deleted file only if its number is not reused. */
     private long sequenceNumber = -1;
+
+    private @Nullable Object fileKey;
+    private long fileBytes;
 
     /** {@code header} returns the first line of a file. */
     LogFiles(Path directory, long maxBytes, Function<PreviousFiles, byte[]> header) {
@@ -76,7 +82,7 @@ final class LogFiles implements Closeable {
 
     /** Appends all of {@code lines}, or throws and appends none. */
     void append(ByteBuffer lines) throws IOException {
-        replaceDeletedFile();
+        replaceChangedFile();
         if (writer != null
                 && writer.getChannel().size() > 0
                 && writer.getChannel().size() + LineChecksums.computeMaxSize(lines) > maxBytes / FILES_PER_LOG) {
@@ -87,17 +93,31 @@ final class LogFiles implements Closeable {
 
     /** Makes the appended lines survive a power loss. Here and in {@link #append}, {@link SyncFailedException} means that they may be lost. */
     void sync() throws IOException {
-        replaceDeletedFile();
+        replaceChangedFile();
         if (writer != null) {
             forceChannel(writer);
         }
     }
 
-    private void replaceDeletedFile() throws IOException {
-        if (writer != null && Files.notExists(getPath(sequenceNumber))) {
+    /** Starts another file if the current one was deleted, replaced or truncated. */
+    private void replaceChangedFile() throws IOException {
+        if (writer != null && isFileChanged()) {
             close();
             write(createFile(), ByteBuffer.allocate(0));
         }
+    }
+
+    private boolean isFileChanged() throws IOException {
+        try {
+            BasicFileAttributes attributes = readAttributes();
+            return attributes.size() < fileBytes || !Objects.equals(attributes.fileKey(), fileKey);
+        } catch (NoSuchFileException _) {
+            return true;
+        }
+    }
+
+    private BasicFileAttributes readAttributes() throws IOException {
+        return Files.readAttributes(getPath(sequenceNumber), BasicFileAttributes.class);
     }
 
     private Path getPath(long number) {
@@ -128,6 +148,7 @@ final class LogFiles implements Closeable {
         try {
             target.write(output.asByteBuffer(), validSize);
             checksums = extended;
+            fileBytes = target.getChannel().size();
         } catch (IOException e) {
             target.getChannel().truncate(validSize);
             throw e;
@@ -138,8 +159,8 @@ final class LogFiles implements Closeable {
         DurableFiles.createDirectories(directory);
         isDirectorySynced = false;
         List<Path> files = list(directory);
-        previousFiles =
-                new PreviousFiles(files.isEmpty() ? 0 : Files.size(files.getLast()), RecordTimes.findLatestTime(files));
+        long lastFileBytes = Math.max(fileBytes, files.isEmpty() ? 0 : Files.size(files.getLast()));
+        previousFiles = new PreviousFiles(lastFileBytes, RecordTimes.findLatestTime(files));
         long totalBytes = maxBytes / FILES_PER_LOG;
         for (Path file : files.reversed()) {
             totalBytes += Files.size(file);
@@ -151,6 +172,8 @@ final class LogFiles implements Closeable {
         checksums = new LineChecksums();
         writer = new BulkFileWriter(getPath(nextNumber), CREATE_NEW);
         sequenceNumber = nextNumber;
+        fileBytes = 0;
+        fileKey = readAttributes().fileKey();
         return writer;
     }
 

@@ -59,6 +59,7 @@ final class LogReader {
             @Nullable Instant headerTime,
             @Nullable Instant firstRecordTime,
             @Nullable Instant previousFilesEnd,
+            @Nullable String previousSize,
             boolean isKnownOrdered) {}
 
     /**
@@ -101,14 +102,16 @@ final class LogReader {
         for (Path file : LogFiles.list(directory)) {
             String head = readText(file, 0, HEAD_BYTES);
             List<Instant> times = parseTimes(head);
-            Matcher header = HEADER.matcher(head);
+            Matcher header = HEADER.matcher(head.replaceFirst(",\"crc32c\":\"\\w*\"", ""));
+            boolean hasHeader = header.lookingAt();
             files.add(new LogFile(
                     file,
                     file.toFile().length(),
                     times.isEmpty() ? null : times.getFirst(),
                     times.size() < 2 ? null : times.get(1),
                     RecordTimes.parsePreviousFilesEnd(head),
-                    header.lookingAt() && Integer.parseInt(header.group("format")) != UNORDERED_FORMAT));
+                    hasHeader ? header.group("previousSize") : null,
+                    hasHeader && Integer.parseInt(header.group("format")) != UNORDERED_FORMAT));
         }
         if (files.isEmpty()) {
             gapReason = "there is no decision log file";
@@ -119,15 +122,33 @@ final class LogReader {
         return line.startsWith("{\"type\":\"stop\"");
     }
 
-    /** Reports the deleted records that are later than the first remaining one, and so outside the gap that ends there. */
+    /** Reports the deleted records that are later than the next remaining one, and so outside the gap that ends there. */
     void reportLaterDeletedRecords() {
-        if (!files.isEmpty()) {
-            Instant from = files.getFirst().firstRecordTime();
-            Instant to = files.getFirst().previousFilesEnd();
-            if (from != null && to != null && to.isAfter(from)) {
-                listener.onGap(from, to, "the records from before a backward step of the clock were deleted");
+        for (int index = 0; index < files.size(); index++) {
+            if (index == 0 || describeLossBefore(index) != null) {
+                reportLaterLoss(files.get(index));
             }
         }
+    }
+
+    private void reportLaterLoss(LogFile nextFile) {
+        Instant from = nextFile.firstRecordTime();
+        Instant to = nextFile.previousFilesEnd();
+        if (from != null && to != null && to.isAfter(from)) {
+            listener.onGap(from, to, "records from before a backward step of the clock were deleted or damaged");
+        }
+    }
+
+    /** Returns how the previous file differs from what the file at {@code index} followed, or null. */
+    private @Nullable String describeLossBefore(int index) {
+        LogFile file = files.get(index);
+        LogFile previous = files.get(index - 1);
+        if (LogFiles.parseSequenceNumber(file.path()) != LogFiles.parseSequenceNumber(previous.path()) + 1) {
+            return "the previous file is missing";
+        }
+        return file.previousSize() == null || Long.parseLong(file.previousSize()) == previous.size()
+                ? null
+                : "the previous file has %d bytes, expected %s".formatted(previous.size(), file.previousSize());
     }
 
     /** Skips most of the records that are earlier than {@code time}. It must precede the first read. */
@@ -356,19 +377,17 @@ final class LogReader {
         }
         isFileOrdered = Integer.parseInt(header.group("format")) != UNORDERED_FORMAT;
         matchingVersion = Integer.parseInt(Objects.requireNonNullElse(header.group("matching"), "1"));
-        long sequenceNumber = LogFiles.parseSequenceNumber(files.get(fileIndex).path());
         if (fileIndex == 0) {
-            if (sequenceNumber > 0) {
+            if (LogFiles.parseSequenceNumber(files.getFirst().path()) > 0) {
                 openGap("the earlier records were deleted");
             }
             return;
         }
-        LogFile previous = files.get(fileIndex - 1);
-        String expectedSize = header.group("previousSize");
-        if (sequenceNumber != LogFiles.parseSequenceNumber(previous.path()) + 1) {
-            openGap("the previous file is missing");
-        } else if (expectedSize != null && Long.parseLong(expectedSize) != previous.size()) {
-            openGap("the previous file has %d bytes, expected %s".formatted(previous.size(), expectedSize));
+        String loss = describeLossBefore(fileIndex);
+        if (loss != null) {
+            openGap(loss);
+        } else if (gapReason != null) {
+            reportLaterLoss(files.get(fileIndex));
         }
     }
 

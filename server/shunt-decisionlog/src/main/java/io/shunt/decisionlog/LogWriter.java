@@ -49,7 +49,6 @@ final class LogWriter {
     private final boolean followsUnloggedRun;
     private @Nullable Lines unwrittenLines;
     private boolean hasWrittenStart;
-    private boolean hasSyncedStart;
     private boolean failed;
     private long unsyncedRecordCount;
     private long syncedMillis;
@@ -125,10 +124,6 @@ final class LogWriter {
             files.sync();
             unsyncedRecordCount = 0;
             syncedMillis = nowMillis;
-            if (!hasSyncedStart) {
-                UnloggedRunMarker.deleteMarker(directory);
-                hasSyncedStart = true;
-            }
             failed = false;
         } catch (IOException | RuntimeException e) {
             if (e instanceof SyncFailedException) {
@@ -149,6 +144,8 @@ final class LogWriter {
         try (files) {
             if (!failed) {
                 files.append(ByteBuffer.wrap(RecordEncoder.encodeEvent("stop", nowMillis, _ -> {})));
+                files.sync();
+                UnloggedRunMarker.deleteMarker(directory);
             }
         } catch (IOException e) {
             LOG.error("cannot close the decision log: {}", e.toString());
@@ -162,9 +159,10 @@ final class LogWriter {
             return;
         }
         String lastLine = Files.isDirectory(directory) ? LogFiles.readLastLine(directory) : null;
-        boolean isComplete = !followsUnloggedRun && (lastLine == null || LogReader.isStopRecord(lastLine));
-        String reason = followsUnloggedRun
-                ? "an earlier run crashed at its start, or wrote no log"
+        boolean isLogClosed = lastLine == null || LogReader.isStopRecord(lastLine);
+        boolean isComplete = isLogClosed && !followsUnloggedRun;
+        String reason = isLogClosed
+                ? "an earlier run crashed or could not write, and has no log"
                 : "the previous run crashed, and may have lost its last records";
         files.append(ByteBuffer.wrap(
                 isComplete

@@ -7,8 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * An empty file beside the log's directory, which exists from a coordinator's start until its log records that start. Without
- * it, a run that can write no file would leave the previous run's {@code stop} as the last line.
+ * An empty file beside the log's directory, which exists from a coordinator's start until its log records its stop. Without
+ * it, a run that can write no file, or whose files are deleted, would leave the previous run's {@code stop} as the last line.
  */
 public final class UnloggedRunMarker {
     private UnloggedRunMarker() {}

@@ -23,6 +23,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -228,6 +229,64 @@ class DecisionGapTest {
 
         assertCovered("P", time);
         assertThat(searchOnline("later", null).decisions()).hasSize(1);
+    }
+
+    @Test
+    void coversTheVerdictsOfAFileThatWasDeletedBeforeACrash() throws IOException {
+        startRun(1 << 30);
+        stopRun();
+        startRun(1 << 30);
+        Instant time = logScreen(log, "P");
+        runFor(200);
+
+        Files.delete(LogFiles.list(directory).getLast());
+        startRun(1 << 30);
+
+        assertCovered("P", time);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void coversTheVerdictsOfAnOpenFileThatWasReplacedOrTruncated(boolean replaces) throws IOException {
+        startRun(1 << 30);
+        Path file = LogFiles.list(directory).getLast();
+        Path copy = Files.copy(file, directory.resolveSibling("copy"));
+        Instant time = logScreen(log, "P");
+        runFor(200);
+
+        if (replaces) {
+            Files.move(copy, file, StandardCopyOption.REPLACE_EXISTING);
+        } else {
+            Files.write(file, new byte[0]);
+        }
+        logScreen(log, "later");
+        runFor(200);
+
+        assertCovered("P", time);
+        assertThat(searchOnline("later", null).decisions()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void coversALostVerdictBetweenAnOlderFileAndABackwardStep(boolean deletesFile) throws IOException {
+        startRun(1 << 30);
+        stopRun();
+        startRun(1 << 30);
+        runFor(2_000);
+        Instant time = logScreen(log, "P");
+        runFor(200);
+        Path file = LogFiles.list(directory).getLast();
+        loop.stepWallClock(-1_000);
+        logScreen(log, "later");
+        runFor(200);
+
+        if (deletesFile) {
+            Files.delete(file);
+        } else {
+            Files.writeString(file, Files.readString(file).replace("\"P\"", "\"Q\""));
+        }
+
+        assertCovered("P", time);
     }
 
     @Test
