@@ -4,23 +4,24 @@ A model that read the history of the tests listed these. Each was put back as it
 
 | Check | Result | Now |
 | --- | --- | --- |
-| `LivenessVerdict` excused every miss that overlapped an infeasible one | The listed seeds pass without that | A miss is excused only at a join load above 1 during its own span. `RandomFaultRunTest` allows no excused miss, as at first |
+| `LivenessVerdict` excused every miss that overlapped an infeasible one | The listed seeds pass without that | A miss is excused only at a join load above 1 during its own span, and only one of those that overlap. `RandomFaultRunTest` allows no excused miss, as at first |
 | The checker's P7 ignored error codes | The listed seeds pass | An error other than 503 or 504 within an outage is a violation |
 | `RecallDriver` passed if every recall failed | The listed seeds pass | A recall after the audit must be answered, and is checked |
-| `AdmissionTest` without competing coordinators | Passes with three | Both cases, with the higher bound of 65 answers |
+| `AdmissionTest` without competing coordinators | Passes with three | Both cases, with the higher bound of 65 answers. Pacing no longer exists, so over 20 sweeps must instead be refused before any read |
 | `AdmissionControllerTest`, 45 queries to 35 | Passes | 45 |
-| `ReplanTest`, a worker that pauses halfway | Passes. A worker no longer reports a part of a batch, so the pause follows its first batch | Both the pause and the slowdown |
+| `ReplanTest`, a worker that pauses halfway | Passes. A worker no longer reports a part of a batch, so the pause follows its first batch | Both the pause and the slowdown, and a pause after a batch that was returned in part, whose reported rows are never sent again |
 | `ReplanTest`, 25 rejections to a range | The rebuilt engine gives up after 5 | Exactly 5 |
-| `InvariantMonitor`, a row twice in one task | 73 of 88 seeds fail. The check is wrong for the rebuilt engine, whose tasks hold rows of several queries, such as overlapping sweeps | `RowLedger.checkEveryRow` checks it for each query, after every event |
-| `SimulationTest`, stalls of coordinators' connections | Fails because the slowest query takes 89 ms and not over 100. It tests the fault, and the client now hedges around that one | Unchanged: it stalls a lone catalog replica, which nothing can avoid |
+| `InvariantMonitor`, a row twice in one task | 73 of 88 seeds fail. The check is wrong for the rebuilt engine, whose tasks hold rows of several queries, such as overlapping sweeps | `RowLedger.checkEveryRow` checks it for each sweep and screen, after every event, and `RowLedgerTest` triggers it |
+| `SimulationTest`, stalls of coordinators' connections | Fails because the slowest query takes 89 ms and not over 100. It tests the fault, and the client now hedges around that one | It stalls a lone coordinator with the original share and bounds, and a lone catalog replica |
 | `TraceExportIT`, a screen of one scan | It is exported, but by a coordinator that varies between runs, and two have unsupported settings | Not restored |
-| `RoutingTest`, a bound of 1.2 times the even share | Fails; see below | An expected failure, beside the weaker test |
+| `RoutingTest`, a bound of 1.2 times the even share | Fails; see below | An expected failure with a ceiling, beside the weaker test |
 
 `VersionOrderTest` (108 ms is an answer of 8 ms plus the documented wait of 100 ms), `InputShedderTest` (240 requests are just under the scheduler's memory, as 190 were) and
 `CostModelTest` (it tests both sides of the boundary) are exact tests of documented constants, and are unchanged.
 
 ## Few active groups
 
-Six coordinators serve 24 groups, of which 1, 2 or 4 have all the screens, at a mean load of 0.8. The busiest coordinator gets 3,828, 3,171 and 2,470 of 12,000 screens, against a bound of 2,400.
+Six coordinators serve 24 groups, of which 1, 2 or 4 have all the screens, at a mean load of 0.8. The busiest coordinator gets 4,075, 3,209 and 2,480 of 12,000 screens, against a bound of 2,400.
+The test's ceilings are the maxima of 20 seeds, rounded up to a hundred.
 The cause is the factor of 1.5 on a foreign coordinator's load. [thin-client.md](thin-client.md#diversion) has eight other rules with their numbers: those that divert more readily
 made busy coordinators overload each other. No further rule was tried, because only a fleet can show that it is safe. It is a known issue.

@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RoutingTest {
@@ -58,12 +59,15 @@ class RoutingTest {
 
     /** Known issue. See journal/restored-checks.md. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 4})
-    void spreadsFewActiveGroupsOfManyOverAllCoordinatorsWhenTheyAreBusy(int activeGroupCount) {
+    @CsvSource({"1, 4100", "2, 3300", "4, 2500"})
+    void spreadsFewActiveGroupsOfManyOverAllCoordinatorsWhenTheyAreBusy(int activeGroupCount, int knownMaxCount) {
         // An even share of the requests is a load of 0.8.
         cluster.coordinators.forEach(coordinator -> coordinator.loadPerRequest = 0.8f * 6 / 100);
         cluster.runScreens(12_000, index -> index % activeGroupCount);
 
+        assertThat(cluster.coordinators)
+                .extracting(coordinator -> coordinator.exchanges.size())
+                .allMatch(count -> count <= knownMaxCount);
         KnownIssue.expectFailure(
                 "request count of the preferred coordinator",
                 () -> assertThat(cluster.coordinators)

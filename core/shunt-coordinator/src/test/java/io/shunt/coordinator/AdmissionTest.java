@@ -81,10 +81,16 @@ class AdmissionTest {
     void answersItsCapacityInOverloadAndRefusesNothingAfterIt(int competingCoordinatorCount) {
         addCompetingCoordinators(competingCoordinatorCount);
         runSweeps(100, 5);
-        List<Failure> failures =
-                runSweeps(400, 5).stream().map(this::getFailure).toList();
+        List<Long> requestIds = runSweeps(400, 5);
+        List<Failure> failures = requestIds.stream().map(this::getFailure).toList();
 
         assertThat(failures).extracting(Failure::getCode).containsOnly("", "OVERLOADED");
+        // A sweep reports its version when its reads start.
+        assertThat(requestIds)
+                .as("sweeps that were refused before they cost a read")
+                .filteredOn(id -> cluster.await(id).hasFailure()
+                        && cluster.getReportedVersions(id).isEmpty())
+                .hasSizeGreaterThan(20);
 
         // The capacity is 80 sweeps in these 2 s.
         assertThat(failures).filteredOn(failure -> failure.getCode().isEmpty()).hasSizeGreaterThan(65);

@@ -5,12 +5,15 @@ import static io.shunt.coordinator.TestCluster.createScans;
 import static io.shunt.coordinator.TestCluster.getTriggers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.Task;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -116,6 +119,44 @@ class ReplanTest {
                         .mapToLong(attempt -> attempt.getCommittedRowCount())
                         .sum())
                 .isEqualTo(400);
+    }
+
+    @Test
+    void keepsThePartOfABatchThatAWorkerReportedBeforeItPaused() {
+        List<EncodedScan> scans = createScans(400);
+        long requestId = cluster.screen(scans, 400);
+        Map<Long, Task> taskById = new HashMap<>();
+        List<ByteString> reportedPayloads = new ArrayList<>();
+        List<ByteString> laterPayloads = new ArrayList<>();
+        cluster.network.observe((_, _, envelope) -> {
+            Task task = envelope.getExecution().getTask();
+            taskById.put(task.getId(), task);
+            if (!reportedPayloads.isEmpty()) {
+                laterPayloads.addAll(task.getPayloadsList());
+            }
+        });
+        // A worker reports a part of a batch only at its time limit.
+        TestCluster.TestWorker paused = cluster.runUntilTask(JOINS.and(task -> task.getScorerIndexesCount() == 0));
+        cluster.scheduler.runFor(Duration.ofMillis(7));
+        paused.cores = 0.1;
+        cluster.runUntilMessage(message -> {
+            int joinedRowCount = message.getOutput().getJoinedRowCount();
+            Task task = taskById.get(message.getOutput().getTaskId());
+            return joinedRowCount > 0
+                    && task != null
+                    && joinedRowCount < task.getPayloadsCount()
+                    && reportedPayloads.addAll(task.getPayloadsList().subList(0, joinedRowCount));
+        });
+        paused.node.getLoop().pause();
+
+        ResultSummary result = assertExactResult(cluster.await(requestId), scans, 1);
+
+        assertThat(result.getTrace().getAttemptsList())
+                .anyMatch(attempt -> attempt.getNode().equals(paused.node.getId())
+                        && attempt.getOutcome().equals("superseded")
+                        && attempt.getCommittedRowCount() == reportedPayloads.size()
+                        && attempt.getCommittedRowCount() < attempt.getRowCount());
+        assertThat(laterPayloads).isNotEmpty().doesNotContainAnyElementsOf(reportedPayloads);
     }
 
     @Test

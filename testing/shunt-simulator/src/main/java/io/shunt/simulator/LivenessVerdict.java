@@ -12,7 +12,7 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * Judges the misses of the liveness window. Each is a failure, except the timeout or refusal of a lookback sweep while
- * required joins exceeded the capacity of the join workers.
+ * required joins exceeded the capacity of the join workers. Of misses that overlap, only the first is excused.
  */
 record LivenessVerdict(List<String> failures, List<String> excusedMisses) {
     /** Above this join load, no schedule meets every deadline. */
@@ -38,6 +38,7 @@ record LivenessVerdict(List<String> failures, List<String> excusedMisses) {
     static LivenessVerdict judgeMisses(
             long missCount, List<Report.Miss> listedMisses, ToDoubleFunction<Report.Miss> computeJoinLoad) {
         List<String> excusedMisses = new ArrayList<>();
+        List<Report.Miss> infeasibleMisses = new ArrayList<>();
         String lastFailure = "not listed";
         for (Report.Miss miss : listedMisses) {
             if (!miss.queryClass().equals(RandomWorkload.LOOKBACK_CLASS) || !OVERLOAD_CODES.contains(miss.code())) {
@@ -46,7 +47,10 @@ record LivenessVerdict(List<String> failures, List<String> excusedMisses) {
             }
             double joinLoad = computeJoinLoad.applyAsDouble(miss);
             String description = String.format(Locale.ROOT, "%s at join_load=%.2f", miss, joinLoad);
-            if (joinLoad > MAX_FEASIBLE_JOIN_LOAD) {
+            // The joins of a sweep that missed raise the load of its neighbors, which might have fitted without it.
+            if (joinLoad > MAX_FEASIBLE_JOIN_LOAD
+                    && infeasibleMisses.stream().noneMatch(other -> overlaps(miss, other))) {
+                infeasibleMisses.add(miss);
                 excusedMisses.add(description);
             } else {
                 lastFailure = description;
@@ -59,5 +63,10 @@ record LivenessVerdict(List<String> failures, List<String> excusedMisses) {
                         : List.of("liveness: %d queries missed after the faults ended; the last is %s"
                                 .formatted(failedCount, lastFailure)),
                 excusedMisses);
+    }
+
+    private static boolean overlaps(Report.Miss first, Report.Miss second) {
+        return first.atS() < second.atS() + second.deadlineMs() / 1e3
+                && second.atS() < first.atS() + first.deadlineMs() / 1e3;
     }
 }

@@ -32,6 +32,18 @@ class LivenessVerdictTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"12.9, 1", "13.1, 2"})
+    void excusesOneOfSeveralInfeasibleMissesThatOverlap(double atS, int excusedCount) {
+        var first = Report.Miss.createUntraced(12, "lookback", 1_000, 1_000, 0, "", "OVERLOADED", "", "");
+        var second = Report.Miss.createUntraced(atS, "lookback", 1_000, 1_000, 0, "", "OVERLOADED", "", "");
+
+        LivenessVerdict verdict = LivenessVerdict.judgeMisses(2, List.of(first, second), _ -> 1.1);
+
+        assertThat(verdict.excusedMisses()).hasSize(excusedCount);
+        assertThat(verdict.failures()).hasSize(2 - excusedCount);
+    }
+
+    @ParameterizedTest
     @ValueSource(doubles = {12.9, 13.1})
     void excusesNoFeasibleMissBesideAnInfeasibleOne(double atS) {
         var infeasible = Report.Miss.createUntraced(12, "lookback", 1_000, 1_000, 0, "", "OVERLOADED", "", "");

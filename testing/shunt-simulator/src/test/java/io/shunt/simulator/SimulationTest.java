@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SimulationTest {
     private static final String WORKLOAD = """
@@ -95,11 +97,13 @@ class SimulationTest {
         assertThat(report.violations()).isEmpty();
     }
 
-    @Test
-    void connectionStallDelaysOnlyAShareOfTheQueries() {
+    /** The role has one node, so no hedge avoids the stall. */
+    @ParameterizedTest
+    @CsvSource({"coordinator, 0.002", "catalog, 0.03"})
+    void connectionStallDelaysOnlyAShareOfTheQueries(String role, String share) {
         String fault = """
-                [{"kind": "connection_stall", "target": {"role": "catalog"}, "share": 0.03, "delay_ms": 100, "at_s": 0}]
-                """;
+                [{"kind": "connection_stall", "target": {"role": "%s"}, "share": %s, "delay_ms": 100, "at_s": 0}]
+                """.formatted(role, share);
         var latency = simulate("static", Map.of("faults", fault, "cluster.catalog", "1", "cluster.coordinators", "1"))
                 .classes()
                 .get("belt")

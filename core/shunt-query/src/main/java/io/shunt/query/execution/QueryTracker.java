@@ -177,7 +177,7 @@ public final class QueryTracker {
         for (QueryExecution query : queryByKey.values()) {
             RowPipeline pipeline = query.findPipeline();
             if (pipeline != null && !pipeline.isClosed()) {
-                pipeline.getLedger().checkEveryRow();
+                pipeline.checkEveryRow();
             }
         }
     }

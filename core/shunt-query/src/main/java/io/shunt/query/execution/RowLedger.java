@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -177,17 +178,21 @@ final class RowLedger {
         }
     }
 
-    /** Like {@link #checkCoverage}, but it visits every row. */
+    /** Like {@link #checkCoverage}, but it visits every row. All rows belong to one query. */
     void checkEveryRow() {
+        checkEveryRow(_ -> this);
+    }
+
+    /** {@code findQuery} tells apart the screens that share a ledger, which can have equal rows. */
+    void checkEveryRow(Function<Row, Object> findQuery) {
         checkCoverage();
         List<Set<Row>> queuedRows =
                 stages.stream().map(stage -> Set.copyOf(stage.getRows())).toList();
-        // Screens that share a ledger can have equal rows.
-        boolean hasDistinctKeys = rows instanceof RowArchive;
-        Set<RowKey> runningKeys = new HashSet<>();
+        record QueryRow(Object query, RowKey key) {}
+        Set<QueryRow> runningRows = new HashSet<>();
         for (Row row : rows) {
             if (row.state == Row.State.RUNNING
-                    && ((hasDistinctKeys && !runningKeys.add(row.getKey()))
+                    && (!runningRows.add(new QueryRow(findQuery.apply(row), row.getKey()))
                             || Collections.frequency(requireNonNull(row.attempt).rows, row) > 1)) {
                 throw new IllegalStateException("the query's tasks have row_key=" + row.getKey() + " twice");
             }

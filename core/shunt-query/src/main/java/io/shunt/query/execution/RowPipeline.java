@@ -21,8 +21,8 @@ import io.shunt.query.scoring.ScoreRecovery;
 import io.shunt.rules.DeltaIndex;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the rows of one {@link ScreenGroup}, or of one part of a sweep, through the stages of its plan. */
@@ -53,7 +53,7 @@ final class RowPipeline implements AdmissionController.Candidate {
     /** The latest deadline of the queries. */
     private long taskDeadlineNanos;
     /** Null unless the rows belong to several queries. */
-    private @Nullable ToLongFunction<Row> rowDeadlines;
+    private @Nullable Function<Row, ClientRequest> rowRequests;
 
     private Plan plan;
     private @Nullable RecallComparison comparison;
@@ -133,13 +133,23 @@ final class RowPipeline implements AdmissionController.Candidate {
                 && !history.hasTasks();
     }
 
-    /** Notes that the rows belong to several screens, whose deadlines {@code newRowDeadlines} returns. */
-    void share(ToLongFunction<Row> newRowDeadlines) {
-        rowDeadlines = newRowDeadlines;
+    /** Notes that the rows belong to several screens, whose requests {@code newRowRequests} returns. */
+    void share(Function<Row, ClientRequest> newRowRequests) {
+        rowRequests = newRowRequests;
+    }
+
+    /** Throws {@link IllegalStateException} if a row is lost, or is twice in the tasks of one query. */
+    void checkEveryRow() {
+        Function<Row, ClientRequest> requests = rowRequests;
+        if (requests == null) {
+            ledger.checkEveryRow();
+        } else {
+            ledger.checkEveryRow(row -> requests.apply(row).key());
+        }
     }
 
     boolean isShared() {
-        return rowDeadlines != null;
+        return rowRequests != null;
     }
 
     /** Lets the rows wait until {@code dueNanos} for those of later queries to fill their batch. */
@@ -490,7 +500,7 @@ final class RowPipeline implements AdmissionController.Candidate {
 
     /** Returns the deadline of the query that holds {@code row}. */
     long getDeadlineNanos(Row row) {
-        return rowDeadlines == null ? deadlineNanos : rowDeadlines.applyAsLong(row);
+        return rowRequests == null ? deadlineNanos : rowRequests.apply(row).deadlineNanos();
     }
 
     /** Returns when no query can use a task's output any longer. */

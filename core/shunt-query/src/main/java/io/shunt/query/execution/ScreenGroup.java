@@ -42,7 +42,7 @@ final class ScreenGroup implements RowPipeline.Listener {
         screens.add(screen);
         memberCount++;
         if (screens.size() == 2) {
-            pipeline.share(row -> requestByRowIndex.get(row.index).deadlineNanos());
+            pipeline.share(row -> requestByRowIndex.get(row.index));
         }
         pipeline.extendTaskDeadline(screen.request.deadlineNanos());
     }

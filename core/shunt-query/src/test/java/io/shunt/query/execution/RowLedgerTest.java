@@ -96,6 +96,35 @@ class RowLedgerTest {
     }
 
     @Test
+    void detectsARowThatIsInOneTaskTwice() {
+        startAttempt(3).rows.add(row);
+
+        assertThatThrownBy(ledger::checkEveryRow).hasMessageContaining("row_key=" + row.getKey() + " twice");
+    }
+
+    @Test
+    void detectsEqualRunningRowsUnlessTheyBelongToDifferentScreens() {
+        for (int count = 0; count < 2; count++) {
+            pipeline.checkEveryRow();
+            Row equalRow = pipeline.addRow(row.getKey(), row.payload);
+            pipeline.getLedger().queueRow(equalRow, null, 0);
+            var task = new BatchTask(tasks, plan.createFragment(0, 3), Fixtures.createNode(1, 0), stages.getFirst(), 0);
+            pipeline.startAttempt(task, 0, null).takeRow(equalRow, 0);
+        }
+        assertThatThrownBy(pipeline::checkEveryRow).hasMessageContaining("twice");
+
+        pipeline.share(_ -> createRequest(1));
+        assertThatThrownBy(pipeline::checkEveryRow).hasMessageContaining("twice");
+
+        pipeline.share(sharedRow -> createRequest(sharedRow.index));
+        pipeline.checkEveryRow();
+    }
+
+    private static ClientRequest createRequest(long requestId) {
+        return new ClientRequest(new ClientRequest.Key(null, requestId), Request.getDefaultInstance(), 0, 0, null);
+    }
+
+    @Test
     void detectsARowWhoseOwnerHasEnded() {
         startAttempt(3).task.recordEnd(TaskStatus.State.LOST, 0);
 
