@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
@@ -12,6 +13,7 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
@@ -188,6 +190,8 @@ final class CatalogRecovery {
         long unprovenVersion = findFirstUnprovenVersion(state, summary);
         return hasLostTopology(state.topology(), summary)
                 || omitsSilentNode(state, summary)
+                || !RevokedTokens.findMissedIds(state.topology(), summary.getRevokedTokenIdsList())
+                        .isEmpty()
                 || (unprovenVersion > 0 && unprovenVersion <= summary.getHighestVersion())
                 || summary.getHighestVersion()
                         > Math.max(
@@ -226,6 +230,17 @@ final class CatalogRecovery {
                 .orElse(isHeadProven ? 0 : state.headVersion());
     }
 
+    /** Returns the newest version that was certainly committed, because it has a successor or a node saw it active. */
+    private static long findLastProvenVersion(CatalogState state, WitnessRecord summary) {
+        if (state.getPublishedVersion() == 0) {
+            return 0;
+        }
+        return summary.getActiveVersionsList().contains(state.getId().getHead())
+                ? state.headVersion()
+                : CatalogCodec.getPreviousVersion(
+                        state.getVersion(state.headVersion()).getInfo());
+    }
+
     private void recover(CatalogState state, WitnessRecord summary) {
         LOG.warn(
                 "the log ends at version={} and epoch={}, but other nodes have seen version={} and epoch={}",
@@ -242,7 +257,9 @@ final class CatalogRecovery {
             TopologyMerger.mergeTopology(
                     topology, Set.copyOf(state.topology().getRevokedTokenIdsList()), state.topology());
         }
-        TopologyMerger.keepUsedScorers(topology, remaining);
+        RevokedTokens.applyRevocations(topology, summary.getRevokedTokenIdsList());
+        RevokedTokens.applyRevocations(topology, state.topology().getRevokedTokenIdsList());
+        TopologyMerger.keepUsedScorers(topology, state);
         List<Member> members =
                 topology.getMembersList().stream().map(this::resolveMember).toList();
         topology.clearMembers().addAllMembers(members);
@@ -258,7 +275,12 @@ final class CatalogRecovery {
         }
         CatalogCommand.Builder command =
                 CatalogState.createCommand().setTopology(topology).setFirstDiscardedVersion(discardedVersion);
-        if (remaining.getPublishedVersion() > 0) {
+        List<StoredVersion> renumbered =
+                state.listVersions(remaining.headVersion(), findLastProvenVersion(state, summary));
+        if (!renumbered.isEmpty()) {
+            Lineages.renumberVersions(
+                    command, remaining.headVersion(), renumbered, context.loop().wallTimeMillis());
+        } else if (remaining.getPublishedVersion() > 0) {
             Lineages.republishIfSuperseded(
                     command,
                     remaining.getVersion(remaining.headVersion()).getInfo(),

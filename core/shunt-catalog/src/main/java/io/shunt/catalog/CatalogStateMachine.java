@@ -1,10 +1,13 @@
 package io.shunt.catalog;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.wire.CatalogCommand;
+import io.shunt.protocol.wire.CatalogStateId;
 import io.shunt.protocol.wire.CompiledDelta;
 import io.shunt.protocol.wire.SnapshotHeader;
+import io.shunt.protocol.wire.StateSummary;
 import io.shunt.protocol.wire.StoredVersion;
 import java.util.AbstractList;
 import java.util.List;
@@ -54,6 +57,32 @@ final class CatalogStateMachine implements ReplicatedLog.StateMachine {
     @Override
     public long getHeadVersion() {
         return state.getPublishedVersion();
+    }
+
+    @Override
+    public ByteString summarizeState() {
+        CatalogState current = getState();
+        return StateSummary.newBuilder()
+                .setId(current.getId())
+                .addAllRevokedTokenIds(current.topology().getRevokedTokenIdsList())
+                .build()
+                .toByteString();
+    }
+
+    @Override
+    public boolean containsState(ByteString summary) {
+        CatalogState current = getState();
+        try {
+            StateSummary other = StateSummary.parseFrom(summary);
+            CatalogStateId id = other.getId();
+            long epoch = current.topology().getEpoch();
+            return id.getCatalogId() == current.topology().getCatalogId()
+                    && current.hasVersion(id.getHead())
+                    && (id.getEpoch() < epoch || id.getTopologyHash().equals(current.topologyHash()))
+                    && current.topology().getRevokedTokenIdsList().containsAll(other.getRevokedTokenIdsList());
+        } catch (InvalidProtocolBufferException _) {
+            return false;
+        }
     }
 
     @Override

@@ -90,7 +90,14 @@ public final class CatalogWitness implements Component {
                     .build();
         } else if (state.getEpoch() > record.getTopology().getEpoch()
                 || (record.getHasConflict() && state.equals(record.getTopology()))) {
-            record = record.toBuilder().setTopology(state).clearHasConflict().build();
+            List<Long> revokedIds = new ArrayList<>(record.getRevokedTokenIdsList());
+            revokedIds.addAll(record.getTopology().getRevokedTokenIdsList());
+            record = record.toBuilder()
+                    .setTopology(state)
+                    .clearHasConflict()
+                    .clearRevokedTokenIds()
+                    .addAllRevokedTokenIds(RevokedTokens.findMissedIds(state, revokedIds))
+                    .build();
         }
         flushRecord();
     }
@@ -123,6 +130,10 @@ public final class CatalogWitness implements Component {
                 recordVersions(
                         message.getPinReply().getPosition(),
                         message.getPinReply().getPosition().getActiveVersion());
+            } else if (message.getForwardedReply().hasPosition()) {
+                // No later pin repeats the hash of a version that this coordinator has published.
+                CatalogPosition position = message.getForwardedReply().getPosition();
+                recordVersions(position, position.getActiveVersion());
             }
         } else if (envelope.getWitness().hasRequest()) {
             answerRequest(sender, envelope.getWitness().getRequest());

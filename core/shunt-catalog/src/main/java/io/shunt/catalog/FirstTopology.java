@@ -42,6 +42,7 @@ final class FirstTopology {
                     summary.getHighestVersion());
             isHistoryUnknown = recorded.getLineage().getAwaitsRestore();
             topology = recorded.toBuilder().clearMembers().addAllMembers(mergeMembers(clusterFile, recorded, survey));
+            RevokedTokens.applyRevocations(topology, summary.getRevokedTokenIdsList());
             // A guess of the groups would keep a restore from taking those of its backup.
             if (!isHistoryUnknown) {
                 TopologyChanges.placeNewStations(topology);

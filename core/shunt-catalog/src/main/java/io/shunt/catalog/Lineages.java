@@ -118,6 +118,31 @@ final class Lineages {
         String reason = isLossKnown
                 ? "Later changes, up to version %d, were lost.".formatted(lineage.getHighestVersion())
                 : "Nodes that were down may have seen later changes, which are lost.";
+        republishVersion(command, head, reason, wallTimeMillis);
+    }
+
+    /** Makes {@code command} append {@code versions} to {@code base} under new numbers, and activate the rules of the last. */
+    static void renumberVersions(
+            CatalogCommand.Builder command, long base, List<StoredVersion> versions, long wallTimeMillis) {
+        long previous = base;
+        for (StoredVersion stored : versions) {
+            VersionInfo.Builder next = createNextVersionInfo(previous, command.getTopology());
+            command.addVersions(stored.toBuilder()
+                    .setInfo(stored.getInfo().toBuilder()
+                            .setVersion(next.getVersion())
+                            .setSkippedVersionCount(next.getSkippedVersionCount())));
+            previous = next.getVersion();
+        }
+        String reason =
+                "Versions %d to %d have new numbers. Other nodes have seen other changes under them, which are lost."
+                        .formatted(
+                                versions.getFirst().getInfo().getVersion(),
+                                versions.getLast().getInfo().getVersion());
+        republishVersion(command, command.getVersionsList().getLast().getInfo(), reason, wallTimeMillis);
+    }
+
+    private static void republishVersion(
+            CatalogCommand.Builder command, VersionInfo head, String reason, long wallTimeMillis) {
         VersionInfo.Builder info = createNextVersionInfo(head.getVersion(), command.getTopology())
                 .setAuthor(RECOVERY_AUTHOR)
                 .setComment("The rules of version %d. %s".formatted(head.getVersion(), reason))

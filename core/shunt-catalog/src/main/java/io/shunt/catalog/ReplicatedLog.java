@@ -77,6 +77,16 @@ public interface ReplicatedLog extends Component {
             return 0;
         }
 
+        /** Returns a short summary of the state for {@link #containsState}. Any thread may call it at any time. */
+        default ByteString summarizeState() {
+            return ByteString.EMPTY;
+        }
+
+        /** Returns false if {@code summary} shows a change that this state lacks. Any thread may call it at any time. */
+        default boolean containsState(ByteString summary) {
+            return true;
+        }
+
         /** Returns records from which {@link #restoreSnapshot} rebuilds the current state. */
         List<ByteString> createSnapshot();
 

@@ -1,6 +1,7 @@
 package io.shunt.catalog;
 
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.ClusterStateOrBuilder;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import java.util.HashSet;
@@ -70,6 +71,23 @@ final class RevokedTokens {
                         "dropping token name='{}': its name is in use, or a revoked token may have created it",
                         grant.getName());
             }
+        }
+    }
+
+    /** Returns those of {@code revokedIds} that {@code topology} grants, unless it has revoked and created them again. */
+    static List<Long> findMissedIds(ClusterStateOrBuilder topology, List<Long> revokedIds) {
+        Set<Long> missedIds = new HashSet<>(revokedIds);
+        topology.getRevokedTokenIdsList().forEach(missedIds::remove);
+        return listIds(topology.getTokensList()).stream()
+                .filter(missedIds::contains)
+                .toList();
+    }
+
+    /** Revokes the tokens that another history has revoked. */
+    static void applyRevocations(ClusterState.Builder topology, List<Long> revokedIds) {
+        List<Long> missedIds = findMissedIds(topology, revokedIds);
+        if (!missedIds.isEmpty()) {
+            revoke(topology, grant -> missedIds.contains(getId(grant)));
         }
     }
 

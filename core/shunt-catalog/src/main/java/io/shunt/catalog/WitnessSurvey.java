@@ -123,6 +123,7 @@ final class WitnessSurvey {
     private void addRecord(String nodeId, WitnessRecord record) {
         activeVersions.addAll(record.getActiveVersionsList());
         revokedTokenIds.addAll(record.getTopology().getRevokedTokenIdsList());
+        revokedTokenIds.addAll(record.getRevokedTokenIdsList());
         ClusterState sharedTopology = distinctTopologies.putIfAbsent(record.getTopology(), record.getTopology());
         if (sharedTopology != null) {
             recordById.put(
@@ -211,7 +212,9 @@ final class WitnessSurvey {
     }
 
     private void finish() {
-        summary.addAllActiveVersions(activeVersions).addAllUnsurveyedNodeIds(unansweredIds);
+        summary.addAllActiveVersions(activeVersions)
+                .addAllUnsurveyedNodeIds(unansweredIds)
+                .addAllRevokedTokenIds(revokedTokenIds);
         if (summary.getHasConflict()) {
             ClusterState.Builder merged = summary.getTopologyBuilder()
                     .setEpoch(Math.max(summary.getTopology().getEpoch(), newestTopology.getEpoch()));

@@ -14,6 +14,7 @@ import io.shunt.protocol.wire.GetBackupPage;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.GroupReport;
 import io.shunt.protocol.wire.RestoreOptions;
+import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import io.shunt.testkit.SimulatedNode;
 import java.time.Duration;
@@ -215,6 +216,79 @@ class TrustedDiskTest {
         RuleSet rules = cluster.getRules(GetRules.newBuilder());
         assertThat(rules.version()).isEqualTo(1_003);
         assertThat(rules.rules()).map(Rule::id).containsExactly("ivory");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void committedVersionsGetNewNumbersIfOldDisksUsedTheirs(int changeCount) {
+        cluster.upsert("ivory");
+        List<String> ruleIds = List.of("amber", "coral", "jade").subList(0, changeCount);
+        List<ByteString> currentDisk = serveFromOldDisks(() -> ruleIds.forEach(cluster::upsert));
+        cluster.upsert("lost");
+        startLateNodes();
+
+        restartReplicas(currentDisk, REPLICA_IDS);
+
+        assertThat(cluster.getRules(GetRules.newBuilder()).rules())
+                .map(Rule::id)
+                .hasSize(changeCount + 1)
+                .containsAll(ruleIds)
+                .contains("ivory");
+        cluster.assertRefused(
+                CatalogRequest.newBuilder()
+                        .setGetRules(GetRules.newBuilder().setVersion(2))
+                        .build(),
+                ErrorCode.INVALID_ARGUMENT,
+                "version=2 was lost");
+        for (int count = 0; count < 2; count++) {
+            Pin pin = cluster.pin("coordinator-1");
+            assertThat(pin.ruleVersion()).isEqualTo(1_002 + 2 * changeCount + count);
+            cluster.runUntil(
+                    () -> cluster.workerById.get("rule-0").findMatcher(pin.ruleVersion(), pin.contentHash()) != null);
+            cluster.upsert("next" + count);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"current", "old", "empty"})
+    void revocationSurvivesTheHigherEpochOfOldDisks(String recoveredDisk) {
+        cluster.callSuccessfully(createTokenRequest("jade"));
+        List<ByteString> currentDisk = serveFromOldDisks(() -> cluster.callSuccessfully(
+                CatalogRequest.newBuilder().setRevokeToken("jade").build()));
+        cluster.callSuccessfully(createTokenRequest("amber"));
+        cluster.callSuccessfully(createTokenRequest("coral"));
+        startLateNodes();
+        List<ByteString> disk = switch (recoveredDisk) {
+            case "current" -> currentDisk;
+            case "old" -> List.copyOf(cluster.log.commands);
+            default -> List.of();
+        };
+
+        restartReplicas(disk, REPLICA_IDS);
+        cluster.restart("coordinator-1");
+
+        assertThat(cluster.pin("coordinator-1").topology().getState().getTokensList())
+                .map(TokenGrant::getName)
+                .containsExactly("admin", "amber", "coral");
+    }
+
+    /** Runs {@code changes}, and restarts only the replicas and an empty coordinator on the earlier log. Returns the later one. */
+    private List<ByteString> serveFromOldDisks(Runnable changes) {
+        List<ByteString> oldDisk = List.copyOf(cluster.log.commands);
+        changes.run();
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        List<ByteString> currentDisk = List.copyOf(cluster.log.commands);
+        cluster.nodeById.values().forEach(SimulatedNode::crash);
+        cluster.witnessStoreById.remove("coordinator-0");
+        cluster.start("coordinator-0");
+        restartReplicas(oldDisk, List.of());
+        return currentDisk;
+    }
+
+    private void startLateNodes() {
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        List.of("coordinator-1", "rule-0", "intake-0", "intake-1", "intake-2", "intake-3")
+                .forEach(cluster::start);
     }
 
     /** Returns the log of a leader that has appended {@code request} without committing it. */

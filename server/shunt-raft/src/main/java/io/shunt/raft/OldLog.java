@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.wire.RaftMessage;
@@ -41,6 +42,8 @@ final class OldLog {
     private final Set<String> answeredIds = new HashSet<>();
     private boolean isWaiting;
     private boolean hasDiverged;
+    private ByteString stateSummary = ByteString.EMPTY;
+    private boolean hasPeerWithoutState;
     private long startNanos;
     private @Nullable String failure;
 
@@ -58,6 +61,7 @@ final class OldLog {
         hasDiverged = Files.exists(root.resolve(DIVERGED_MARKER_NAME));
         if (hasDiverged || Files.exists(root.resolve(MARKER_NAME))) {
             isWaiting = true;
+            stateSummary = readStateSummary();
             startNanos = context.loop().nanoTime();
             channel.setHasOldLog(true);
             requestLogEnds();
@@ -66,18 +70,30 @@ final class OldLog {
         }
     }
 
+    /** No peer's state contains an empty summary, so an unreadable marker needs the override. */
+    private ByteString readStateSummary() {
+        try {
+            return ByteString.copyFrom(
+                    Files.readAllBytes(root.resolve(hasDiverged ? DIVERGED_MARKER_NAME : MARKER_NAME)));
+        } catch (IOException e) {
+            LOG.error("cannot read the marker of the old log in {}", root, e);
+            return ByteString.EMPTY;
+        }
+    }
+
     String describeWait() {
         if (failure != null) {
             return failure;
         }
-        return hasDiverged && !isTrusted
+        return (hasDiverged || hasPeerWithoutState) && !isTrusted
                 ? "this disk is old, and has accepted changes since, so no disk is current (override on every replica: --trust-catalog-disk)"
                 : "the catalog's disks are old; waiting for a replica with a current disk (override: --trust-catalog-disk)";
     }
 
-    void writeMarker(String reason, boolean hasOwnChanges) {
+    void writeMarker(ByteString summary, boolean hasOwnChanges) {
         try {
-            DurableFiles.replace(root.resolve(hasOwnChanges ? DIVERGED_MARKER_NAME : MARKER_NAME), reason + "\n");
+            DurableFiles.replace(
+                    root.resolve(hasOwnChanges ? DIVERGED_MARKER_NAME : MARKER_NAME), summary.toByteArray());
         } catch (IOException e) {
             LOG.error("cannot mark the log in {} as old; move it away before you put a current disk back", root, e);
         }
@@ -102,6 +118,10 @@ final class OldLog {
             answeredIds.add(peerId);
             return;
         }
+        if (message.getLacksOldState() && !isTrusted) {
+            hasPeerWithoutState = true;
+            return;
+        }
         try {
             setAside();
         } catch (IOException e) {
@@ -124,7 +144,8 @@ final class OldLog {
         }
         for (String peerId : channel.getPeerIds()) {
             channel.send(
-                    context.network().getPeer(peerId), RaftMessage.newBuilder().setRejoin(false));
+                    context.network().getPeer(peerId),
+                    RaftMessage.newBuilder().setRejoin(false).setOldState(stateSummary));
         }
         context.loop().schedule(REQUEST_INTERVAL_NANOS, this::requestLogEnds);
     }

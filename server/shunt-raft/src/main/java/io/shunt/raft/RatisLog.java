@@ -168,7 +168,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         if (haltReason == null
                 && session != null
                 && requireNonNull(environment).replicaIds().size() > 1) {
-            requireNonNull(oldLog).writeMarker(reason, hasOwnChanges);
+            requireNonNull(oldLog).writeMarker(requireNonNull(catalog).summarizeState(), hasOwnChanges);
             if (!hasOwnChanges && context.nodeId().equals(session.getLeaderId())) {
                 session.retractPositions();
             }

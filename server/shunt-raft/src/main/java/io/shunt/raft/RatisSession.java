@@ -337,6 +337,7 @@ final class RatisSession {
 
     private void answerRejoin(Peer sender, RaftMessage request) {
         RaftMessage.Builder reply = RaftMessage.newBuilder().setCallId(request.getCallId());
+        reply.setLacksOldState(request.getHasOldLog() && !environment.catalog().containsState(request.getOldState()));
         channel.runOffLoop(sender, () -> {
             try {
                 LogPosition logEnd = sequencer.readLogEnd();

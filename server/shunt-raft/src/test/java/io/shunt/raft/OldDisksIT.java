@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three replicas have started on disks that lack version 2, while the witnesses were down. Their current disks are saved. */
 class OldDisksIT {
@@ -81,9 +82,19 @@ class OldDisksIT {
         assertThat(catalog.getRules().version()).isEqualTo(1_003);
     }
 
-    @Test
-    void diskThatLacksAChangeOfTheOldDisksIsNotCurrent() throws IOException {
-        catalog.createToken("belt");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void diskThatLacksAChangeOfTheOldDisksIsNotCurrent(boolean hasRestarted) throws IOException {
+        if (hasRestarted) {
+            catalog.addRules("other", 1);
+            waitUntilActive(2);
+            catalog.stop(0, 1, 2);
+            catalog.start(0, 1, 2);
+            catalog.getRules();
+            catalog.waitUntilReady(0, 1, 2);
+        } else {
+            catalog.createToken("belt");
+        }
         stopAfterReport();
         catalog.restoreSavedDisk(0);
 
@@ -97,6 +108,7 @@ class OldDisksIT {
                 .isEqualTo("CATALOG_UNAVAILABLE");
 
         catalog.stop(0, 1, 2);
+        catalog.restartCoordinator();
         IntStream.range(0, 3).forEach(index -> catalog.start(index, true));
         catalog.waitUntilReady(0, 1, 2);
         assertThat(catalog.getRules().rules()).map(Rule::id).containsExactly("first-0", "second-0");
