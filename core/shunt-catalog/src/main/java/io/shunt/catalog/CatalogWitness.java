@@ -200,6 +200,10 @@ public final class CatalogWitness implements Component {
                     .setPosition(record.getPosition())
                     .setEpoch(record.getTopology().getEpoch());
             record.getActiveVersionsList().forEach(reply::setActiveVersion);
+            reply.addAllRevokedTokenIds(record.getRevokedTokenIdsList());
+            record.getTopology().getRevokedTokenIdsList().stream()
+                    .takeWhile(id -> id != request.getLastRevocationId())
+                    .forEach(reply::addRevokedTokenIds);
         } else if (record.getTopology()
                 .getLineage()
                 .getSupersededCatalogIdsList()

@@ -3,7 +3,9 @@ package io.shunt.catalog;
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.CatalogLineage;
 import io.shunt.protocol.wire.CatalogStateId;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.WitnessMessage;
@@ -52,14 +54,14 @@ final class LostStateDetector {
         if (isConfirming || uncheckedReplyById.isEmpty() || !replica.isLeader() || !replica.isCurrent()) {
             return;
         }
-        uncheckedReplyById.values().removeIf(reply -> !lacksRecord(reply));
+        uncheckedReplyById.entrySet().removeIf(entry -> !lacksRecord(entry.getKey(), entry.getValue()));
         Map.Entry<String, WitnessReply> suspect = uncheckedReplyById.firstEntry();
         if (suspect != null) {
             // A deposed leader is behind too, but it cannot commit.
             isConfirming = true;
             replica.log().append(ByteString.EMPTY, isApplied -> {
                 isConfirming = false;
-                if (isApplied && replica.isCurrent() && lacksRecord(suspect.getValue())) {
+                if (isApplied && replica.isCurrent() && lacksRecord(suspect.getKey(), suspect.getValue())) {
                     haltReplicas(suspect.getKey(), suspect.getValue());
                 }
             });
@@ -67,12 +69,23 @@ final class LostStateDetector {
     }
 
     /** Nodes record only committed changes. A recovery has accepted the loss of the versions up to its floor. */
-    private boolean lacksRecord(WitnessReply reply) {
+    private boolean lacksRecord(String nodeId, WitnessReply reply) {
         CatalogState state = replica.getState();
         VersionId recorded = reply.getActiveVersion();
         return reply.getEpoch() > state.topology().getEpoch()
+                || lacksRevocation(state.topology(), nodeId, reply)
                 || (recorded.getVersion() > state.topology().getLineage().getVersionFloor()
                         && !state.hasVersion(recorded));
+    }
+
+    /** A node that a recovery missed reports a conflict instead, until it has the recovered topology. */
+    private static boolean lacksRevocation(ClusterState topology, String nodeId, WitnessReply reply) {
+        CatalogLineage lineage = topology.getLineage();
+        return reply.getRevokedTokenIdsCount() > 0
+                && (reply.getEpoch() >= lineage.getHighestEpoch() + Lineages.SAFETY_MARGIN
+                        || !lineage.getUnsurveyedNodeIdsList().contains(nodeId))
+                && !RevokedTokens.findMissedIds(topology, reply.getRevokedTokenIdsList())
+                        .isEmpty();
     }
 
     private void haltReplicas(String nodeId, WitnessReply reply) {

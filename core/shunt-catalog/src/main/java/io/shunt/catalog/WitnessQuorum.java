@@ -225,6 +225,7 @@ public final class WitnessQuorum implements Component {
         long catalogId = topology.getCatalogId() == 0 ? fallbackCatalogId : topology.getCatalogId();
         if (catalogId != 0 && witness.peer.isWritable()) {
             witness.isSilent = true;
+            request.setLastRevocationId(topology.getRevokedTokenIdsCount() == 0 ? 0 : topology.getRevokedTokenIds(0));
             request.setCatalogId(catalogId).setHeadVersion(headVersion.getAsLong());
             witness.peer.send(Envelope.newBuilder()
                     .setWitness(WitnessMessage.newBuilder().setRequest(request))

@@ -177,6 +177,33 @@ class UnrecordedChangeTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void lateNodeWithARevocationStopsOldDisksThatHaveReachedItsEpoch(int changeCount) {
+        startCluster(3);
+        cluster.callSuccessfully(CREATE_TOKEN);
+        List<ByteString> disk = List.copyOf(cluster.log.commands);
+        cluster.callSuccessfully(
+                CatalogRequest.newBuilder().setRevokeToken("belt").build());
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        crashNodes(List.copyOf(cluster.nodeById.keySet()));
+        cluster.log.commands.retainAll(disk);
+        cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
+        cluster.nodeById.keySet().stream().filter(id -> !id.equals("intake-0")).forEach(cluster::start);
+        for (int index = 0; index < changeCount; index++) {
+            cluster.callSuccessfully(CatalogRequest.newBuilder()
+                    .setCreateToken(TestCluster.createGrant("other" + index, TokenRole.MONITOR))
+                    .build());
+        }
+
+        cluster.start("intake-0");
+        requestPosition("catalog-0", "intake-0");
+
+        assertThat(cluster.replicaById.values())
+                .map(CatalogReplica::getUnreadyReason)
+                .allMatch(reason -> reason != null && reason.contains("which intake-0 has seen"));
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void leaderThatIsOnlyBehindKeepsServing(boolean isDeposed) {
         startCluster(3);
