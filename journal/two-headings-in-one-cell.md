@@ -7,6 +7,7 @@ So did `9301..9302`, `36 9301` and `36 93`.
 
 **Fix.** Such a cell is refused, with the way to write either meaning. An export escapes the separator, so a stored rule of that form still imports.
 
-**Cost.** The heading `93 06` is refused too, since it can be two chapters. `28 29 36` is still one code, like `93 06 30`.
+**Cost.** The heading `93 06` is refused too, since it can be two chapters. So is `9306 30.10`, since a tester (a model) of this fix wrote `9301 93.02`.
+`28 29 36` and `9301 36` are still one code, like the ordinary `93 06 30` and `9306 30`.
 
 **Test.** `RuleFileTest.rejectsAmbiguousCellButImportsItsExport`.

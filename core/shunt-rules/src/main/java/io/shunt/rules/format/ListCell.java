@@ -35,9 +35,8 @@ final class ListCell {
      */
     private static final Syntax CODES = new Syntax(
             Pattern.compile("[|｜\\v\\t;；、]|(?<!\\d)[,，]|[,，](?!\\d)"),
-            Pattern.compile("[,，]|[\\h/-](?<=\\d{4}.)(?=[\\h/-]*\\d{4})"
-                    + "|[\\h/-](?<=\\d\\.\\d\\d.|^\\d\\d.|\\d\\..)(?=[\\h/-]*" + HEADING + ")"
-                    + "|\\h(?<=^\\d\\d.)(?=\\h*\\d\\d$)|\\.(?=\\h*\\.)"));
+            Pattern.compile("[,，]|[\\h/-](?<=\\d{4}.|\\d\\.\\d\\d.|^\\d\\d.|\\d\\..)(?=[\\h/-]*" + HEADING + ")"
+                    + "|\\h(?<=^\\d\\d\\.?.)(?=\\h*\\d\\d\\.?$)|\\.(?=\\h*\\.)"));
 
     /**
      * A comma between digits is part of a name, as in {@code 2,4-D}, and so is a slash between digits or single letters, as in

@@ -145,6 +145,8 @@ class RuleFileTest {
             hs_prefix = 36 9301
             hs_prefix = 36 93.01
             hs_prefix = 36 93
+            hs_prefix = 36. 93.
+            hs_prefix = 9301 93.02
             """)
     void rejectsAmbiguousCellButImportsItsExport(String field, String text) throws IOException {
         assertThatThrownBy(() -> parse(createCsv(field, text.replace("~", "\r\n"))))
@@ -158,7 +160,7 @@ class RuleFileTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"93.06", "93 06 30", "93.06.30", "93.06 30", "9306 30 10", "9306.30 10", "9306 30.10"})
+    @ValueSource(strings = {"93.06", "93 06 30", "93.06.30", "93.06 30", "9306 30 10", "9306.30 10"})
     void readsAnHsPrefixWithSeparatorsAsOneItem(String prefix) throws IOException {
         assertThat(parse(createCsv("hs_prefix", prefix)))
                 .singleElement()
