@@ -108,7 +108,9 @@ class OldDisksIT {
                 .isEqualTo("CATALOG_UNAVAILABLE");
 
         catalog.stop(0, 1, 2);
-        catalog.restartCoordinator();
+        if (hasRestarted) {
+            catalog.restartCoordinator();
+        }
         IntStream.range(0, 3).forEach(index -> catalog.start(index, true));
         catalog.waitUntilReady(0, 1, 2);
         assertThat(catalog.getRules().rules()).map(Rule::id).containsExactly("first-0", "second-0");

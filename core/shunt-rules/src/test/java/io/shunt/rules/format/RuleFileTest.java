@@ -147,6 +147,7 @@ class RuleFileTest {
             hs_prefix = 36 93
             hs_prefix = 36. 93.
             hs_prefix = 9301 93.02
+            hs_prefix = 9306 30.10
             """)
     void rejectsAmbiguousCellButImportsItsExport(String field, String text) throws IOException {
         assertThatThrownBy(() -> parse(createCsv(field, text.replace("~", "\r\n"))))
