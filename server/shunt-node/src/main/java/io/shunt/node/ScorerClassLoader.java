@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.HashMap;
@@ -24,7 +25,9 @@ final class ScorerClassLoader extends URLClassLoader {
         registerAsParallelCapable();
     }
 
-    private final Map<String, URL> dataFileByName = new HashMap<>();
+    /** For the name of each data file, all resources of that name, in order of precedence. */
+    private final Map<String, List<URL>> resourcesByDataFileName = new HashMap<>();
+
     private final boolean isParentFirst;
 
     ScorerClassLoader(List<String> classPath, Path baseDirectory) throws IOException {
@@ -35,15 +38,41 @@ final class ScorerClassLoader extends URLClassLoader {
     ScorerClassLoader(List<String> classPath, Path baseDirectory, boolean isParentFirst) throws IOException {
         super(new URL[0], Scorer.class.getClassLoader());
         this.isParentFirst = isParentFirst;
-        for (String entry : classPath) {
-            Path path = baseDirectory.resolve(entry);
-            URL url = path.toRealPath().toUri().toURL();
-            addURL(url);
-            String resourceName = ScorerDigests.findResourceName(path);
-            if (resourceName != null) {
-                dataFileByName.putIfAbsent(resourceName, url);
+        List<Path> paths = classPath.stream().map(baseDirectory::resolve).toList();
+        for (Path path : paths) {
+            addURL(resolveUrl(path));
+        }
+        for (Path path : paths) {
+            String name = ScorerDigests.findResourceName(path);
+            if (name != null && !resourcesByDataFileName.containsKey(name)) {
+                List<URL> urls;
+                if (isParentFirst) {
+                    urls = Collections.list(super.findResources(name));
+                    urls.add(resolveUrl(path));
+                } else {
+                    urls = listResourcesInOrder(paths, name);
+                }
+                resourcesByDataFileName.put(name, urls);
             }
         }
+    }
+
+    private static URL resolveUrl(Path path) throws IOException {
+        return path.toRealPath().toUri().toURL();
+    }
+
+    private static List<URL> listResourcesInOrder(List<Path> paths, String name) throws IOException {
+        List<URL> urls = new ArrayList<>();
+        for (Path path : paths) {
+            if (name.equals(ScorerDigests.findResourceName(path))) {
+                urls.add(resolveUrl(path));
+            } else {
+                try (var entryLoader = new URLClassLoader(new URL[] {resolveUrl(path)}, null)) {
+                    urls.addAll(Collections.list(entryLoader.findResources(name)));
+                }
+            }
+        }
+        return urls;
     }
 
     @Override
@@ -55,7 +84,7 @@ final class ScorerClassLoader extends URLClassLoader {
         }
     }
 
-    private boolean prefersOwnClass(String className) {
+    boolean prefersOwnClass(String className) {
         String path = className.replace('.', '/') + ".class";
         return !isParentFirst
                 && !className.startsWith(API_PREFIX)
@@ -84,16 +113,13 @@ final class ScorerClassLoader extends URLClassLoader {
 
     @Override
     public @Nullable URL findResource(String name) {
-        URL url = super.findResource(name);
-        return url != null ? url : dataFileByName.get(name);
+        List<URL> urls = resourcesByDataFileName.get(name);
+        return urls != null ? urls.getFirst() : super.findResource(name);
     }
 
     @Override
     public Enumeration<URL> findResources(String name) throws IOException {
-        List<URL> urls = Collections.list(super.findResources(name));
-        if (dataFileByName.containsKey(name)) {
-            urls.add(dataFileByName.get(name));
-        }
-        return Collections.enumeration(urls);
+        List<URL> urls = resourcesByDataFileName.get(name);
+        return urls != null ? Collections.enumeration(urls) : super.findResources(name);
     }
 }

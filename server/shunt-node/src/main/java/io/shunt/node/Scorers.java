@@ -1,7 +1,6 @@
 package io.shunt.node;
 
 import io.shunt.api.Scorer;
-import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.protocol.Processor;
 import io.shunt.worker.StandInScorer;
@@ -10,7 +9,6 @@ import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,7 +23,10 @@ public final class Scorers {
         for (ScorerConfig config : configs) {
             scorers.add(
                     config.standInCostUs() == null
-                            ? loadScorer(config, baseDirectory, /* isParentFirst= */ false)
+                            ? loadScorer(
+                                    config,
+                                    new ScorerClassLoader(config.classPath(), baseDirectory),
+                                    /* isParentFirst= */ false)
                             : createStandIn(config, processor));
         }
         return scorers;
@@ -39,23 +40,24 @@ public final class Scorers {
                 processor);
     }
 
-    /** Returns the scorers by name, in order, for use outside a worker. Stand-ins burn no CPU. */
-    public static Map<String, Scorer> createWithoutCost(ClusterFile clusterFile, boolean isParentFirst)
+    /** Creates the scorer classes of a scorer process. {@code isParentFirst} is that of {@link ScorerArchive.Version}. */
+    public static List<Scorer> loadScorers(List<ScorerConfig> configs, Path baseDirectory, boolean isParentFirst)
             throws IOException {
-        Map<String, Scorer> scorers = new LinkedHashMap<>();
-        for (ScorerConfig config : clusterFile.config().scorers()) {
-            scorers.put(
-                    config.name(),
-                    config.standInCostUs() == null
-                            ? loadScorer(config, clusterFile.path().resolveSibling(""), isParentFirst)
-                            : StandInScorer.createWithoutCost(config.name()));
+        List<ScorerClassLoader> loaders = new ArrayList<>();
+        for (ScorerConfig config : configs) {
+            loaders.add(new ScorerClassLoader(config.classPath(), baseDirectory, isParentFirst));
+        }
+        // A class that the first constructor loads may conflict with one of a later scorer.
+        ScorerSystemClassLoader.registerLoaders(loaders);
+        List<Scorer> scorers = new ArrayList<>();
+        for (int index = 0; index < configs.size(); index++) {
+            scorers.add(loadScorer(configs.get(index), loaders.get(index), isParentFirst));
         }
         return scorers;
     }
 
-    /** Creates a scorer class in this process. {@code isParentFirst} is that of {@link ScorerArchive.Version}. */
-    public static Scorer loadScorer(ScorerConfig config, Path baseDirectory, boolean isParentFirst) throws IOException {
-        var loader = new ScorerClassLoader(config.classPath(), baseDirectory, isParentFirst);
+    private static Scorer loadScorer(ScorerConfig config, ClassLoader loader, boolean isParentFirst)
+            throws IOException {
         if (isParentFirst) {
             return createInstance(config, loader);
         }

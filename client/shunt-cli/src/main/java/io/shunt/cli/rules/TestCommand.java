@@ -12,10 +12,12 @@ import io.shunt.json.ScanFile;
 import io.shunt.launcher.ClusterDirectory;
 import io.shunt.node.ScorerArchive;
 import io.shunt.node.ScorerDigests;
-import io.shunt.node.Scorers;
 import io.shunt.node.config.ClusterFile;
+import io.shunt.node.config.ScorerConfig;
+import io.shunt.node.sandbox.ProcessSandbox;
 import io.shunt.rules.RuleIndex;
 import io.shunt.rules.format.RuleFile;
+import io.shunt.worker.StandInScorer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -23,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -77,8 +80,13 @@ final class TestCommand implements Callable<Integer> {
         }
         List<String> scorerNames = listScorerNames();
         RuleIndex index = RuleIndex.build(loadRules(scorerNames), scorerNames);
-        Map<String, Scorer> scorers = createScorers();
+        try (ProcessSandbox sandbox = openSandbox()) {
+            printVerdicts(scans, index, createScorers(sandbox));
+        }
+        return 0;
+    }
 
+    private void printVerdicts(List<Scan> scans, RuleIndex index, Map<String, Scorer> scorers) {
         TextTable table = new TextTable("PARCEL", "STATION", "ID", "VERDICT");
         List<Verdict> verdicts = new ArrayList<>();
         for (Scan scan : scans) {
@@ -99,7 +107,6 @@ final class TestCommand implements Callable<Integer> {
                         Collections.frequency(verdicts, Verdict.INSPECT),
                         Collections.frequency(verdicts, Verdict.BLOCK))
                 .flush();
-        return 0;
     }
 
     /** In the order of {@link #createScorers}. */
@@ -115,11 +122,39 @@ final class TestCommand implements Callable<Integer> {
         return List.copyOf(names);
     }
 
-    private Map<String, Scorer> createScorers() throws IOException {
+    /** Runs the scorer classes as a worker does. Returns null if there is none. */
+    private @Nullable ProcessSandbox openSandbox() throws IOException {
+        if (connection.getDirectory() == null) {
+            return null;
+        }
+        ClusterFile file = ClusterDirectory.open(connection.getDirectory()).getClusterFile();
+        List<ScorerConfig> configs = file.config().scorers().stream()
+                .filter(config -> config.className() != null)
+                .toList();
+        if (configs.isEmpty()) {
+            return null;
+        }
+        ScorerArchive.Version configured =
+                ScorerDigests.describeVersion(configs, file.path().resolveSibling(""));
+        return ProcessSandbox.openWithoutStandIns(
+                configured.resolveDigest(isParentFirst ? configured.legacyDigest() : configured.digest()),
+                file.path().resolveSibling("scorer-crash.log"));
+    }
+
+    private Map<String, Scorer> createScorers(@Nullable ProcessSandbox sandbox) throws IOException {
         Map<String, Scorer> scorers = new LinkedHashMap<>();
         if (connection.getDirectory() != null) {
-            scorers.putAll(Scorers.createWithoutCost(
-                    ClusterDirectory.open(connection.getDirectory()).getClusterFile(), isParentFirst));
+            Iterator<Scorer> classScorers = sandbox == null
+                    ? Collections.emptyIterator()
+                    : sandbox.getSharedScorers().iterator();
+            for (ScorerConfig config :
+                    ClusterDirectory.open(connection.getDirectory()).getConfig().scorers()) {
+                scorers.put(
+                        config.name(),
+                        config.className() == null
+                                ? StandInScorer.createWithoutCost(config.name())
+                                : classScorers.next());
+            }
         }
         fixedScores.forEach((name, score) -> scorers.put(name, _ -> score));
         return scorers;

@@ -96,10 +96,13 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
     /**
      * Blocks until the shared process has created the scorers.
      *
-     * @param processor must forward to a {@link SandboxProcessor}
+     * @param processor must forward to a {@link SandboxProcessor}; may be null if {@code version} has no stand-in
      */
     public ProcessSandbox(
-            ScorerArchive.Version version, Processor processor, UnaryOperator<Scorer> decorator, Path crashReportFile)
+            ScorerArchive.Version version,
+            @Nullable Processor processor,
+            UnaryOperator<Scorer> decorator,
+            Path crashReportFile)
             throws IOException {
         this.version = version;
         this.crashReportFile = crashReportFile;
@@ -109,7 +112,7 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
             for (Slot slot : List.of(shared, isolated)) {
                 slot.scorers.add(decorator.apply(
                         config.className() == null
-                                ? Scorers.createStandIn(config, processor)
+                                ? Scorers.createStandIn(config, Objects.requireNonNull(processor))
                                 : scan -> slot.computeScore(scorerIndex, scan)));
             }
             if (config.className() != null) {
@@ -122,7 +125,7 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
             }
         }
         long startNanos = System.nanoTime();
-        var process = new ScorerProcess(crashReportFile);
+        var process = startProcess();
         try {
             process.loadScorers(classConfigs, version.isParentFirst());
             verifyFiles();
@@ -134,6 +137,12 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
         crowdedTimeoutNanos = timeoutNanos;
         shared.current = process;
         supervisor.start();
+    }
+
+    /** Starts {@code version}, which has only scorer classes, for use outside a worker. */
+    public static ProcessSandbox openWithoutStandIns(ScorerArchive.Version version, Path crashReportFile)
+            throws IOException {
+        return new ProcessSandbox(version, null, UnaryOperator.identity(), crashReportFile);
     }
 
     @Override
@@ -184,6 +193,12 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
     public void close() {
         isClosed = true;
         LockSupport.unpark(supervisor);
+    }
+
+    private ScorerProcess startProcess() throws IOException {
+        boolean hasClassPath =
+                classConfigs.stream().anyMatch(config -> !config.classPath().isEmpty());
+        return new ScorerProcess(crashReportFile, hasClassPath && !version.isParentFirst());
     }
 
     /** Called after a process has read the class path, which may have been damaged since the worker started. */
@@ -387,7 +402,7 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
                 return;
             }
             try {
-                var process = new ScorerProcess(crashReportFile);
+                var process = startProcess();
                 starting = process;
                 startNanos = System.nanoTime();
                 var task = new FutureTask<>(() -> loadScorers(process));

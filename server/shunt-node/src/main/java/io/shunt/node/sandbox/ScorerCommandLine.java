@@ -1,5 +1,6 @@
 package io.shunt.node.sandbox;
 
+import io.shunt.node.ScorerSystemClassLoader;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,7 +19,8 @@ final class ScorerCommandLine {
 
     private ScorerCommandLine() {}
 
-    static ProcessBuilder createBuilder(Path socketPath, Path crashReportFile) {
+    /** {@code usesScorerSystemLoader} selects {@link ScorerSystemClassLoader}, with which the JVM cannot use an AOT cache. */
+    static ProcessBuilder createBuilder(Path socketPath, Path crashReportFile, boolean usesScorerSystemLoader) {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseSerialGC",
@@ -31,6 +33,15 @@ final class ScorerCommandLine {
                 // The old generation must be able to grow as far as the worker's, from a small initial heap.
                 .map(flag -> flag.replaceFirst("^-Xmn", "-XX:MaxNewSize="))
                 .forEach(command::add);
+        if (usesScorerSystemLoader) {
+            command.removeIf(flag -> flag.startsWith("-XX:AOTCache="));
+            command.addAll(List.of(
+                    "-Djava.system.class.loader=" + ScorerSystemClassLoader.class.getName(),
+                    "-Djava.util.concurrent.ForkJoinPool.common.threadFactory="
+                            + ScorerSystemClassLoader.CommonPoolThreadFactory.class.getName(),
+                    // The JVM warns that it archives no application classes for another system class loader.
+                    "-Xlog:cds=off,aot=off"));
+        }
         command.addAll(List.of(
                 "-cp", System.getProperty("java.class.path"), ScorerMain.class.getName(), socketPath.toString()));
         ProcessBuilder builder = new ProcessBuilder(command)

@@ -88,11 +88,8 @@ public final class ScorerMain {
             configs.add(ScorerConfig.createForClass(
                     names.getFirst(), names.getLast(), control.readStrings(), control.readMap()));
         }
-        List<Scorer> scorers = new ArrayList<>();
         try {
-            for (ScorerConfig config : configs) {
-                scorers.add(Scorers.loadScorer(config, Path.of(""), isParentFirst));
-            }
+            List<Scorer> scorers = Scorers.loadScorers(configs, Path.of(""), isParentFirst);
             EXIT_LOGGER.setLevel(Level.FINE);
             EXIT_LOGGER.setFilter(_ -> {
                 CallServer.interceptExit();

@@ -59,8 +59,9 @@ final class ScorerProcess {
         }
     }
 
-    ScorerProcess(Path crashReportFile) throws IOException {
-        process = ScorerCommandLine.createBuilder(socketPath, crashReportFile).start();
+    ScorerProcess(Path crashReportFile, boolean usesScorerSystemLoader) throws IOException {
+        process = ScorerCommandLine.createBuilder(socketPath, crashReportFile, usesScorerSystemLoader)
+                .start();
     }
 
     private static Path chooseSocketPath() {

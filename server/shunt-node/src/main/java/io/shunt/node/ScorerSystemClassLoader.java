@@ -1,0 +1,106 @@
+package io.shunt.node;
+
+import java.io.IOException;
+import java.net.URL;
+import java.util.Enumeration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The system class loader of a scorer process, which the JDK makes the context class loader of each {@link ForkJoinPool}'s
+ * threads. It delegates to the class path of the calling scorer.
+ */
+public final class ScorerSystemClassLoader extends ClassLoader {
+    private static final StackWalker STACK_WALKER = StackWalker.getInstance(
+            Set.of(StackWalker.Option.RETAIN_CLASS_REFERENCE, StackWalker.Option.SHOW_HIDDEN_FRAMES));
+
+    static {
+        registerAsParallelCapable();
+    }
+
+    private final List<ScorerClassLoader> scorerLoaders = new CopyOnWriteArrayList<>();
+
+    /** The JVM calls this for {@code -Djava.system.class.loader}. */
+    public ScorerSystemClassLoader(ClassLoader parent) {
+        super(parent);
+    }
+
+    /** Has no effect if the process has another system class loader. */
+    static void registerLoaders(List<ScorerClassLoader> loaders) {
+        if (getSystemClassLoader() instanceof ScorerSystemClassLoader systemLoader) {
+            systemLoader.scorerLoaders.addAll(loaders);
+        }
+    }
+
+    @Override
+    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+        ClassLoader callerLoader = findCallerLoader();
+        // Class.forName caches one class for each name and loader, so a scorer could get that of another.
+        if (callerLoader instanceof ScorerClassLoader
+                && scorerLoaders.stream().anyMatch(other -> other != callerLoader && other.prefersOwnClass(name))) {
+            if (Thread.currentThread().getContextClassLoader() == this) {
+                throw new LinkageError(
+                        "class=%s is on the class_path of another scorer; set the context class loader of thread=%s"
+                                .formatted(name, Thread.currentThread().getName()));
+            }
+            return getParent().loadClass(name);
+        }
+        return callerLoader.loadClass(name);
+    }
+
+    @Override
+    public @Nullable URL getResource(String name) {
+        return findCallerLoader().getResource(name);
+    }
+
+    @Override
+    public Enumeration<URL> getResources(String name) throws IOException {
+        return findCallerLoader().getResources(name);
+    }
+
+    /** Returns the loader of the only scorer, or else that of the nearest scorer on the stack, or else the parent. */
+    private ClassLoader findCallerLoader() {
+        if (scorerLoaders.size() <= 1) {
+            return scorerLoaders.isEmpty() ? getParent() : scorerLoaders.getFirst();
+        }
+        return STACK_WALKER.walk(frames -> frames.map(frame -> findScorerLoader(frame.getDeclaringClass()))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseGet(this::getParent));
+    }
+
+    private static @Nullable ClassLoader findScorerLoader(Class<?> type) {
+        ClassLoader loader = type.getClassLoader();
+        while (loader != null && !(loader instanceof ScorerClassLoader)) {
+            loader = loader.getParent();
+        }
+        return loader;
+    }
+
+    /** Creates the threads of the common pool, whose context class loader is that of the calling scorer itself. */
+    public static final class CommonPoolThreadFactory implements ForkJoinPool.ForkJoinWorkerThreadFactory {
+        @Override
+        public ForkJoinWorkerThread newThread(ForkJoinPool pool) {
+            ForkJoinWorkerThread thread = new ForkJoinWorkerThread(null, pool, /* preserveThreadLocals= */ false) {
+                @Override
+                public @Nullable ClassLoader getContextClassLoader() {
+                    ClassLoader loader = super.getContextClassLoader();
+                    // An earlier task may have restored the loader of its own scorer.
+                    return getSystemClassLoader() instanceof ScorerSystemClassLoader systemLoader
+                                    && (loader == systemLoader
+                                            || Objects.equals(loader, systemLoader.getParent())
+                                            || loader instanceof ScorerClassLoader)
+                            ? systemLoader.findCallerLoader()
+                            : loader;
+                }
+            };
+            thread.setContextClassLoader(getSystemClassLoader());
+            return thread;
+        }
+    }
+}

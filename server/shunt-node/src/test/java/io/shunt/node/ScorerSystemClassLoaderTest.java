@@ -1,0 +1,120 @@
+package io.shunt.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shunt.api.Scan;
+import io.shunt.node.config.ScorerConfig;
+import io.shunt.node.sandbox.ProcessSandbox;
+import io.shunt.worker.scoring.ScoreException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each scorer returns the weight of its provider, which it loads on a thread of the pool that the parcel names. */
+class ScorerSystemClassLoaderTest {
+    private static final String SOURCE = """
+            import java.util.ServiceLoader;
+            import java.util.concurrent.*;
+            import java.util.function.IntSupplier;
+            public class CLASS_NAME implements io.shunt.api.Scorer, IntSupplier {
+                public int getAsInt() { return WEIGHT; }
+
+                public int score(io.shunt.api.Scan scan) {
+                    var weight = new CompletableFuture<Integer>();
+                    // Unlike a join, acquiring the semaphore never runs the task on this thread.
+                    var completion = new Semaphore(0);
+                    (scan.parcel().equals("common") ? ForkJoinPool.commonPool() : new ForkJoinPool(1)).execute(() -> {
+                        try {
+                            Thread.currentThread().setContextClassLoader(Thread.currentThread().getContextClassLoader());
+                            weight.complete(ServiceLoader.load(IntSupplier.class).findFirst().map(IntSupplier::getAsInt).orElse(0));
+                        } catch (Throwable e) {
+                            weight.completeExceptionally(e);
+                        }
+                        completion.release();
+                    });
+                    completion.acquireUninterruptibly();
+                    return weight.join();
+                }
+            }""";
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void poolThreadsUseTheClassPathOfTheOnlyScorer() throws Exception {
+        try (ProcessSandbox sandbox = openSandbox(describeVersion(compileScorer("Model", 1)))) {
+            assertThat(computeScores(sandbox, "common")).containsExactly(1);
+            assertThat(computeScores(sandbox, "private")).containsExactly(1);
+        }
+    }
+
+    @Test
+    void poolThreadsUseTheClassPathOfTheCallingScorer() throws Exception {
+        try (ProcessSandbox sandbox =
+                openSandbox(describeVersion(compileScorer("First", 1), compileScorer("Second", 2)))) {
+            assertThat(computeScores(sandbox, "common")).containsExactly(1, 2);
+            assertThat(computeScores(sandbox, "private")).containsExactly(1, 2);
+        }
+    }
+
+    @Test
+    void scorerNeverGetsTheClassOfAnotherWithTheSameName() throws Exception {
+        try (ProcessSandbox sandbox =
+                openSandbox(describeVersion(compileScorer("Model", 1), compileScorer("Model", 2)))) {
+            assertThat(computeScores(sandbox, "common")).containsExactly(1, 2);
+            assertThatThrownBy(() -> computeScores(sandbox, "private"))
+                    .isInstanceOf(ScoreException.class)
+                    .hasMessageContaining("class=Model is on the class_path of another scorer");
+        }
+    }
+
+    @Test
+    void scoresUnderTheLegacyDigestDoNotChange() throws Exception {
+        ScorerArchive.Version version = describeVersion(compileScorer("Model", 1));
+
+        try (ProcessSandbox sandbox = openSandbox(version.resolveDigest(version.legacyDigest()))) {
+            assertThat(computeScores(sandbox, "common")).containsExactly(0);
+            assertThat(computeScores(sandbox, "private")).containsExactly(0);
+        }
+    }
+
+    private ScorerConfig compileScorer(String className, int weight) throws Exception {
+        String name = "scorer" + weight;
+        Path classDirectory = directory.resolve(name);
+        Path serviceDirectory = Files.createDirectories(classDirectory.resolve("META-INF/services"));
+        Files.writeString(serviceDirectory.resolve("java.util.function.IntSupplier"), className);
+        Path source = Files.writeString(
+                directory.resolve(className + ".java"),
+                SOURCE.replace("CLASS_NAME", className).replace("WEIGHT", String.valueOf(weight)));
+        Path apiPath = Path.of(
+                Scan.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+        String[] arguments = {
+            "-proc:none", "-cp", apiPath.toString(), "-d", classDirectory.toString(), source.toString()
+        };
+        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments))
+                .isZero();
+        return ScorerConfig.createForClass(name, className, List.of(name), Map.of());
+    }
+
+    private ScorerArchive.Version describeVersion(ScorerConfig... scorers) throws IOException {
+        return ScorerDigests.describeVersion(List.of(scorers), directory);
+    }
+
+    private ProcessSandbox openSandbox(ScorerArchive.Version version) throws IOException {
+        return ProcessSandbox.openWithoutStandIns(version, directory.resolve("crash.log"));
+    }
+
+    private static List<Integer> computeScores(ProcessSandbox sandbox, String poolName) {
+        Scan scan = Scan.builder("intake-0", "1", Instant.EPOCH, poolName).build();
+        return sandbox.getSharedScorers().stream()
+                .map(scorer -> scorer.score(scan))
+                .toList();
+    }
+}
