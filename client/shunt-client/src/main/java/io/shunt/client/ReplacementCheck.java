@@ -24,7 +24,7 @@ public final class ReplacementCheck {
 
     /**
      * Fails with {@code CONFIRMATION_REQUIRED} unless the ready peers of {@code nodeId} intersect every write quorum of its
-     * replica groups. Returns the topology epoch at its start.
+     * replica groups. Returns the topology epoch at its start, for {@code copies_checked_epoch}.
      *
      * @param overrideName what the caller passes to skip the check, for the error message
      */

@@ -119,6 +119,7 @@ final class RequestEvaluator {
         }
         List<String> subjects = TopologyChanges.listSubjects(request.getHeader());
         subjects.forEach(subject -> state.recentChanges().checkUnchangedSince(request.getBaseEpoch(), subject));
+        checkPeersUnchanged(state, request.getHeader());
         ClusterState topology = TopologyChanges.apply(state.topology(), request.getHeader());
         CatalogCommand.Builder command = CatalogState.createCommand();
         if (topology.getScorerNamesCount() < state.topology().getScorerNamesCount()) {
@@ -134,6 +135,27 @@ final class RequestEvaluator {
                                 .setRequestId(request.getId())
                                 .setEpoch(topology.getEpoch())
                                 .addAllSubjects(subjects)));
+    }
+
+    /** A replacement's check for other copies may have counted a peer that has been replaced since. */
+    private static void checkPeersUnchanged(CatalogState state, CatalogRequest request) {
+        if (request.getCopiesCheckedEpoch() == 0) {
+            return;
+        }
+        String nodeId = request.getReplaceMember().getId();
+        try {
+            state.topology().getGroupsList().stream()
+                    .filter(group -> group.getReplicasList().contains(nodeId))
+                    .flatMap(group -> group.getReplicasList().stream())
+                    .map(TopologyChanges::formatMemberSubject)
+                    .forEach(subject ->
+                            state.recentChanges().checkUnchangedSince(request.getCopiesCheckedEpoch(), subject));
+        } catch (ShuntException e) {
+            throw new ShuntException(
+                    ErrorCode.VERSION_CONFLICT,
+                    "id='%s' was not replaced, because the check for other copies of its scans is outdated (%s); repeat the request"
+                            .formatted(nodeId, e.getMessage()));
+        }
     }
 
     private Decision restoreBackupPage(CatalogState state, Request request) {

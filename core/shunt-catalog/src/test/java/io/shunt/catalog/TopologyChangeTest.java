@@ -211,6 +211,27 @@ class TopologyChangeTest {
     }
 
     @Test
+    void checkedReplacementConflictsWithTheLaterReplacementOfAPeer() {
+        change(createReplacement("rule-0"));
+        change(createReplacement("intake-0").setCopiesCheckedEpoch(1));
+
+        cluster.assertRefused(
+                createReplacement("intake-1").setCopiesCheckedEpoch(2).build(),
+                ErrorCode.VERSION_CONFLICT,
+                "member intake-0 changed in epoch 3");
+        assertThat(change(createReplacement("intake-1").setBaseEpoch(1).setCopiesCheckedEpoch(3)))
+                .isEqualTo(4);
+        assertThat(change(createReplacement("intake-2").setBaseEpoch(1)))
+                .as("without a check")
+                .isEqualTo(5);
+    }
+
+    private static CatalogRequest.Builder createReplacement(String nodeId) {
+        return CatalogRequest.newBuilder()
+                .setReplaceMember(Member.newBuilder().setId(nodeId).setAddress("new-" + nodeId + ":7000"));
+    }
+
+    @Test
     void refusesBaseEpochThatPrecedesTheRecordedChanges() {
         cluster = new TestCluster(3, 2);
         for (int count = 0; count <= RecentTopologyChanges.MAX_RECORD_COUNT; count++) {

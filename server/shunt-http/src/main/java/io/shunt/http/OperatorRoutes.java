@@ -80,7 +80,10 @@ final class OperatorRoutes {
         return baseEpoch
                 .thenCompose(epoch -> changeTopology(
                         exchange,
-                        CatalogRequest.newBuilder().setReplaceMember(member).setBaseEpoch(epoch)))
+                        CatalogRequest.newBuilder()
+                                .setReplaceMember(member)
+                                .setBaseEpoch(epoch)
+                                .setCopiesCheckedEpoch(epoch)))
                 .thenApply(OperatorRoutes::createEpochReply);
     }
 

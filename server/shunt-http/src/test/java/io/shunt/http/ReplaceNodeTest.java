@@ -45,6 +45,19 @@ class ReplaceNodeTest {
     }
 
     @Test
+    void sendsTheEpochOfTheCheckBesideTheCallersBaseEpoch() throws Exception {
+        sendRequest("?base_epoch=1");
+        respondWithTopology();
+        respondWithStatus(EPOCH, Health.READY);
+
+        CatalogRequest change = server.respond(Response.newBuilder()
+                        .setCatalog(CatalogResponse.newBuilder().setEpoch(EPOCH + 1)))
+                .getCatalog();
+        assertThat(change.getBaseEpoch()).isEqualTo(1);
+        assertThat(change.getCopiesCheckedEpoch()).isEqualTo(EPOCH);
+    }
+
+    @Test
     void refusesIfAPeerIsDownInTheFirstStatusOfTheCurrentEpoch() throws Exception {
         sendRequest("");
         respondWithTopology();

@@ -135,17 +135,17 @@ public final class NodeCommand {
                                     "Replaces an intake node although it may have the only copy of a confirmed scan.")
                     boolean allowsDataLoss)
             throws IOException, InterruptedException {
+        CatalogRequest.Builder request = CatalogRequest.newBuilder();
         if (!allowsDataLoss) {
             try (ShuntClient client = options.connection.createClient()) {
-                ReplacementCheck.checkOtherCopies(client, nodeId, "--allow-data-loss", TIMEOUT)
-                        .join();
+                request.setCopiesCheckedEpoch(
+                        ReplacementCheck.checkOtherCopies(client, nodeId, "--allow-data-loss", TIMEOUT)
+                                .join());
             }
         }
         Path directory = options.connection.getDirectory();
         MemberChange replacement = member -> changeMembers(
-                options.connection,
-                CatalogRequest.newBuilder().setReplaceMember(member),
-                nodeId + " is at " + member.getAddress());
+                options.connection, request.setReplaceMember(member), nodeId + " is at " + member.getAddress());
         if (directory == null) {
             replacement.apply(options.readMember(nodeId));
             return;
