@@ -259,6 +259,7 @@ final class CatalogRecovery {
         }
         RevokedTokens.applyRevocations(topology, summary.getRevokedTokenIdsList());
         RevokedTokens.applyRevocations(topology, state.topology().getRevokedTokenIdsList());
+        RevokedTokens.keepOperators(topology, state.topology(), summary.getRevokedTokenIdsList());
         TopologyMerger.keepUsedScorers(topology, state);
         List<Member> members =
                 topology.getMembersList().stream().map(this::resolveMember).toList();

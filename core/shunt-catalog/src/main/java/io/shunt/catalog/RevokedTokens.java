@@ -91,6 +91,21 @@ final class RevokedTokens {
         }
     }
 
+    /** If {@code topology} has no operator left, adds those of {@code other} that neither it nor {@code revokedIds} revokes. */
+    static void keepOperators(ClusterState.Builder topology, ClusterState other, List<Long> revokedIds) {
+        if (topology.getTokensList().stream().anyMatch(RevokedTokens::isOperator)) {
+            return;
+        }
+        for (TokenGrant grant : other.getTokensList()) {
+            if (isOperator(grant)
+                    && !revokedIds.contains(getId(grant))
+                    && !topology.getRevokedTokenIdsList().contains(getId(grant))) {
+                revoke(topology, namesake -> namesake.getName().equals(grant.getName()));
+                topology.addTokens(grant);
+            }
+        }
+    }
+
     static List<Long> listIds(List<TokenGrant> grants) {
         return grants.stream()
                 .filter(grant -> !grant.getTokenHash().isEmpty())

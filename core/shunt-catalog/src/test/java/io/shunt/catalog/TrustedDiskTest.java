@@ -16,6 +16,7 @@ import io.shunt.protocol.wire.GroupReport;
 import io.shunt.protocol.wire.RestoreOptions;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -270,6 +271,54 @@ class TrustedDiskTest {
         assertThat(cluster.pin("coordinator-1").topology().getState().getTokensList())
                 .map(TokenGrant::getName)
                 .containsExactly("admin", "amber", "coral");
+    }
+
+    @Test
+    void overrideKeepsTheOperatorOfTheCurrentDisk() {
+        assertThat(recoverRotatedTokens(true)).contains("successor").doesNotContain("admin");
+    }
+
+    @Test
+    void overrideKeepsAnOperatorWithoutTheCurrentDisk() {
+        List<String> names = recoverRotatedTokens(false);
+
+        assertThat(names).doesNotContain("admin");
+        KnownIssue.expectFailure("successor", () -> assertThat(names).contains("successor"));
+    }
+
+    /** Returns the names of the tokens after the override. Old disks have passed the epoch in which admin was replaced. */
+    private List<String> recoverRotatedTokens(boolean hasCurrentDisk) {
+        List<ByteString> currentDisk = serveFromOldDisks(() -> {
+            cluster.callSuccessfully(CatalogRequest.newBuilder()
+                    .setCreateToken(TestCluster.createGrant("successor", TokenRole.OPERATOR))
+                    .build());
+            cluster.callSuccessfully(
+                    CatalogRequest.newBuilder().setRevokeToken("admin").build());
+        });
+        List.of("amber", "coral", "jade").forEach(name -> cluster.callSuccessfully(createTokenRequest(name)));
+        startLateNodes();
+        restartReplicas(hasCurrentDisk ? currentDisk : List.copyOf(cluster.log.commands), REPLICA_IDS);
+        return cluster.pin("coordinator-1").topology().getState().getTokensList().stream()
+                .map(TokenGrant::getName)
+                .toList();
+    }
+
+    @Test
+    void everyNumberThatOldDisksUsedBecomesUnreadable() {
+        cluster.upsert("ivory");
+        List<ByteString> currentDisk =
+                serveFromOldDisks(() -> List.of("amber", "coral", "jade").forEach(cluster::upsert));
+        List.of("first", "second").forEach(cluster::upsert);
+        startLateNodes();
+        restartReplicas(currentDisk, REPLICA_IDS);
+
+        String message = cluster.call(CatalogRequest.newBuilder()
+                        .setGetRules(GetRules.newBuilder().setVersion(2))
+                        .build())
+                .getFailure()
+                .getMessage();
+
+        KnownIssue.expectFailure("version=2 was lost", () -> assertThat(message).contains("version=2 was lost"));
     }
 
     /** Runs {@code changes}, and restarts only the replicas and an empty coordinator on the earlier log. Returns the later one. */
