@@ -19,3 +19,9 @@ A class that the scorer lacks still comes from the node. Hiding those would brea
 
 **On real processes,** both of the tester's cases now score 900. A cluster of 0.2.0 whose scorer looks at its context class loader gave 2,000 `clear` before the upgrade, after it, and with an emptied worker.
 After the activation it gave 2,000 `block`, under the new digest.
+
+## A regression at the upgrade
+
+An independent tester (a model) of this fix had a scorer with its own slf4j-api that used Shunt's Logback. It loads only in the old order, so every worker exited at the upgrade, before any activation.
+A worker that has the copy from 0.2.0 now starts without the new version, which then cannot be activated (`ScorerVersionsTest.startsOnTheLegacyCopyOfAScorerThatLoadsOnlyParentFirst`).
+A worker without that copy still exits with the cause, as for any scorer that fails to load.

@@ -66,7 +66,7 @@ final class ScorerVersions implements Component, ScorerSource {
     private final EventLoop loop;
     private final ScorerArchive archive;
     private final ScorerArchive.Version configuredVersion;
-    private final LoadedScorers configuredScorers;
+    private final @Nullable LoadedScorers configuredScorers;
     private final Loader loader;
     private final BackgroundExecutor background;
     private final Map<Long, LoadedScorers> scorersByDigest = new LinkedHashMap<>();
@@ -91,8 +91,10 @@ final class ScorerVersions implements Component, ScorerSource {
         this.configuredVersion = configuredVersion;
         this.loader = loader;
         this.background = background;
-        configuredScorers = loader.loadScorers(configuredVersion);
-        scorersByDigest.put(configuredVersion.digest(), configuredScorers);
+        configuredScorers = loadConfiguredScorers(archive, configuredVersion, loader);
+        if (configuredScorers != null) {
+            scorersByDigest.put(configuredVersion.digest(), configuredScorers);
+        }
         context.metrics()
                 .registerGauge(
                         "scorers_missing",
@@ -100,6 +102,23 @@ final class ScorerVersions implements Component, ScorerSource {
         context.metrics()
                 .registerGauge(
                         "scorers_differ", () -> activeDigest == null || activeDigest == getConfiguredDigest() ? 0 : 1);
+    }
+
+    /** Returns null if they fail but have a copy from 0.2.0, whose order of class loading they may need. */
+    private static @Nullable LoadedScorers loadConfiguredScorers(
+            ScorerArchive archive, ScorerArchive.Version version, Loader loader) throws IOException {
+        try {
+            return loader.loadScorers(version);
+        } catch (IOException e) {
+            if (archive.findVersion(version.legacyDigest()).isEmpty()) {
+                throw e;
+            }
+            LOG.error(
+                    "Cannot load scorer_digest={} with class_path before Shunt's libraries. Correct class_path before an activation: {}",
+                    formatDigest(version.digest()),
+                    e.getMessage());
+            return null;
+        }
     }
 
     @Override
@@ -134,7 +153,9 @@ final class ScorerVersions implements Component, ScorerSource {
 
     /** Returns the legacy digest of the configured scorers while they are active under it. */
     private long getConfiguredDigest() {
-        return activeDigest != null && configuredScorers.equals(scorersByDigest.get(activeDigest))
+        return activeDigest != null
+                        && configuredScorers != null
+                        && configuredScorers.equals(scorersByDigest.get(activeDigest))
                 ? activeDigest
                 : configuredVersion.digest();
     }
@@ -239,7 +260,8 @@ final class ScorerVersions implements Component, ScorerSource {
         }
         if (version.isPresent()) {
             return Optional.of(
-                    version.get().digest() == configuredVersion.digest()
+                    configuredScorers != null
+                                    && version.get().digest() == configuredVersion.digest()
                                     && !version.get().isParentFirst()
                             ? configuredScorers
                             : loader.loadScorers(version.get()));

@@ -1,6 +1,7 @@
 package io.shunt.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.protocol.Topology;
@@ -37,6 +38,7 @@ class ScorerVersionsTest {
     private Path directory;
 
     private int loadCount;
+    private boolean loadsOnlyParentFirst;
     private ScorerArchive.Version lastLoadedVersion;
     private VirtualScheduler scheduler;
 
@@ -68,6 +70,21 @@ class ScorerVersionsTest {
                 .containsExactly(newDigest, LEGACY_DIGEST);
         hasPeer = false;
         assertThat(computeActiveScore(startWorker(SPLIT_SETTINGS))).isEqualTo(100);
+    }
+
+    @Test
+    void startsOnTheLegacyCopyOfAScorerThatLoadsOnlyParentFirst() throws IOException {
+        hasPeer = false;
+        loadsOnlyParentFirst = true;
+        assertThatThrownBy(() -> startWorker(JOINED_SETTINGS)).hasMessage("ClassCastException");
+        copyFixture("scorers");
+
+        ScorerVersions versions = startWorker(JOINED_SETTINGS);
+
+        assertThat(computeActiveScore(versions)).isEqualTo(100);
+        assertThat(createReport(versions).getHeldScorersList())
+                .extracting(HeldScorers::getDigest)
+                .containsExactly(LEGACY_DIGEST);
     }
 
     @Test
@@ -167,7 +184,10 @@ class ScorerVersionsTest {
         return versions;
     }
 
-    private ScorerVersions.LoadedScorers loadScorers(ScorerArchive.Version version) {
+    private ScorerVersions.LoadedScorers loadScorers(ScorerArchive.Version version) throws IOException {
+        if (loadsOnlyParentFirst && !version.isParentFirst()) {
+            throw new IOException("ClassCastException");
+        }
         loadCount++;
         lastLoadedVersion = version;
         return new ScorerVersions.LoadedScorers(
