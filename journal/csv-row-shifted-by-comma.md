@@ -7,6 +7,9 @@ with the keyword `Ltd.`, so the ban needed that word in the description.
 
 **Fix.** `RowShiftDetector` refuses a row with surplus fields if a value directly follows another, and the row is the only one, is longer than some other row, or only that field starts with a space.
 The first version compared with the first row alone and ignored numbers. A tester (a model) of the fix shifted the first row, and wrote a weight as `2,500`.
+The second version looked only at a row's first two adjacent values, and another tester put a country before the name.
+
+**Cost.** A row that ends with a separator is refused if it has two adjacent values and no other row does likewise.
 
 **Limit.** A row that omits as many trailing fields as it has stray commas is well-formed, and means what it says. So does a file whose rows are all shifted alike, with no space.
 

@@ -2,7 +2,9 @@ package io.shunt.rules.format;
 
 import io.shunt.rules.RuleField;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,14 +43,13 @@ final class RowShiftDetector {
         if (fields.size() <= table.getColumnCount() || fields.size() == headerFieldCount) {
             return;
         }
-        for (int index = 1; index < table.getColumnCount(); index++) {
-            if (mayHoldSeparator(table.getField(index - 1))
-                    && !isBlank(fields.get(index - 1))
-                    && !isBlank(fields.get(index))) {
-                candidates.add(new Candidate(lineNumber, fields, index));
-                return;
-            }
-        }
+        IntStream.range(1, table.getColumnCount())
+                .filter(index -> mayHoldSeparator(table.getField(index - 1))
+                        && !isBlank(fields.get(index - 1))
+                        && !isBlank(fields.get(index)))
+                .mapToObj(index -> new Candidate(lineNumber, fields, index))
+                .max(Comparator.comparing(Candidate::startsWithSpace).thenComparingInt(Candidate::index))
+                .ifPresent(candidates::add);
     }
 
     void reportErrors(RuleCollector collector) {

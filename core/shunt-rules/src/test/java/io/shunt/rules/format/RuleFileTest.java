@@ -266,6 +266,7 @@ class RuleFileTest {
                 "\nid,action,party,keyword\na,block,Acme Co.,Ltd.,\n",
                 "\nid,action,party,keyword\na,block,Acme Co.,Ltd.,\nz,block,x,\n",
                 "id,action,party,min_weight_g,max_weight_g\nz,block,x,,\na,block,x,2,500,\n",
+                "\nid,action,origin,party,keyword\na,block,IR,Acme Co., Ltd.,\nb,block,IR,Velmatek, Inc.,\n",
                 "id;action;keyword;party;note\nz;block;x;;\na;block;ivory;tusk;;\n",
                 "id,action,party,keyword,note,base_digest=5f0c5f0c5f0c5f0c,base_version=1\nz,block,x,,,,\na,block,Acme, Ltd.,,,,\n"
             })
