@@ -162,7 +162,7 @@ final class LogWriter {
         boolean isLogClosed = lastLine == null || LogReader.isStopRecord(lastLine);
         boolean isComplete = isLogClosed && !followsUnloggedRun;
         String reason = isLogClosed
-                ? "an earlier run crashed or could not write, and has no log"
+                ? "an earlier run crashed and lost its files, or wrote no log"
                 : "the previous run crashed, and may have lost its last records";
         files.append(ByteBuffer.wrap(
                 isComplete
