@@ -56,6 +56,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
 
     private boolean isRefreshing;
     private boolean reachesCatalog;
+    private boolean hasBeenReady;
     private Cancellable refreshTimeout = () -> {};
     private boolean hasPinnedSinceRefresh;
 
@@ -179,13 +180,25 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
                     REFRESH_TIMEOUT_NANOS,
                     () -> refreshTimeout = loop.schedule(REFRESH_TIMEOUT_NANOS, () -> reachesCatalog = false));
             startRound(_ -> {
-                refreshTimeout.cancel();
-                isRefreshing = false;
-                reachesCatalog = true;
+                boolean hasLease = tokenLease.isValid();
+                if (hasLease || hasBeenReady) {
+                    finishRefresh();
+                }
+                if (!hasLease) {
+                    // A lease counts from the start of its round, so a round that spans an outage gives none.
+                    startRound(hasBeenReady ? _ -> {} : _ -> finishRefresh());
+                }
             });
         }
         hasPinnedSinceRefresh = false;
         context.loop().schedule(REFRESH_INTERVAL_NANOS, this::refresh);
+    }
+
+    private void finishRefresh() {
+        refreshTimeout.cancel();
+        isRefreshing = false;
+        reachesCatalog = true;
+        hasBeenReady = true;
     }
 
     private Cancellable startRound(Consumer<Pin> onPinned) {

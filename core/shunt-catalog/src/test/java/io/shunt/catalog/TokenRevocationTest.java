@@ -20,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TokenRevocationTest {
     private static final TokenGrant ALICE = TestCluster.createGrant("alice", TokenRole.ANALYST, TokenRole.OPERATOR);
@@ -37,6 +39,27 @@ class TokenRevocationTest {
     void acknowledgesNewTokenWhenEveryCoordinatorKnowsIt() {
         assertThat(getLease().isTokenKnown(ALICE.getTokenHash())).isTrue();
         assertThat(getLease().isTokenKnown(BOB.getTokenHash())).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void coordinatorThatIsReadyAfterALongOutageCanVerifyTokens(boolean restarts) {
+        dropMessages(_ -> true);
+        if (restarts) {
+            cluster.restart("coordinator-1");
+        }
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        CatalogClient client = cluster.clientById.get("coordinator-1");
+        assertThat(client.getUnreadyReason()).isNotNull();
+
+        partition.cancel();
+        for (int millis = 0; millis < 2_000 && client.getUnreadyReason() != null; millis++) {
+            cluster.scheduler.runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(client.getUnreadyReason()).isNull();
+        cluster.scheduler.runFor(Duration.ofMillis(restarts ? 0 : 5));
+        assertThat(getLease().isValid()).isTrue();
     }
 
     @Test
