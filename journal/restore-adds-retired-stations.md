@@ -6,8 +6,10 @@
 
 **Fix.** If no node remembers an earlier catalog, the restore adds the missing stations only if the file can be an outdated copy. It then has a token of the backup, and lacks only stations with a group of their own, as `node add` creates them.
 
+A second tester (a model) found that the stations returned if a node was down at the new cluster's first start. Its id in the lineage counted as a memory of an earlier catalog. Only a recorded epoch or unrecorded history counts now.
+
 **Rejected.** Never adding them without survivors. The survey cannot ask a node that an outdated file omits, and that node may still have scans.
 
-**Test.** `CatalogRecoveryTest.restoreIntoANewClusterAddsNoRetiredStation`.
+**Tests.** `CatalogRecoveryTest.restoreIntoANewClusterAddsNoRetiredStation` and `restoreAddsNoRetiredStationIfTheFirstStartMissedANode`.
 
 **Cost.** After the loss of every disk, an outdated file whose tokens were all replaced needs `node add` for its missing stations.

@@ -222,7 +222,8 @@ public final class Backups {
         List<ReplicaGroup> incompleteGroups = backup.getGroupsList().stream()
                 .filter(group -> group.getStationsList().stream().anyMatch(id -> configured.findMember(id) == null))
                 .toList();
-        if (incompleteGroups.isEmpty() || !current.getLineage().equals(CatalogLineage.getDefaultInstance())) {
+        CatalogLineage lineage = current.getLineage();
+        if (incompleteGroups.isEmpty() || lineage.getHighestEpoch() > 0 || lineage.getAwaitsRestore()) {
             return false;
         }
         List<Long> tokenIds = RevokedTokens.listIds(current.getTokensList());

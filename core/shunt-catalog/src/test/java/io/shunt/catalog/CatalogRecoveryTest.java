@@ -312,6 +312,22 @@ class CatalogRecoveryTest {
     }
 
     @Test
+    void restoreAddsNoRetiredStationIfTheFirstStartMissedANode() throws IOException {
+        BackupPage.Builder page = BackupPage.parseFrom(backup).toBuilder();
+        page.getTopologyBuilder().clearTokens().addTokens(BELT_GRANT);
+        backup = page.build().toByteString();
+        cluster.witnessStoreById.clear();
+        cluster.log.trustedIds = List.of("catalog-0", "catalog-1", "catalog-2");
+        loseCatalog(List.of("intake-0"));
+        assertThat(pinTopology().getLineage().getUnsurveyedNodeIdsList()).containsExactly("intake-0");
+
+        call(createRestore(RestoreOptions.newBuilder().setVersionFloor(2).setNewToken(NEW_GRANT)));
+
+        assertThat(pinTopology().getMembersList()).isEqualTo(cluster.clusterFile.getMembersList());
+        assertThat(pinTopology().getGroupsList()).isEqualTo(cluster.clusterFile.getGroupsList());
+    }
+
+    @Test
     void backupAfterTheHighestFloorCanBeRestoredWithoutSurvivors() {
         long floor = 1_000_000_000_000L;
         for (int count = 0; count < 2; count++) {
