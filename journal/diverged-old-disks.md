@@ -11,12 +11,9 @@
 
 **Limits.** The other history's rule changes are lost, and remain only in `old-log-*`. After a restart of the old disks, a change of members or a new token goes unnoticed if the current disk has a higher epoch.
 
-A second tester (a model) found that applying both histories' revocations could leave no operator. The recovery now keeps those of its log in that case. Two cases stay open, for lack of time, and have expected failures in `TrustedDiskTest`:
+A second tester (a model) found that applying both histories' revocations could leave no operator. The recovery now keeps those of its log in that case. [A later fix](tokens-created-on-old-disks.md) does so without a current disk.
 
-- Without a current disk no operator is left, because the witnesses have replaced the topology that had the successor.
-- A witness keeps only its newest active version. After several changes on the old disks, the split is found too late or not at all, and an earlier number means two rule sets. The marker could supply the split.
-
-By reading, a token that a revoked operator created on the old disks also stays valid.
+One case stays open, and has an expected failure in `TrustedDiskTest`. A witness keeps only its newest active version. After several changes on the old disks, the split is found too late or not at all, and an earlier number means two rule sets. The marker could supply the split.
 
 **Tests.** In `TrustedDiskTest`: `committedVersionsGetNewNumbersIfOldDisksUsedTheirs` and `revocationSurvivesTheHigherEpochOfOldDisks`. Also `OldDisksIT.diskThatLacksAChangeOfTheOldDisksIsNotCurrent`.
 

@@ -257,9 +257,7 @@ final class CatalogRecovery {
             TopologyMerger.mergeTopology(
                     topology, Set.copyOf(state.topology().getRevokedTokenIdsList()), state.topology());
         }
-        RevokedTokens.applyRevocations(topology, summary.getRevokedTokenIdsList());
-        RevokedTokens.applyRevocations(topology, state.topology().getRevokedTokenIdsList());
-        RevokedTokens.keepOperators(topology, state.topology(), summary.getRevokedTokenIdsList());
+        RevokedTokens.applyRevocations(topology, summary, state.topology());
         TopologyMerger.keepUsedScorers(topology, state);
         List<Member> members =
                 topology.getMembersList().stream().map(this::resolveMember).toList();

@@ -16,6 +16,7 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.PositionRetraction;
+import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
@@ -92,11 +93,14 @@ public final class CatalogWitness implements Component {
                 || (record.getHasConflict() && state.equals(record.getTopology()))) {
             List<Long> revokedIds = new ArrayList<>(record.getRevokedTokenIdsList());
             revokedIds.addAll(record.getTopology().getRevokedTokenIdsList());
+            List<TokenGrant> otherGrants = RevokedTokens.listOtherHistoryTokens(state, record);
             record = record.toBuilder()
                     .setTopology(state)
                     .clearHasConflict()
                     .clearRevokedTokenIds()
                     .addAllRevokedTokenIds(RevokedTokens.findMissedIds(state, revokedIds))
+                    .clearOtherHistoryTokens()
+                    .addAllOtherHistoryTokens(otherGrants)
                     .build();
         }
         flushRecord();

@@ -42,7 +42,7 @@ final class FirstTopology {
                     summary.getHighestVersion());
             isHistoryUnknown = recorded.getLineage().getAwaitsRestore();
             topology = recorded.toBuilder().clearMembers().addAllMembers(mergeMembers(clusterFile, recorded, survey));
-            RevokedTokens.applyRevocations(topology, summary.getRevokedTokenIdsList());
+            RevokedTokens.applyRevocations(topology, summary, ClusterState.getDefaultInstance());
             // A guess of the groups would keep a restore from taking those of its backup.
             if (!isHistoryUnknown) {
                 TopologyChanges.placeNewStations(topology);

@@ -4,7 +4,10 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.ClusterStateOrBuilder;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
+import io.shunt.protocol.wire.WitnessRecord;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -83,20 +86,68 @@ final class RevokedTokens {
                 .toList();
     }
 
-    /** Revokes the tokens that another history has revoked. */
-    static void applyRevocations(ClusterState.Builder topology, List<Long> revokedIds) {
-        List<Long> missedIds = findMissedIds(topology, revokedIds);
-        if (!missedIds.isEmpty()) {
-            revoke(topology, grant -> missedIds.contains(getId(grant)));
+    /** Returns the tokens that {@code record} knows of histories with a revocation that {@code topology} lacks. */
+    static List<TokenGrant> listOtherHistoryTokens(ClusterStateOrBuilder topology, WitnessRecord record) {
+        Set<TokenGrant> grants = new LinkedHashSet<>();
+        if (!findMissedIds(topology, record.getRevokedTokenIdsList()).isEmpty()) {
+            grants.addAll(record.getOtherHistoryTokensList());
         }
+        grants.addAll(listOtherHistoryTokens(topology, record.getTopology()));
+        return List.copyOf(grants);
     }
 
-    /** If {@code topology} has no operator left, adds those of {@code other} that neither it nor {@code revokedIds} revokes. */
-    static void keepOperators(ClusterState.Builder topology, ClusterState other, List<Long> revokedIds) {
+    private static List<TokenGrant> listOtherHistoryTokens(ClusterStateOrBuilder topology, ClusterState other) {
+        return findMissedIds(topology, other.getRevokedTokenIdsList()).isEmpty() ? List.of() : other.getTokensList();
+    }
+
+    /**
+     * Revokes the tokens that {@code summary} or {@code logTopology} has revoked in another history. If one is an operator's,
+     * also revokes the tokens that the other history lacks, because that operator may have created them.
+     */
+    static void applyRevocations(ClusterState.Builder topology, WitnessRecord summary, ClusterState logTopology) {
+        List<Long> revokedIds = Stream.concat(
+                        summary.getRevokedTokenIdsList().stream(), logTopology.getRevokedTokenIdsList().stream())
+                .toList();
+        List<Long> missedIds = findMissedIds(topology, revokedIds);
+        Set<TokenGrant> otherGrants = new LinkedHashSet<>(listOtherHistoryTokens(topology, logTopology));
+        otherGrants.addAll(listOtherHistoryTokens(topology, summary));
+        List<TokenGrant> grants = List.copyOf(topology.getTokensList());
+        if (!missedIds.isEmpty()) {
+            // If each history kept an operator that the other revoked, the other's new operators are no safer.
+            boolean isOtherTrusted = otherGrants.stream()
+                    .noneMatch(grant -> isOperator(grant)
+                            && !grants.contains(grant)
+                            && topology.getRevokedTokenIdsList().contains(getId(grant)));
+            revoke(topology, grant -> missedIds.contains(getId(grant)));
+            if (!otherGrants.isEmpty()
+                    && grants.stream().anyMatch(grant -> isOperator(grant) && missedIds.contains(getId(grant)))) {
+                boolean hasTrustedOperator = otherGrants.stream()
+                        .filter(RevokedTokens::isOperator)
+                        .anyMatch(grant -> topology.getTokensList().contains(grant)
+                                || (isOtherTrusted && !revokedIds.contains(getId(grant))));
+                revokeUnverifiedTokens(
+                        topology, grant -> !otherGrants.contains(grant) && (hasTrustedOperator || !isOperator(grant)));
+            }
+        }
+        keepOperators(topology, otherGrants, revokedIds);
+        keepOperators(topology, logTopology.getTokensList(), revokedIds);
+    }
+
+    private static void revokeUnverifiedTokens(ClusterState.Builder topology, Predicate<TokenGrant> isUnverified) {
+        topology.getTokensList().stream()
+                .filter(isUnverified)
+                .forEach(grant ->
+                        LOG.warn("dropping token name='{}': a revoked token may have created it", grant.getName()));
+        revoke(topology, isUnverified);
+    }
+
+    /** If {@code topology} has no operator left, adds those of {@code grants} that neither it nor {@code revokedIds} revokes. */
+    private static void keepOperators(
+            ClusterState.Builder topology, Collection<TokenGrant> grants, List<Long> revokedIds) {
         if (topology.getTokensList().stream().anyMatch(RevokedTokens::isOperator)) {
             return;
         }
-        for (TokenGrant grant : other.getTokensList()) {
+        for (TokenGrant grant : grants) {
             if (isOperator(grant)
                     && !revokedIds.contains(getId(grant))
                     && !topology.getRevokedTokenIdsList().contains(getId(grant))) {

@@ -220,6 +220,11 @@ final class WitnessSurvey {
                     .setEpoch(Math.max(summary.getTopology().getEpoch(), newestTopology.getEpoch()));
             TopologyMerger.mergeTopology(merged, revokedTokenIds, newestTopology);
         }
+        ClusterState topology = summary.getTopology();
+        summary.addAllOtherHistoryTokens(recordById.values().stream()
+                .flatMap(record -> RevokedTokens.listOtherHistoryTokens(topology, record).stream())
+                .distinct()
+                .toList());
         isFinished = true;
         onFinished.run();
     }

@@ -280,24 +280,73 @@ class TrustedDiskTest {
 
     @Test
     void overrideKeepsAnOperatorWithoutTheCurrentDisk() {
-        List<String> names = recoverRotatedTokens(false);
+        assertThat(recoverRotatedTokens(false)).contains("successor").doesNotContain("admin");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"current, true", "old, true", "empty, true", "current, false", "old, false", "empty, false"})
+    void overrideDropsTokensThatARevokedOperatorCreatedOnOldDisks(String recoveredDisk, boolean startsNodesFirst) {
+        cluster.callSuccessfully(createTokenRequest("belt"));
+        List<ByteString> currentDisk = serveFromOldDisks(() -> replaceAdmin("successor"));
+        cluster.callSuccessfully(createOperatorRequest("intruder"));
+        List.of("amber", "coral").forEach(name -> cluster.callSuccessfully(createTokenRequest(name)));
+        List<ByteString> disk = switch (recoveredDisk) {
+            case "current" -> currentDisk;
+            case "old" -> List.copyOf(cluster.log.commands);
+            default -> List.of();
+        };
+        if (!startsNodesFirst) {
+            // The late nodes then answer the survey with the topology of the current disks.
+            cluster.scheduler.runFor(Duration.ofSeconds(3));
+            REPLICA_IDS.forEach(id -> cluster.nodeById.get(id).crash());
+            cluster.restart("coordinator-0");
+        }
+        startLateNodes();
+
+        restartReplicas(disk, REPLICA_IDS);
+        cluster.restart("coordinator-1");
+
+        assertThat(listTokenNames()).containsExactly("belt", "successor");
+    }
+
+    @Test
+    void overrideDropsTheTokenOfAnOperatorThatBothHistoriesRevoked() {
+        List<ByteString> currentDisk = serveFromOldDisks(() -> replaceAdmin("successor"));
+        cluster.callSuccessfully(createTokenRequest("amber"));
+        cluster.callSuccessfully(createOperatorRequest("intruder"));
+        // Too few nodes run to confirm the revocation, but the log has it.
+        cluster.call(CatalogRequest.newBuilder().setRevokeToken("admin").build());
+        startLateNodes();
+        restartReplicas(currentDisk, REPLICA_IDS);
+
+        List<String> names = listTokenNames();
 
         assertThat(names).doesNotContain("admin");
-        KnownIssue.expectFailure("successor", () -> assertThat(names).contains("successor"));
+        KnownIssue.expectFailure("intruder", () -> assertThat(names).doesNotContain("intruder"));
+    }
+
+    private void replaceAdmin(String successorName) {
+        cluster.callSuccessfully(createOperatorRequest(successorName));
+        cluster.callSuccessfully(
+                CatalogRequest.newBuilder().setRevokeToken("admin").build());
+    }
+
+    private static CatalogRequest createOperatorRequest(String name) {
+        return CatalogRequest.newBuilder()
+                .setCreateToken(TestCluster.createGrant(name, TokenRole.OPERATOR))
+                .build();
     }
 
     /** Returns the names of the tokens after the override. Old disks have passed the epoch in which admin was replaced. */
     private List<String> recoverRotatedTokens(boolean hasCurrentDisk) {
-        List<ByteString> currentDisk = serveFromOldDisks(() -> {
-            cluster.callSuccessfully(CatalogRequest.newBuilder()
-                    .setCreateToken(TestCluster.createGrant("successor", TokenRole.OPERATOR))
-                    .build());
-            cluster.callSuccessfully(
-                    CatalogRequest.newBuilder().setRevokeToken("admin").build());
-        });
+        List<ByteString> currentDisk = serveFromOldDisks(() -> replaceAdmin("successor"));
         List.of("amber", "coral", "jade").forEach(name -> cluster.callSuccessfully(createTokenRequest(name)));
         startLateNodes();
         restartReplicas(hasCurrentDisk ? currentDisk : List.copyOf(cluster.log.commands), REPLICA_IDS);
+        return listTokenNames();
+    }
+
+    private List<String> listTokenNames() {
         return cluster.pin("coordinator-1").topology().getState().getTokensList().stream()
                 .map(TokenGrant::getName)
                 .toList();
