@@ -13,7 +13,7 @@
 
 A second tester (a model) found that applying both histories' revocations could leave no operator. The recovery now keeps those of its log in that case. [A later fix](tokens-created-on-old-disks.md) does so without a current disk.
 
-One case stays open, and has an expected failure in `TrustedDiskTest`. A witness keeps only its newest active version. After several changes on the old disks, the split is found too late or not at all, and an earlier number means two rule sets. The marker could supply the split.
+The same tester found that [an earlier number could still mean two rule sets](split-found-too-late.md).
 
 **Tests.** In `TrustedDiskTest`: `committedVersionsGetNewNumbersIfOldDisksUsedTheirs` and `revocationSurvivesTheHigherEpochOfOldDisks`. Also `OldDisksIT.diskThatLacksAChangeOfTheOldDisksIsNotCurrent`.
 

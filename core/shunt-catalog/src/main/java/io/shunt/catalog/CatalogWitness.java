@@ -40,6 +40,9 @@ public final class CatalogWitness implements Component {
     /** Further requests are dropped, and their senders repeat them. */
     private static final int MAX_PENDING_REPLY_COUNT = 64;
 
+    /** A recovery finds the first number that two histories both used only among this many active versions. */
+    static final int MAX_ACTIVE_VERSION_COUNT = 64;
+
     private static final long CONFLICT_REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
     private final NodeContext context;
@@ -173,11 +176,18 @@ public final class CatalogWitness implements Component {
                         || position.getActiveVersion()
                                 > record.getActiveVersions(0).getVersion());
         if (isNewlyActive) {
+            // A recovery has already resolved the versions up to its floor.
+            long versionFloor = record.getTopology().getLineage().getVersionFloor();
+            List<VersionId> earlierVersions = record.getActiveVersionsList().stream()
+                    .filter(id -> id.getVersion() > versionFloor)
+                    .limit(MAX_ACTIVE_VERSION_COUNT - 1)
+                    .toList();
             record = record.toBuilder()
                     .clearActiveVersions()
                     .addActiveVersions(VersionId.newBuilder()
                             .setVersion(position.getActiveVersion())
                             .setContentHash(position.getContentHash()))
+                    .addAllActiveVersions(earlierVersions)
                     .build();
         }
         if (raiseVersion(headVersion) || isNewlyActive) {
@@ -203,7 +213,7 @@ public final class CatalogWitness implements Component {
             reply.setIsGranted(applyRequest(request))
                     .setPosition(record.getPosition())
                     .setEpoch(record.getTopology().getEpoch());
-            record.getActiveVersionsList().forEach(reply::setActiveVersion);
+            record.getActiveVersionsList().stream().findFirst().ifPresent(reply::setActiveVersion);
             reply.addAllRevokedTokenIds(record.getRevokedTokenIdsList());
             record.getTopology().getRevokedTokenIdsList().stream()
                     .takeWhile(id -> id != request.getLastRevocationId())

@@ -21,6 +21,7 @@ import io.shunt.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -352,22 +353,46 @@ class TrustedDiskTest {
                 .toList();
     }
 
-    @Test
-    void everyNumberThatOldDisksUsedBecomesUnreadable() {
-        cluster.upsert("ivory");
-        List<ByteString> currentDisk =
-                serveFromOldDisks(() -> List.of("amber", "coral", "jade").forEach(cluster::upsert));
-        List.of("first", "second").forEach(cluster::upsert);
-        startLateNodes();
-        restartReplicas(currentDisk, REPLICA_IDS);
+    @ParameterizedTest
+    @CsvSource({"3, 2, true", "2, 3, true", "3, 2, false", "2, 3, false"})
+    void everyNumberThatOldDisksUsedBecomesUnreadable(int currentCount, int oldCount, boolean hasCurrentDisk) {
+        recoverDivergedVersions(currentCount, oldCount, hasCurrentDisk);
 
-        String message = cluster.call(CatalogRequest.newBuilder()
-                        .setGetRules(GetRules.newBuilder().setVersion(2))
+        for (long version = 2; version <= 1 + Math.max(currentCount, oldCount); version++) {
+            assertThat(readFailureMessage(version)).contains("version=%d was lost".formatted(version));
+        }
+        assertThat(readFailureMessage(1)).isEmpty();
+        assertThat(cluster.getRules(GetRules.newBuilder()).rules())
+                .map(Rule::id)
+                .hasSize(1 + (hasCurrentDisk ? currentCount : oldCount))
+                .contains("ivory", hasCurrentDisk ? "current0" : "old0");
+    }
+
+    @Test
+    void numberBeforeTheRecordedVersionsBecomesUnreadable() {
+        recoverDivergedVersions(3, CatalogWitness.MAX_ACTIVE_VERSION_COUNT + 1, true);
+
+        String message = readFailureMessage(2);
+
+        KnownIssue.expectFailure("version=2 was lost", () -> assertThat(message).contains("version=2 was lost"));
+    }
+
+    /** Both histories share version 1, and then add the given counts of rules, one per version. */
+    private void recoverDivergedVersions(int currentCount, int oldCount, boolean hasCurrentDisk) {
+        cluster.upsert("ivory");
+        List<ByteString> currentDisk = serveFromOldDisks(
+                () -> IntStream.range(0, currentCount).forEach(index -> cluster.upsert("current" + index)));
+        IntStream.range(0, oldCount).forEach(index -> cluster.upsert("old" + index));
+        startLateNodes();
+        restartReplicas(hasCurrentDisk ? currentDisk : List.copyOf(cluster.log.commands), REPLICA_IDS);
+    }
+
+    private String readFailureMessage(long version) {
+        return cluster.call(CatalogRequest.newBuilder()
+                        .setGetRules(GetRules.newBuilder().setVersion(version))
                         .build())
                 .getFailure()
                 .getMessage();
-
-        KnownIssue.expectFailure("version=2 was lost", () -> assertThat(message).contains("version=2 was lost"));
     }
 
     /** Runs {@code changes}, and restarts only the replicas and an empty coordinator on the earlier log. Returns the later one. */
