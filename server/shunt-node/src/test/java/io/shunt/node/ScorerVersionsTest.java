@@ -1,6 +1,7 @@
 package io.shunt.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.node.config.ScorerConfig;
@@ -10,6 +11,7 @@ import io.shunt.protocol.wire.HeldScorers;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeReport;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
@@ -85,6 +87,15 @@ class ScorerVersionsTest {
         assertThat(createReport(versions).getHeldScorersList())
                 .extracting(HeldScorers::getDigest)
                 .containsExactly(LEGACY_DIGEST);
+    }
+
+    @Test
+    void knownIssueStartsOnAnEmptyDiskWithAScorerThatLoadsOnlyParentFirst() {
+        loadsOnlyParentFirst = true;
+
+        KnownIssue.expectFailure(
+                "ClassCastException",
+                () -> assertThatCode(() -> startWorker(JOINED_SETTINGS)).doesNotThrowAnyException());
     }
 
     @Test
