@@ -15,6 +15,7 @@ public abstract class SimulatedProcessor implements Processor {
     private final VirtualScheduler scheduler;
     protected final SimulatedEventLoop loop;
     private long totalCpuNanos;
+    private boolean reportsBlockedTime;
     private @Nullable SimulatedThread currentThread;
 
     protected SimulatedProcessor(VirtualScheduler scheduler, SimulatedEventLoop loop) {
@@ -40,6 +41,16 @@ public abstract class SimulatedProcessor implements Processor {
         return currentThread == null ? totalCpuNanos : currentThread.cpuNanos;
     }
 
+    /** Makes this processor report its threads' sleeps as blocked time, as a scorer process on Linux does. */
+    public void enableBlockedTime() {
+        reportsBlockedTime = true;
+    }
+
+    @Override
+    public long getBlockedTimeNanos() {
+        return reportsBlockedTime && currentThread != null ? currentThread.totalSleepNanos : 0;
+    }
+
     @Override
     public void burn(long cpuNanos) {
         totalCpuNanos += cpuNanos;
@@ -50,7 +61,9 @@ public abstract class SimulatedProcessor implements Processor {
 
     @Override
     public void sleep(long durationNanos) {
-        requireNonNull(currentThread).sleepNanos += durationNanos;
+        SimulatedThread thread = requireNonNull(currentThread);
+        thread.sleepNanos += durationNanos;
+        thread.totalSleepNanos += durationNanos;
     }
 
     @Override
@@ -63,6 +76,7 @@ public abstract class SimulatedProcessor implements Processor {
         private final Runnable onFinished;
         private long cpuNanos;
         private long sleepNanos;
+        private long totalSleepNanos;
         private long spinEndNanos;
         private boolean throttled;
         private boolean finished;
