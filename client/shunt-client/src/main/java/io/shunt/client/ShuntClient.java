@@ -249,6 +249,7 @@ public final class ShuntClient implements AutoCloseable {
      * @param from omits earlier decisions; null searches the whole logs
      */
     public CompletableFuture<DecisionHistory> findDecisions(String parcel, @Nullable Instant from, Duration timeout) {
+        Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
         DecisionsRequest.Builder request = DecisionsRequest.newBuilder()
                 .setSearchId(ThreadLocalRandom.current().nextLong())
                 .setParcel(parcel);
@@ -257,8 +258,8 @@ public final class ShuntClient implements AutoCloseable {
         }
         var call = callAdmin(AdminRequest.newBuilder().setDecisions(request).build(), timeout);
         return propagateCancellation(
-                call.thenApplyAsync(response ->
-                        DecisionCodec.mergeReports(response.getDecisions().getReportsList())),
+                call.thenApplyAsync(response -> requireBeforeDeadline(
+                        DecisionCodec.mergeReports(response.getDecisions().getReportsList()), deadline)),
                 call);
     }
 
@@ -360,6 +361,17 @@ public final class ShuntClient implements AutoCloseable {
         return outcome;
     }
 
+    private <T> T requireBeforeDeadline(T result, Deadline deadline) {
+        if (engine.nanoTime() > deadline.endNanos()) {
+            throw createTimeoutException(deadline);
+        }
+        return result;
+    }
+
+    private static ShuntException createTimeoutException(Deadline deadline) {
+        return new ShuntException(ErrorCode.DEADLINE_EXCEEDED, deadline.describeTimeout());
+    }
+
     private void completeWithRules(CompletableFuture<RuleSet> outcome, CatalogRequest request, Deadline deadline) {
         var call = submitCatalogCall(request, deadline);
         var _ = propagateCancellation(outcome, call);
@@ -367,8 +379,7 @@ public final class ShuntClient implements AutoCloseable {
             if (failure != null) {
                 outcome.completeExceptionally(failure);
             } else if (engine.nanoTime() > deadline.endNanos()) {
-                outcome.completeExceptionally(new CompletionException(
-                        new ShuntException(ErrorCode.DEADLINE_EXCEEDED, deadline.describeTimeout())));
+                outcome.completeExceptionally(new CompletionException(createTimeoutException(deadline)));
             } else if (!request.getGetRules().hasVersion() && rules.version() < engine.getDeliveredVersion()) {
                 // A newer version was delivered during the decoding.
                 completeWithRules(outcome, request, deadline);

@@ -131,6 +131,17 @@ class DeadlineTest {
         assertThat(getErrorCode(future)).isEqualTo(ErrorCode.DEADLINE_EXCEEDED);
     }
 
+    @Test
+    void withholdsDecisionsThatAreDecodedAfterTheDeadline() {
+        Thread loopThread = Thread.currentThread();
+        cluster.clockOffsetNanos = () -> Thread.currentThread().equals(loopThread) ? 0 : TIMEOUT.toNanos();
+        var future = cluster.client.findDecisions("parcel", null, TIMEOUT);
+        cluster.runFor(20);
+
+        assertThatThrownBy(future::join).isInstanceOf(CompletionException.class);
+        assertThat(getErrorCode(future)).isEqualTo(ErrorCode.DEADLINE_EXCEEDED);
+    }
+
     private List<CompletableFuture<ScreenResult>> submitBacklog() {
         var request = new ScreenRequest(List.of(createScan(0)), Duration.ofSeconds(10));
         return Stream.generate(() -> cluster.client.screen(request))
