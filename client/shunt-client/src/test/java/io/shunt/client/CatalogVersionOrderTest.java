@@ -26,7 +26,8 @@ class CatalogVersionOrderTest {
     @ParameterizedTest
     @CsvSource({
         "screen, changeRules", "screen, getActiveVersion", "screen, getRules",
-        "getActiveVersion, screen", "getRules, screen", "getRules, changeRules"
+        "getActiveVersion, screen", "getRules, screen", "getRules, changeRules",
+        "screen, getRuleHistory", "getRuleHistory, screen"
     })
     void deliversNoLowerVersionAfterAHigherOne(String slowCall, String fastCall) {
         cluster.setHandler(exchange -> exchange.answerAfter(exchange.ruleVersion == 1 ? 25 : 1));
@@ -69,6 +70,10 @@ class CatalogVersionOrderTest {
                                         .build(),
                                 TIMEOUT)
                         .thenApply(CatalogResponse::getVersion);
+            case "getRuleHistory" ->
+                cluster.client
+                        .getRuleHistory(0, 1, TIMEOUT)
+                        .thenApply(history -> history.getFirst().getVersion());
             default -> cluster.client.getActiveVersion(TIMEOUT);
         };
         var _ = version.thenAccept(deliveredVersions::add);

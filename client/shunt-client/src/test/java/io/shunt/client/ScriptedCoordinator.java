@@ -114,6 +114,10 @@ final class ScriptedCoordinator implements Component {
             runAfter(delayMillis, () -> {
                 if (request.hasStore()) {
                     respond(Response.newBuilder().setStored(true));
+                } else if (request.getCatalog().hasGetHistory()) {
+                    CatalogResponse.Builder response = CatalogResponse.newBuilder();
+                    response.getHistoryBuilder().addVersionsBuilder().setVersion(ruleVersion);
+                    respond(Response.newBuilder().setCatalog(response));
                 } else if (request.hasCatalog()) {
                     respond(Response.newBuilder()
                             .setCatalog(CatalogResponse.newBuilder().setVersion(ruleVersion)));

@@ -96,6 +96,7 @@ class DisasterRecoveryIT {
             setDroppedSenders(Set.of());
         }
 
+        TestCluster.waitUntilAsserted(() -> sweep(formerApi).assertError(401, "UNAUTHENTICATED"));
         assertSweep(api, 1);
     }
 
