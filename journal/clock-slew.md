@@ -17,6 +17,8 @@ the minimum is raised to it. A frame's delay is also reduced by a tenth of the a
 frame on an idle connection is not refused. A frame that seems 50 ms late gets a sample in reply even if no component answers it, which covers a stopped clock.
 
 **The same mistake.** The token lease allowed clocks to differ by 5%. A token change now waits 1.5 s instead of 1.26 s, which covers two slews of 10% in opposite directions.
+The other reads of the monotonic clock in the catalog, its Raft log and scan storage were then listed. Most are timeouts, hedges and rate limits, whose length affects no answer. Two can affect one:
+a purge, which also needs the [other nodes' clocks](clock-step-purges-scans.md), and the end of a group's loss after retention plus 15 minutes, by when the same clock has expired the lost scans.
 
 **Tests.** `ClockSlewTest`; all 8 cases fail if samples are ignored. `TokenRevocationTest.leaseOnASlowClockEndsBeforeTheWaitOnAFastClock`.
 

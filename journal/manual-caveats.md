@@ -15,14 +15,18 @@ A model that read the manual's history listed the limits that were added after a
 | A gateway that stops loses unconfirmed scans | Stays. It answered `"stored": false`, and the contract has the HTTP caller resend |
 | The decision log has one copy, and a crash loses waiting records | Stays, because no query waits for the log. Each loss is a reported gap: [decision-gaps.md](decision-gaps.md) |
 | A coordinator without a majority serves status to a revoked token | Stays. It cannot learn of the revocation, so the alternative is no status in an outage. The case of a pause is [fixed](revoked-token-after-pause.md) |
+| HTTP clients ignore `ca.revoked`, and open connections survive a revocation | Stays. Shunt cannot change which certificates another program trusts. Closing the connections of a revoked or removed node would be a new feature: [design-review.md](design-review.md) |
 | P2 needs the other nodes' disks while one replica is dead and another old | Stays. With those disks old too, nothing that runs differs from a current majority, which P7 requires to answer |
 
 | Removed caveat | Outcome |
 | --- | --- |
 | A starved coordinator answers late | See [late-responses.md](late-responses.md) |
+| Queries succeed within 2 s unless they are refused for overload | A load above capacity must be refused at any time, which P6 allows. `AdmissionTest.keepsAShareForSweepsWhileScreensSaturateTheWorkers` covers the starved sweeps |
 | Workers drop a version that a query needs | Fixed: [dropped-rule-version.md](dropped-rule-version.md) |
 | A long sweep under rapid changes; activation after a timeout; serving without witnesses; a replaced machine that runs on; the age of `base_epoch`; the TCP timeout; `/v1/scans` without a majority | The manual states them again |
 | A frame with over 250,000 fields closes its connection | The Java client refuses such a request first: [oversized-sweep-request.md](oversized-sweep-request.md) |
+
+A cold fleet's first seconds, and a slowed coordinator that stays ready, cause explicit timeouts. They count as missed deadline targets, and were not worked on.
 
 ## Rule changes after a majority returns
 

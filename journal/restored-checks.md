@@ -13,11 +13,15 @@ A model that read the history of the tests listed these. Each was put back as it
 | `ReplanTest`, 25 rejections to a range | The rebuilt engine gives up after 5 | Exactly 5 |
 | `InvariantMonitor`, a row twice in one task | 73 of 88 seeds fail. The check is wrong for the rebuilt engine, whose tasks hold rows of several queries, such as overlapping sweeps | `RowLedger.checkEveryRow` checks it for each sweep and screen, after every event, and `RowLedgerTest` triggers it |
 | `SimulationTest`, stalls of coordinators' connections | Fails because the slowest query takes 89 ms and not over 100. It tests the fault, and the client now hedges around that one | It stalls a lone coordinator with the original share and bounds, and a lone catalog replica |
-| `TraceExportIT`, a screen of one scan | It is exported, but by a coordinator that varies between runs, and two have unsupported settings | Not restored |
+| `TraceExportIT`, a screen of one scan | It is exported, but by a coordinator that varies between runs, and two have unsupported settings | The test repeats the screen until its station's coordinator alone has run it, and checks those spans |
+| `DisasterRecoveryIT` passed on 503 without testing the revocation | A request that began in the partition may rightly get 503 | A later request must get 401 |
 | `RoutingTest`, a bound of 1.2 times the even share | Fails; see below | An expected failure with a ceiling, beside the weaker test |
 
 `VersionOrderTest` (108 ms is an answer of 8 ms plus the documented wait of 100 ms), `InputShedderTest` (240 requests are just under the scheduler's memory, as 190 were) and
 `CostModelTest` (it tests both sides of the boundary) are exact tests of documented constants, and are unchanged.
+
+Nothing was done about the cases that only looked timing-dependent (`ScorersIT`, `MembershipIT`, `HttpContractIT`, `BenchCommandIT`), or the benchmark's grace for P6 of 100 ms plus the longest stall.
+That grace cannot be removed while a [Java future is as late as its thread](late-responses.md).
 
 ## Few active groups
 
