@@ -19,6 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -206,10 +208,43 @@ class WitnessTest {
         assertThat(file.readRecord().getHighestVersion()).isEqualTo(8);
 
         byte[] content = Files.readAllBytes(file.path());
-        content[content.length - 1]--;
+        content[0]--;
         Files.write(file.path(), content);
+        Files.write(directory.resolve("witness.copy"), content);
 
         assertThat(file.readRecord()).isEqualTo(WitnessRecord.getDefaultInstance());
+    }
+
+    /** A full disk permits neither a new file nor a longer one. */
+    @Test
+    void writesALongerRecordIntoTheSpaceThatItHas(@TempDir Path directory) throws IOException {
+        WitnessFile file = WitnessFile.open(directory.resolve("witness"), List.of());
+        Path link = Files.createLink(directory.resolve("link"), file.path());
+        long fileBytes = Files.size(link);
+        ClusterState state = createTopology(CATALOG_ID, 2).getState();
+
+        file.writeRecord(WitnessRecord.newBuilder().setTopology(state).build());
+
+        assertThat(Files.isSameFile(file.path(), link)).isTrue();
+        assertThat(file.path()).hasSize(fileBytes).hasSameBinaryContentAs(directory.resolve("witness.copy"));
+        assertThat(file.readRecord().getTopology()).isEqualTo(state);
+    }
+
+    @Test
+    void readsRecordsThatGrowAndShrinkDespiteOneTornFile(@TempDir Path directory) throws IOException {
+        WitnessFile file = WitnessFile.open(directory.resolve("witness"), List.of());
+        for (String tornName : List.of("witness", "witness.copy")) {
+            for (int idCount : List.of(1, 20_000, 2)) {
+                file.writeRecord(WitnessRecord.newBuilder()
+                        .addAllRevokedTokenIds(Collections.nCopies(idCount, 7L))
+                        .build());
+                byte[] content = Files.readAllBytes(directory.resolve(tornName));
+                Arrays.fill(content, 30, 40, (byte) -1);
+                Files.write(directory.resolve(tornName), content);
+
+                assertThat(file.readRecord().getRevokedTokenIdsCount()).isEqualTo(idCount);
+            }
+        }
     }
 
     @Test
