@@ -15,12 +15,14 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionId;
+import io.shunt.protocol.wire.VersionRange;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -223,9 +225,13 @@ final class CatalogRecovery {
     private static long findFirstUnprovenVersion(CatalogState state, WitnessRecord summary) {
         boolean isHeadProven = state.getPublishedVersion() <= state.activeVersion()
                 || summary.getActiveVersionsList().contains(state.getId().getHead());
-        return summary.getActiveVersionsList().stream()
-                .filter(id -> state.hasVersion(id.getVersion()) && !state.hasVersion(id))
-                .mapToLong(VersionId::getVersion)
+        List<VersionRange> logRanges = state.history().listRanges(state.getPublishedVersion(), Integer.MAX_VALUE);
+        return LongStream.concat(
+                        summary.getActiveVersionsList().stream()
+                                .filter(id -> state.hasVersion(id.getVersion()) && !state.hasVersion(id))
+                                .mapToLong(VersionId::getVersion),
+                        VersionRanges.findConflicts(logRanges, summary.getVersionRangesList()).stream()
+                                .mapToLong(VersionRange::getFirstVersion))
                 .min()
                 .orElse(isHeadProven ? 0 : state.headVersion());
     }

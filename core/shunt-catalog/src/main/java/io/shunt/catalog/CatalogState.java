@@ -14,6 +14,8 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.StateRelation;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionId;
+import io.shunt.protocol.wire.VersionRange;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +54,7 @@ record CatalogState(
     static final class History {
         private final NavigableMap<Long, StoredVersion> versionByNumber = new TreeMap<>();
         private final Map<String, StoredVersion> versionByRequestKey = new HashMap<>();
+        private final List<VersionRange> ranges = new ArrayList<>();
 
         private long byteCount;
 
@@ -59,6 +62,27 @@ record CatalogState(
             byteCount += HistoryLimits.estimateBytes(version);
             versionByNumber.put(version.getInfo().getVersion(), version);
             versionByRequestKey.put(version.getRequestKey(), version);
+            long number = version.getInfo().getVersion();
+            boolean extendsRange = !ranges.isEmpty()
+                    && ranges.getLast().getWriterId() == version.getWriterId()
+                    && ranges.getLast().getLastVersion() == number - 1;
+            long firstVersion = extendsRange ? ranges.removeLast().getFirstVersion() : number;
+            ranges.add(VersionRange.newBuilder()
+                    .setFirstVersion(firstVersion)
+                    .setLastVersion(number)
+                    .setWriterId(version.getWriterId())
+                    .build());
+        }
+
+        /** Returns the newest {@code maxCount} ranges of the versions up to {@code lastVersion}. */
+        synchronized List<VersionRange> listRanges(long lastVersion, int maxCount) {
+            return ranges.reversed().stream()
+                    .filter(range -> range.getFirstVersion() <= lastVersion)
+                    .limit(maxCount)
+                    .map(range -> range.getLastVersion() <= lastVersion
+                            ? range
+                            : range.toBuilder().setLastVersion(lastVersion).build())
+                    .toList();
         }
 
         synchronized long getByteCount() {
@@ -138,7 +162,8 @@ record CatalogState(
     }
 
     void checkNotSkipped(long version) {
-        if (!hasVersion(version)) {
+        if (!hasVersion(version)
+                || VersionRanges.containsVersion(topology.getLineage().getAmbiguousVersionsList(), version)) {
             throw ShuntException.invalidArgument(
                     "version=%d was lost or skipped in a recovery of the catalog".formatted(version));
         }

@@ -9,6 +9,7 @@ import io.shunt.protocol.wire.CompiledDelta;
 import io.shunt.protocol.wire.SnapshotHeader;
 import io.shunt.protocol.wire.StateSummary;
 import io.shunt.protocol.wire.StoredVersion;
+import io.shunt.protocol.wire.VersionRange;
 import java.util.AbstractList;
 import java.util.List;
 
@@ -57,6 +58,12 @@ final class CatalogStateMachine implements ReplicatedLog.StateMachine {
     @Override
     public long getHeadVersion() {
         return state.getPublishedVersion();
+    }
+
+    @Override
+    public List<VersionRange> listVersionRanges(int maxCount) {
+        CatalogState current = getState();
+        return current.history().listRanges(current.activeVersion(), maxCount);
     }
 
     @Override

@@ -18,6 +18,7 @@ import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.PositionRetraction;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.VersionId;
+import io.shunt.protocol.wire.VersionRange;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
 import io.shunt.protocol.wire.WitnessReply;
@@ -40,8 +41,8 @@ public final class CatalogWitness implements Component {
     /** Further requests are dropped, and their senders repeat them. */
     private static final int MAX_PENDING_REPLY_COUNT = 64;
 
-    /** A recovery finds the first number that two histories both used only among this many active versions. */
-    static final int MAX_ACTIVE_VERSION_COUNT = 64;
+    /** A recovery compares this many active versions by their hashes, and the others by their writers. */
+    private static final int MAX_ACTIVE_VERSION_COUNT = 64;
 
     private static final long CONFLICT_REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
@@ -195,6 +196,17 @@ public final class CatalogWitness implements Component {
         }
     }
 
+    private void recordRanges(List<VersionRange> reportedRanges) {
+        List<VersionRange> ranges = new ArrayList<>(record.getVersionRangesList());
+        ranges.addAll(reportedRanges);
+        record = record.toBuilder()
+                .clearVersionRanges()
+                .addAllVersionRanges(VersionRanges.removePrefixes(ranges).stream()
+                        .limit(2L * VersionRanges.MAX_REPORTED_COUNT)
+                        .toList())
+                .build();
+    }
+
     private boolean raiseVersion(long version) {
         boolean isHigher = version > record.getHighestVersion();
         if (isHigher) {
@@ -210,6 +222,10 @@ public final class CatalogWitness implements Component {
         WitnessReply.Builder reply = WitnessReply.newBuilder().setId(request.getId());
         if (request.getCatalogId() == record.getTopology().getCatalogId()) {
             raiseVersion(request.getHeadVersion());
+            if (request.getVersionRangesCount() > 0) {
+                recordRanges(request.getVersionRangesList());
+                reply.setNewestRange(request.getVersionRanges(0));
+            }
             reply.setIsGranted(applyRequest(request))
                     .setPosition(record.getPosition())
                     .setEpoch(record.getTopology().getEpoch());

@@ -8,6 +8,7 @@ import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.protocol.wire.WitnessRecord;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Numbers the versions and epochs of a catalog that has lost state, so that no number is used twice. */
 final class Lineages {
@@ -40,6 +41,10 @@ final class Lineages {
                                         ? lost.getLastSharedRevocationId()
                                         : lostTopology.getRevokedTokenIds(0))
                         .addAllSupersededCatalogIds(current.getSupersededCatalogIdsList())
+                        .addAllAmbiguousVersions(Stream.of(current, lost)
+                                .flatMap(lineage -> lineage.getAmbiguousVersionsList().stream())
+                                .distinct()
+                                .toList())
                         .addAllEarlierHighestEpochs(lost.getEarlierHighestEpochsList())
                         .addAllEarlierHighestEpochs(
                                 lost.getHighestEpoch() == 0 ? List.of() : List.of(lost.getHighestEpoch()))
@@ -111,7 +116,8 @@ final class Lineages {
      */
     static void republishIfSuperseded(CatalogCommand.Builder command, VersionInfo head, long wallTimeMillis) {
         CatalogLineage lineage = command.getTopology().getLineage();
-        boolean isLossKnown = lineage.getHighestVersion() > head.getVersion();
+        boolean isLossKnown = lineage.getHighestVersion() > head.getVersion()
+                || VersionRanges.containsVersion(lineage.getAmbiguousVersionsList(), head.getVersion());
         if (!isLossKnown && lineage.getUnsurveyedNodeIdsCount() == 0) {
             return;
         }
@@ -150,6 +156,9 @@ final class Lineages {
                 .setRuleCount(head.getRuleCount())
                 .setContentHash(ContentHashes.extend(head.getContentHash(), ByteString.EMPTY));
         command.setActivatedVersion(info.getVersion())
-                .addVersions(StoredVersion.newBuilder().setInfo(info).setRequestKey("recovery:" + info.getVersion()));
+                .addVersions(StoredVersion.newBuilder()
+                        .setInfo(info)
+                        .setWriterId(wallTimeMillis)
+                        .setRequestKey("recovery:" + info.getVersion()));
     }
 }

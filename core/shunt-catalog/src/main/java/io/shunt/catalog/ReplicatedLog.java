@@ -2,6 +2,7 @@ package io.shunt.catalog;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.Component;
+import io.shunt.protocol.wire.VersionRange;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,11 @@ public interface ReplicatedLog extends Component {
 
         /** Returns the newest rule version. Any thread may call it at any time. */
         long getHeadVersion();
+
+        /** Returns the newest {@code maxCount} ranges of active versions. Any thread may call it at any time. */
+        default List<VersionRange> listVersionRanges(int maxCount) {
+            return List.of();
+        }
 
         /** Returns 0 until the first topology is applied. Any thread may call it at any time. */
         default long getCatalogId() {

@@ -30,6 +30,7 @@ final class RequestEvaluator {
     private final RuleTable table;
     private final EventLoop clock;
     private final HistoryLimits limits;
+    private final long writerId;
 
     sealed interface Decision {
         /** The request is a read, or a write that the state already has. */
@@ -46,6 +47,7 @@ final class RequestEvaluator {
         this.limits = limits;
         this.table = table;
         this.clock = clock;
+        writerId = Long.reverse(clock.wallTimeMillis()) ^ clock.nanoTime();
     }
 
     Decision evaluate(CatalogState state, Request request) {
@@ -97,6 +99,7 @@ final class RequestEvaluator {
         StoredVersion original = state.findVersion(request.getKey());
         if (original == null || state.restoring()) {
             CatalogCommand.Builder command = RuleChanges.createCommand(state, table, request, clock.wallTimeMillis());
+            command.getVersionsBuilder(0).setWriterId(writerId);
             limits.checkChange(state.history(), command.getVersions(0));
             return append(state, request, command);
         }

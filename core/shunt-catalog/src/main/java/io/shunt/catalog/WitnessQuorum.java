@@ -15,6 +15,7 @@ import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.PositionRetraction;
+import io.shunt.protocol.wire.VersionRange;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessReply;
 import io.shunt.protocol.wire.WitnessRequest;
@@ -24,9 +25,11 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,9 @@ public final class WitnessQuorum implements Component {
     private static final long REFRESH_BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
     private static final long REFRESH_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
+    /** A witness that has confirmed one of this many newest ranges has the earlier ones too. */
+    private static final int RECENT_RANGE_COUNT = 4;
+
     private final NodeContext context;
     private final EventLoop loop;
     private final LongSupplier headVersion;
@@ -52,6 +58,8 @@ public final class WitnessQuorum implements Component {
     private Map<String, Witness> witnessById = new LinkedHashMap<>();
     private ClusterState topology = ClusterState.getDefaultInstance();
 
+    private IntFunction<List<VersionRange>> listVersionRanges = _ -> List.of();
+
     /** Applies while the topology is a cluster file's. */
     private long fallbackCatalogId;
 
@@ -59,6 +67,7 @@ public final class WitnessQuorum implements Component {
         final Peer peer;
         long nextRefreshNanos;
         boolean isSilent;
+        VersionRange newestRange = VersionRange.getDefaultInstance();
 
         /** From the last reply on the current connection. */
         @Nullable
@@ -95,6 +104,11 @@ public final class WitnessQuorum implements Component {
     /** Lets a replica ask the witnesses although it does not use the topology of its log, whose addresses are superseded. */
     public void setFallbackCatalogId(long catalogId) {
         fallbackCatalogId = catalogId;
+    }
+
+    /** Makes each request report the sender's history, as {@link ReplicatedLog.StateMachine#listVersionRanges} does. */
+    public void setVersionRangeSource(IntFunction<List<VersionRange>> source) {
+        listVersionRanges = source;
     }
 
     /** Returns whether most witnesses have replied on their current connection, with or without a position. */
@@ -166,6 +180,7 @@ public final class WitnessQuorum implements Component {
         }
         WitnessReply reply = envelope.getWitness().getReply();
         witness.position = reply.getPosition();
+        witness.newestRange = reply.getNewestRange();
         witness.isSilent = false;
         witness.nextRefreshNanos = loop.nanoTime();
         Round round = roundById.get(reply.getId());
@@ -184,6 +199,7 @@ public final class WitnessQuorum implements Component {
         Witness witness = findWitness(peer);
         if (witness != null) {
             witness.position = null;
+            witness.newestRange = VersionRange.getDefaultInstance();
         }
     }
 
@@ -227,10 +243,19 @@ public final class WitnessQuorum implements Component {
             witness.isSilent = true;
             request.setLastRevocationId(topology.getRevokedTokenIdsCount() == 0 ? 0 : topology.getRevokedTokenIds(0));
             request.setCatalogId(catalogId).setHeadVersion(headVersion.getAsLong());
+            request.clearVersionRanges().addAllVersionRanges(listUnrecordedRanges(witness));
             witness.peer.send(Envelope.newBuilder()
                     .setWitness(WitnessMessage.newBuilder().setRequest(request))
                     .build());
         }
+    }
+
+    private List<VersionRange> listUnrecordedRanges(Witness witness) {
+        List<VersionRange> recentRanges = listVersionRanges.apply(RECENT_RANGE_COUNT);
+        boolean hasEarlierRanges = recentRanges.stream()
+                .anyMatch(range -> range.getFirstVersion() == witness.newestRange.getFirstVersion()
+                        && range.getWriterId() == witness.newestRange.getWriterId());
+        return hasEarlierRanges ? recentRanges : listVersionRanges.apply(VersionRanges.MAX_REPORTED_COUNT);
     }
 
     private final class Round implements Cancellable {

@@ -9,6 +9,7 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.VersionId;
+import io.shunt.protocol.wire.VersionRange;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ final class WitnessSurvey {
     private final Set<String> unansweredIds = new TreeSet<>();
     private final Set<String> emptyIds = new HashSet<>();
     private final Set<VersionId> activeVersions = new LinkedHashSet<>();
+    private final Set<VersionRange> versionRanges = new LinkedHashSet<>();
     private final Set<Long> revokedTokenIds = new LinkedHashSet<>();
     private final Map<String, WitnessRecord> recordById = new LinkedHashMap<>();
 
@@ -122,12 +124,17 @@ final class WitnessSurvey {
 
     private void addRecord(String nodeId, WitnessRecord record) {
         activeVersions.addAll(record.getActiveVersionsList());
+        versionRanges.addAll(record.getVersionRangesList());
         revokedTokenIds.addAll(record.getTopology().getRevokedTokenIdsList());
         revokedTokenIds.addAll(record.getRevokedTokenIdsList());
         ClusterState sharedTopology = distinctTopologies.putIfAbsent(record.getTopology(), record.getTopology());
         if (sharedTopology != null) {
             recordById.put(
-                    nodeId, record.toBuilder().setTopology(sharedTopology).build());
+                    nodeId,
+                    record.toBuilder()
+                            .setTopology(sharedTopology)
+                            .clearVersionRanges()
+                            .build());
             selectTopology(nodeId, record);
         } else {
             // A new topology can reveal a conflict of an earlier record.
@@ -213,6 +220,7 @@ final class WitnessSurvey {
 
     private void finish() {
         summary.addAllActiveVersions(activeVersions)
+                .addAllVersionRanges(VersionRanges.removePrefixes(versionRanges))
                 .addAllUnsurveyedNodeIds(unansweredIds)
                 .addAllRevokedTokenIds(revokedTokenIds);
         if (summary.getHasConflict()) {

@@ -4,6 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.Peer;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.Envelope;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +21,7 @@ final class ScriptedLog implements ReplicatedLog {
     private final Shared shared;
     private final NodeContext context;
     private final int startIndex;
+    private final WitnessQuorum witnesses;
     private final Map<Integer, Consumer<Boolean>> callbackByIndex = new HashMap<>();
     private StateMachine stateMachine;
     private Runnable onStatusChanged;
@@ -37,6 +41,9 @@ final class ScriptedLog implements ReplicatedLog {
         List<String> trustedIds = List.of();
         long term;
 
+        /** Whether a replica that starts from now on reports to the witnesses in the background. */
+        boolean refreshesWitnesses;
+
         /** If set, it receives the leader's commands, which are then not committed. */
         Consumer<ByteString> onUncommitted;
 
@@ -50,6 +57,12 @@ final class ScriptedLog implements ReplicatedLog {
         this.shared = shared;
         this.context = context;
         startIndex = shared.commands.size();
+        witnesses = new WitnessQuorum(
+                context,
+                () -> stateMachine.getHeadVersion(),
+                () -> context.nodeId().equals(shared.leaderId)
+                        ? LogPositions.create(shared.term, shared.term, appliedCount)
+                        : null);
         shared.logById.put(context.nodeId(), this);
     }
 
@@ -74,12 +87,26 @@ final class ScriptedLog implements ReplicatedLog {
     @Override
     public void attach(StateMachine attached, Runnable statusListener) {
         stateMachine = attached;
+        witnesses.setVersionRangeSource(attached::listVersionRanges);
         onStatusChanged = statusListener;
     }
 
     @Override
     public void start() {
         scheduleApply();
+        if (shared.refreshesWitnesses) {
+            witnesses.start();
+        }
+    }
+
+    @Override
+    public void onTopology(Topology topology) {
+        witnesses.onTopology(topology);
+    }
+
+    @Override
+    public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
+        witnesses.onMessage(sender, envelope, delayNanos);
     }
 
     @Override

@@ -368,13 +368,98 @@ class TrustedDiskTest {
                 .contains("ivory", hasCurrentDisk ? "current0" : "old0");
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 70, true", "70, 3, true", "3, 70, false", "70, 3, false"})
+    void numberBeforeTheRecordedVersionsBecomesUnreadable(int currentCount, int oldCount, boolean hasCurrentDisk) {
+        enableWitnessRefresh();
+
+        everyNumberThatOldDisksUsedBecomesUnreadable(currentCount, oldCount, hasCurrentDisk);
+    }
+
     @Test
-    void numberBeforeTheRecordedVersionsBecomesUnreadable() {
-        recoverDivergedVersions(3, CatalogWitness.MAX_ACTIVE_VERSION_COUNT + 1, true);
+    void lateNodeKnowsWhereTheHistoriesSplit() {
+        List<ByteString> currentDisk = divergeAcrossRestarts();
+        cluster.nodeById.get("coordinator-0").crash();
+        startLateNodes();
+
+        recoverWithEmptyCoordinator(currentDisk);
+
+        assertThat(readFailureMessage(2)).contains("version=2 was lost");
+        assertThat(readFailureMessage(1)).isEmpty();
+    }
+
+    @Test
+    void numberOfAHistoryThatNoRemainingNodeSawBecomesUnreadable() {
+        recoverWithEmptyCoordinator(divergeAcrossRestarts());
+        startLateNodes();
 
         String message = readFailureMessage(2);
 
+        assertThat(readFailureMessage(1)).isEmpty();
         KnownIssue.expectFailure("version=2 was lost", () -> assertThat(message).contains("version=2 was lost"));
+    }
+
+    @Test
+    void diskThatIsOnlyOldKeepsItsNumbers() {
+        enableWitnessRefresh();
+        List.of("ivory", "jade").forEach(cluster::upsert);
+        List<ByteString> disk = List.copyOf(cluster.log.commands);
+        IntStream.range(0, 70).forEach(index -> cluster.upsert("lost" + index));
+
+        restartReplicas(disk, REPLICA_IDS);
+
+        assertThat(readFailureMessage(2)).isEmpty();
+    }
+
+    @Test
+    void restoredNumberThatOldDisksUsedBecomesUnreadable() {
+        enableWitnessRefresh();
+        cluster.upsert("ivory");
+        CatalogRequest.Builder restore =
+                CatalogRequest.newBuilder().setRestoreBackupPage(RestoreOptions.getDefaultInstance());
+        serveFromOldDisks(() -> {
+            cluster.upsert("current");
+            restore.setPayload(cluster.callSuccessfully(CatalogRequest.newBuilder()
+                            .setGetBackupPage(GetBackupPage.getDefaultInstance())
+                            .build())
+                    .getPayload());
+        });
+        cluster.upsert("old");
+        startLateNodes();
+        restartReplicas(List.of(), List.of());
+        List.copyOf(cluster.nodeById.keySet()).forEach(cluster::restart);
+
+        cluster.callSuccessfully(restore.build());
+
+        assertThat(readFailureMessage(2)).contains("version=2 was lost");
+        assertThat(readFailureMessage(1)).isEmpty();
+        RuleSet rules = cluster.getRules(GetRules.newBuilder());
+        assertThat(rules.version()).isEqualTo(1_003);
+        assertThat(rules.rules()).map(Rule::id).containsExactly("current", "ivory");
+    }
+
+    private void enableWitnessRefresh() {
+        cluster.log.refreshesWitnesses = true;
+        restartReplicas(List.copyOf(cluster.log.commands), List.of());
+    }
+
+    /** Returns the current disk, which has version 2. Old disks have used that number and five more, each after a restart. */
+    private List<ByteString> divergeAcrossRestarts() {
+        enableWitnessRefresh();
+        cluster.upsert("ivory");
+        List<ByteString> currentDisk = serveFromOldDisks(() -> cluster.upsert("current"));
+        for (int index = 0; index < 6; index++) {
+            cluster.upsert("old" + index);
+            restartReplicas(List.copyOf(cluster.log.commands), List.of());
+        }
+        return currentDisk;
+    }
+
+    private void recoverWithEmptyCoordinator(List<ByteString> disk) {
+        cluster.nodeById.get("coordinator-0").crash();
+        cluster.witnessStoreById.remove("coordinator-0");
+        restartReplicas(disk, REPLICA_IDS);
+        cluster.start("coordinator-0");
     }
 
     /** Both histories share version 1, and then add the given counts of rules, one per version. */
@@ -426,6 +511,9 @@ class TrustedDiskTest {
         cluster.log.commands.clear();
         cluster.log.commands.addAll(disk);
         cluster.log.trustedIds = trustedIds;
+        if (cluster.log.refreshesWitnesses) {
+            cluster.log.term++;
+        }
         REPLICA_IDS.forEach(cluster::start);
         cluster.scheduler.runFor(Duration.ofSeconds(15));
     }

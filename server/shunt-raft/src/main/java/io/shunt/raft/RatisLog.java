@@ -74,6 +74,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     @Override
     public void attach(StateMachine stateMachine, Runnable statusListener) {
         catalog = stateMachine;
+        witnesses.setVersionRangeSource(stateMachine::listVersionRanges);
         onStatusChanged = statusListener;
     }
 
