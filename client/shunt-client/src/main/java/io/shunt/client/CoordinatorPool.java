@@ -134,7 +134,7 @@ final class CoordinatorPool implements Coordinators {
                 refusals.add(refusal);
                 if ((topologyEpoch < 0 || link.getMember() != null)
                         && refusal.getMessage()
-                                .equals(Tokens.createUnknownTokenError().getMessage())) {
+                                .startsWith(Tokens.createUnknownTokenError().getMessage())) {
                     tokenRefusal = refusal;
                 }
             }

@@ -7,6 +7,7 @@ import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
+import io.shunt.protocol.Tokens;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.ClusterState;
@@ -18,6 +19,7 @@ import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.VersionRange;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +38,7 @@ import org.slf4j.LoggerFactory;
 final class CatalogRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogRecovery.class);
     private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+    private static final long WRITE_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(5_000);
 
     private final NodeContext context;
     private final ReplicatedLog log;
@@ -47,6 +50,10 @@ final class CatalogRecovery {
     private Cancellable conflictPoll = () -> {};
     private Topology clusterFile = Positions.EMPTY.topology();
     private @Nullable WitnessSurvey survey;
+
+    /** A command that seemed to fail may still be committed, so each attempt has the same token. */
+    private @Nullable String recoveryToken;
+
     private boolean isCommitting;
     private boolean isFinished;
 
@@ -122,6 +129,7 @@ final class CatalogRecovery {
             survey = new WitnessSurvey(
                     context,
                     isEmpty || knownTopology.getEpoch() > 0 ? knownTopology : state.topology(),
+                    () -> stateMachine.getState().topology(),
                     !isEmpty || log.isDiskTrusted(),
                     onChanged);
         }
@@ -296,6 +304,15 @@ final class CatalogRecovery {
 
     private void commit(CatalogState state, CatalogCommand.Builder command) {
         isCommitting = true;
+        if (command.hasTopology() && RevokedTokens.needsRecoveryToken(command.getTopology())) {
+            try {
+                RevokedTokens.addRecoveryToken(command.getTopologyBuilder(), context.nodeId(), writeRecoveryToken());
+            } catch (IOException e) {
+                LOG.error("cannot write recovery.token", e);
+                context.loop().schedule(WRITE_RETRY_DELAY_NANOS, this::endCommit);
+                return;
+            }
+        }
         log.append(
                 command.setBaseEpoch(state.topology().getEpoch())
                         .setBaseState(state.getId())
@@ -303,6 +320,14 @@ final class CatalogRecovery {
                         .build()
                         .toByteString(),
                 _ -> endCommit());
+    }
+
+    private String writeRecoveryToken() throws IOException {
+        if (recoveryToken == null) {
+            recoveryToken = Tokens.generateToken();
+        }
+        log.writeRecoveryToken(recoveryToken);
+        return recoveryToken;
     }
 
     private void reportToLeader(WitnessRecord summary) {

@@ -97,6 +97,8 @@ public final class CatalogWitness implements Component {
                 || (record.getHasConflict() && state.equals(record.getTopology()))) {
             List<Long> revokedIds = new ArrayList<>(record.getRevokedTokenIdsList());
             revokedIds.addAll(record.getTopology().getRevokedTokenIdsList());
+            revokedIds.addAll(
+                    TokenCreators.findUnauthorizedIds(state, record.getTopology(), record.getRevokedTokenIdsList()));
             List<TokenGrant> otherGrants = RevokedTokens.listOtherHistoryTokens(state, record);
             record = record.toBuilder()
                     .setTopology(state)

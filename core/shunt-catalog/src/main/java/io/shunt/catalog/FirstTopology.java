@@ -7,8 +7,6 @@ import io.shunt.protocol.wire.CatalogLineage;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
-import io.shunt.protocol.wire.TokenGrant;
-import io.shunt.protocol.wire.TokenRole;
 import io.shunt.protocol.wire.WitnessRecord;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -62,7 +60,7 @@ final class FirstTopology {
                     .setRetentionMillis(clusterFile.getRetentionMillis());
             TopologyChanges.placeNewStations(topology);
         } else if (isHistoryUnknown) {
-            restrictToRestore(topology, clusterFile);
+            restrictToRestore(topology);
         } else if (topology.getRetentionMillis() != clusterFile.getRetentionMillis()) {
             LOG.warn(
                     "keeping the recorded retention_millis={}; the cluster file's {} has no effect",
@@ -113,18 +111,10 @@ final class FirstTopology {
         return List.copyOf(memberById.values());
     }
 
-    /** Operator tokens become monitor tokens, which {@link CatalogClient} lets restore in this state. */
-    private static void restrictToRestore(ClusterState.Builder topology, ClusterState clusterFile) {
+    /** Any token of the cluster file may have been revoked, so {@link CatalogRecovery} creates one for the restore. */
+    private static void restrictToRestore(ClusterState.Builder topology) {
         LOG.warn(AWAITS_RESTORE_MESSAGE);
-        List<TokenGrant> grants = clusterFile.getTokensList().stream()
-                .filter(grant -> grant.getRolesList().contains(TokenRole.OPERATOR))
-                .map(grant -> grant.toBuilder()
-                        .clearRoles()
-                        .addRoles(TokenRole.MONITOR)
-                        .build())
-                .toList();
         topology.clearTokens()
-                .addAllTokens(grants)
                 .setRetentionMillis(UNKNOWN_RETENTION.toMillis())
                 .getLineageBuilder()
                 .setAwaitsRestore(true);

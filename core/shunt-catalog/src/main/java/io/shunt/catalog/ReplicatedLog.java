@@ -3,6 +3,7 @@ package io.shunt.catalog;
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.Component;
 import io.shunt.protocol.wire.VersionRange;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,11 @@ public interface ReplicatedLog extends Component {
 
     /** Reports that a coordinator waits for this replica, which is not ready. */
     default void onUnansweredPin() {}
+
+    /** Stores {@code token} durably where only an administrator of this machine can read it. It blocks. */
+    default void writeRecoveryToken(String token) throws IOException {
+        throw new IOException("this log has no directory");
+    }
 
     /** Ends this replica's part in the log until the process restarts, so that it passes its state to no other. */
     default void halt(String reason) {}

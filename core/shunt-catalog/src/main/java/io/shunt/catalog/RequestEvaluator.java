@@ -124,6 +124,12 @@ final class RequestEvaluator {
         subjects.forEach(subject -> state.recentChanges().checkUnchangedSince(request.getBaseEpoch(), subject));
         checkPeersUnchanged(state, request.getHeader());
         ClusterState topology = TopologyChanges.apply(state.topology(), request.getHeader());
+        if (topology.getTokensCount() > state.topology().getTokensCount()) {
+            topology = TokenCreators.recordCreation(
+                    topology,
+                    request.getHeader().getCreateToken(),
+                    Tokens.requireGrant(new Topology(state.topology()), request.getTokenHash()));
+        }
         CatalogCommand.Builder command = CatalogState.createCommand();
         if (topology.getScorerNamesCount() < state.topology().getScorerNamesCount()) {
             ScorerUsage.checkRemoval(state, topology.getScorerNamesList());
@@ -202,7 +208,7 @@ final class RequestEvaluator {
     }
 
     private static CatalogResponse.Builder getTopology(CatalogState state) {
-        ClusterState.Builder topology = state.topology().toBuilder();
+        ClusterState.Builder topology = state.topology().toBuilder().clearTokenCreations();
         topology.getTokensBuilderList().forEach(TokenGrant.Builder::clearTokenHash);
         return CatalogResponse.newBuilder().setTopology(topology);
     }

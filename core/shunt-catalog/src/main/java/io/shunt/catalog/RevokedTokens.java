@@ -1,5 +1,6 @@
 package io.shunt.catalog;
 
+import io.shunt.protocol.Tokens;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.ClusterStateOrBuilder;
 import io.shunt.protocol.wire.TokenGrant;
@@ -56,6 +57,8 @@ final class RevokedTokens {
         Predicate<TokenGrant> isRevoked =
                 grant -> revokedIds.contains(getId(grant)) || missedIds.contains(getId(grant));
         revoke(topology, isRevoked);
+        // These precede the revocations of recovered, which a node that has recorded only those cannot know.
+        topology.clearTokenCreations();
         boolean lacksOperator = topology.getTokensList().stream().noneMatch(RevokedTokens::isOperator);
         for (TokenGrant grant : recovered.getTokensList()) {
             if (isRevoked.test(grant) || topology.getTokensList().contains(grant)) {
@@ -97,7 +100,13 @@ final class RevokedTokens {
     }
 
     private static List<TokenGrant> listOtherHistoryTokens(ClusterStateOrBuilder topology, ClusterState other) {
-        return findMissedIds(topology, other.getRevokedTokenIdsList()).isEmpty() ? List.of() : other.getTokensList();
+        if (findMissedIds(topology, other.getRevokedTokenIdsList()).isEmpty()) {
+            return List.of();
+        }
+        List<Long> unauthorizedIds = TokenCreators.findUnauthorizedIds(other, topology, List.of());
+        return other.getTokensList().stream()
+                .filter(grant -> !unauthorizedIds.contains(getId(grant)))
+                .toList();
     }
 
     /**
@@ -155,6 +164,24 @@ final class RevokedTokens {
                 topology.addTokens(grant);
             }
         }
+    }
+
+    /** Returns whether a recovery has left {@code topology} without an operator, because each one may be revoked. */
+    static boolean needsRecoveryToken(ClusterState topology) {
+        return topology.getLineage().getAwaitsRestore()
+                ? topology.getTokensCount() == 0
+                : topology.getRevokedTokenIdsCount() > 0
+                        && topology.getTokensList().stream().noneMatch(RevokedTokens::isOperator);
+    }
+
+    /** Before a restore, it is a monitor token, which {@link CatalogClient} then lets restore. */
+    static void addRecoveryToken(ClusterState.Builder topology, String replicaId, String token) {
+        String name = Tokens.RECOVERY_NAME_PREFIX + replicaId;
+        revoke(topology, namesake -> namesake.getName().equals(name));
+        topology.addTokens(TokenGrant.newBuilder()
+                .setName(name)
+                .setTokenHash(Tokens.hashToken(token))
+                .addRoles(topology.getLineage().getAwaitsRestore() ? TokenRole.MONITOR : TokenRole.OPERATOR));
     }
 
     static List<Long> listIds(List<TokenGrant> grants) {

@@ -13,7 +13,6 @@ import io.shunt.protocol.wire.VersionRange;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the highest version and the newest topology that the nodes outside the catalog have recorded. */
@@ -35,6 +35,7 @@ final class WitnessSurvey {
 
     private final NodeContext context;
     private final long catalogId;
+    private final Supplier<ClusterState> logTopology;
     private final boolean isOverridden;
     private final Runnable onFinished;
     private final Set<String> nodeIds = new HashSet<>();
@@ -46,7 +47,7 @@ final class WitnessSurvey {
     private final Map<String, WitnessRecord> recordById = new LinkedHashMap<>();
 
     /** Most records have the same topology, and share one copy. */
-    private final Map<ClusterState, ClusterState> distinctTopologies = new HashMap<>();
+    private final Map<ClusterState, ClusterState> distinctTopologies = new LinkedHashMap<>();
 
     private final WitnessRecord.Builder summary = WitnessRecord.newBuilder();
 
@@ -61,7 +62,13 @@ final class WitnessSurvey {
      *
      * @param isOverridden the operator's override, with which any answer suffices
      */
-    WitnessSurvey(NodeContext context, ClusterState topology, boolean isOverridden, Runnable onFinished) {
+    WitnessSurvey(
+            NodeContext context,
+            ClusterState topology,
+            Supplier<ClusterState> logTopology,
+            boolean isOverridden,
+            Runnable onFinished) {
+        this.logTopology = logTopology;
         this.isOverridden = isOverridden;
         this.context = context;
         this.onFinished = onFinished;
@@ -218,7 +225,22 @@ final class WitnessSurvey {
         nodeIds.forEach(nodeId -> context.network().getPeer(nodeId).send(request));
     }
 
+    /** Counts a token as revoked if it was created by one that another history had revoked. */
+    private void addUnauthorizedTokens() {
+        List<ClusterState> topologies = new ArrayList<>(distinctTopologies.keySet());
+        topologies.add(logTopology.get());
+        for (ClusterState topology : topologies) {
+            for (ClusterState other : topologies) {
+                revokedTokenIds.addAll(TokenCreators.findUnauthorizedIds(topology, other, List.of()));
+            }
+        }
+    }
+
     private void finish() {
+        // The order of a missed and a recovered history is known, and their merge handles the tokens.
+        if (!summary.getHasConflict()) {
+            addUnauthorizedTokens();
+        }
         summary.addAllActiveVersions(activeVersions)
                 .addAllVersionRanges(VersionRanges.removePrefixes(versionRanges))
                 .addAllUnsurveyedNodeIds(unansweredIds)

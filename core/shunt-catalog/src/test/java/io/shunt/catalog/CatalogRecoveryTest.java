@@ -1,6 +1,7 @@
 package io.shunt.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.Action;
@@ -10,6 +11,7 @@ import io.shunt.api.Rule;
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.TokenLease;
+import io.shunt.protocol.Tokens;
 import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.CatalogMessage;
@@ -205,9 +207,7 @@ class CatalogRecoveryTest {
                 .map(TokenGrant::getTokenHash)
                 .toList();
 
-        KnownIssue.expectFailure(
-                "tokens before the restore",
-                () -> assertThat(hashes).as("tokens before the restore").doesNotContain(FILE_GRANT.getTokenHash()));
+        assertThat(hashes).containsExactly(Tokens.hashToken(cluster.log.recoveryTokens.getLast()));
     }
 
     @Test
@@ -766,6 +766,15 @@ class CatalogRecoveryTest {
         loseCatalogAndRecords();
         // The restriction outlasts a second loss.
         loseCatalog(List.of());
+        cluster.assertRefused(
+                createRestore(RestoreOptions.newBuilder().setVersionFloor(2).setNewToken(NEW_GRANT))
+                        .build(),
+                ErrorCode.UNAUTHENTICATED,
+                "revoked");
+        assertThatThrownBy(() ->
+                        cluster.clientById.get("coordinator-0").getTokenLease().isTokenKnown(FILE_GRANT.getTokenHash()))
+                .hasMessageContaining("catalog/recovery.token in the data directory of catalog-0");
+        cluster.setDefaultGrant(pinTopology().getTokens(0));
 
         assertThat(pinTopology().getTokensList())
                 .flatMap(TokenGrant::getRolesList)
@@ -800,6 +809,7 @@ class CatalogRecoveryTest {
         call(CatalogRequest.newBuilder().setAddMember(TestCluster.createMember("intake-6", NodeRole.INTAKE, 2)));
         lostTopology = pinTopology();
         loseCatalogAndRecords();
+        cluster.setDefaultGrant(pinTopology().getTokens(0));
 
         call(createRestore(RestoreOptions.newBuilder().setVersionFloor(2).setNewToken(NEW_GRANT)));
 

@@ -37,6 +37,7 @@ final class ScriptedLog implements ReplicatedLog {
     static final class Shared {
         final List<ByteString> commands = new ArrayList<>();
         final Map<String, ScriptedLog> logById = new TreeMap<>();
+        final List<String> recoveryTokens = new ArrayList<>();
         String leaderId = "catalog-0";
         List<String> trustedIds = List.of();
         long term;
@@ -128,6 +129,11 @@ final class ScriptedLog implements ReplicatedLog {
         callbackByIndex.put(shared.commands.size(), onFinished);
         shared.commands.add(command);
         shared.logById.values().forEach(ScriptedLog::scheduleApply);
+    }
+
+    @Override
+    public void writeRecoveryToken(String token) {
+        shared.recoveryTokens.add(token);
     }
 
     @Override

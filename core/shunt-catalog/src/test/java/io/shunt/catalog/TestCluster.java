@@ -75,6 +75,8 @@ final class TestCluster {
     /** Applies from a replica's next start. */
     long replicaHeapBytes = 4L << 30;
 
+    private TokenGrant defaultGrant = ADMIN;
+
     /** What the pins of this class request. */
     private final Set<TokenGrant> usedGrants = new HashSet<>(Set.of(ADMIN));
 
@@ -266,6 +268,12 @@ final class TestCluster {
         return await(startPin(coordinatorId));
     }
 
+    /** Makes later calls use {@code grant}, which the catalog already has. */
+    void setDefaultGrant(TokenGrant grant) {
+        usedGrants.add(grant);
+        defaultGrant = grant;
+    }
+
     /** The first use of a token creates it. */
     CompletableFuture<CatalogResponse> startCall(String coordinatorId, CatalogRequest request, TokenGrant grant) {
         if (usedGrants.add(grant)) {
@@ -279,7 +287,7 @@ final class TestCluster {
     }
 
     CompletableFuture<CatalogResponse> startCall(CatalogRequest request) {
-        return startCall("coordinator-0", request, ADMIN);
+        return startCall("coordinator-0", request, defaultGrant);
     }
 
     CatalogResponse call(CatalogRequest request) {

@@ -8,6 +8,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleSet;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.Tokens;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.GetBackupPage;
@@ -310,20 +311,90 @@ class TrustedDiskTest {
         assertThat(listTokenNames()).containsExactly("belt", "successor");
     }
 
-    @Test
-    void overrideDropsTheTokenOfAnOperatorThatBothHistoriesRevoked() {
+    /** Nothing shows which history had the rightful holder of admin, so neither successor stays. */
+    @ParameterizedTest
+    @CsvSource({"current, true", "old, true", "empty, true", "current, false", "old, false", "empty, false"})
+    void overrideDropsTheTokenOfAnOperatorThatBothHistoriesRevoked(String recoveredDisk, boolean hasHigherEpoch) {
         List<ByteString> currentDisk = serveFromOldDisks(() -> replaceAdmin("successor"));
-        cluster.callSuccessfully(createTokenRequest("amber"));
+        if (hasHigherEpoch) {
+            cluster.callSuccessfully(createTokenRequest("amber"));
+        }
         cluster.callSuccessfully(createOperatorRequest("intruder"));
-        // Too few nodes run to confirm the revocation, but the log has it.
-        cluster.call(CatalogRequest.newBuilder().setRevokeToken("admin").build());
+        revokeUnconfirmed("admin");
+
+        recoverTokens(recoveredDisk, currentDisk);
+
+        assertThat(listTokenNames()).containsExactly("recovery:catalog-0");
+        TokenGrant grant = cluster.pin("coordinator-1").topology().getState().getTokens(0);
+        assertThat(grant.getTokenHash()).isEqualTo(Tokens.hashToken(cluster.log.recoveryTokens.getLast()));
+        assertThat(grant.getRolesList()).containsExactly(TokenRole.OPERATOR);
+    }
+
+    /** The old disks end with a superset of the current disk's tokens and revocations. */
+    @ParameterizedTest
+    @ValueSource(strings = {"current", "old", "empty"})
+    void overrideFollowsTheCreatorsOfRevokedTokens(String recoveredDisk) {
+        cluster.callSuccessfully(createOperatorRequest("owner"));
+        List<ByteString> currentDisk = serveFromOldDisks(() -> revokeUnconfirmed("admin"));
+        cluster.await(cluster.startCall(
+                "coordinator-0", createTokenRequest("intruder"), TestCluster.createGrant("proxy", TokenRole.OPERATOR)));
+        List.of("proxy", "admin").forEach(this::revokeUnconfirmed);
+
+        recoverTokens(recoveredDisk, currentDisk);
+
+        assertThat(listTokenNames()).containsExactly("owner");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"current", "old", "empty"})
+    void overrideDropsTheTokenOfARevokedOperatorThatRevokedTheOther(String recoveredDisk) {
+        cluster.callSuccessfully(createOperatorRequest("owner"));
+        List<ByteString> currentDisk = serveFromOldDisks(() -> revokeUnconfirmed("admin"));
+        cluster.callSuccessfully(createOperatorRequest("intruder"));
+        revokeUnconfirmed("owner");
+
+        recoverTokens(recoveredDisk, currentDisk);
+
+        assertThat(listTokenNames()).containsExactly("recovery:catalog-0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tokensOutlastTheirCreatorInASingleHistory(boolean isDiskOld) {
+        enableWitnessRefresh();
+        List<ByteString> oldDisk = List.copyOf(cluster.log.commands);
+        cluster.nodeById.get("intake-0").crash();
+        cluster.await(cluster.startCall(
+                "coordinator-0",
+                createOperatorRequest("third"),
+                TestCluster.createGrant("second", TokenRole.OPERATOR)));
+        revokeUnconfirmed("second");
+        cluster.nodeById.get("intake-1").crash();
+        revokeUnconfirmed("admin");
+        List.of("intake-0", "intake-1").forEach(cluster::start);
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(listTokenNames()).containsExactly("third");
+
+        restartReplicas(isDiskOld ? oldDisk : List.copyOf(cluster.log.commands), REPLICA_IDS);
+
+        assertThat(listTokenNames()).containsExactly("third");
+    }
+
+    /** Too few nodes may run to confirm the revocation, but the log has it. */
+    private void revokeUnconfirmed(String name) {
+        cluster.call(CatalogRequest.newBuilder().setRevokeToken(name).build());
+    }
+
+    private void recoverTokens(String recoveredDisk, List<ByteString> currentDisk) {
         startLateNodes();
-        restartReplicas(currentDisk, REPLICA_IDS);
-
-        List<String> names = listTokenNames();
-
-        assertThat(names).doesNotContain("admin");
-        KnownIssue.expectFailure("intruder", () -> assertThat(names).doesNotContain("intruder"));
+        restartReplicas(
+                switch (recoveredDisk) {
+                    case "current" -> currentDisk;
+                    case "old" -> List.copyOf(cluster.log.commands);
+                    default -> List.of();
+                },
+                REPLICA_IDS);
+        cluster.restart("coordinator-1");
     }
 
     private void replaceAdmin(String successorName) {

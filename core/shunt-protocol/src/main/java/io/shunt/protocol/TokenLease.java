@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.wire.TokenGrant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,7 @@ public final class TokenLease {
 
     /**
      * Returns whether the latest pin has the token. Throws {@code CATALOG_UNAVAILABLE} if there was no pin, or if the
-     * token may have been created since.
+     * token may have been created since, and {@code UNAUTHENTICATED} in place of false while a recovery token exists.
      */
     public boolean isTokenKnown(ByteString tokenHash) {
         Term latest = term;
@@ -52,7 +53,24 @@ public final class TokenLease {
         if (!isKnown && !isValid(latest)) {
             throw createUnverifiableTokenError();
         }
+        if (!isKnown && latest != null) {
+            checkNoRecoveryToken(latest.topology());
+        }
         return isKnown;
+    }
+
+    /** Tells an operator whose token a recovery has dropped where the valid one is. */
+    private static void checkNoRecoveryToken(Topology topology) {
+        for (TokenGrant grant : topology.getState().getTokensList()) {
+            if (grant.getName().startsWith(Tokens.RECOVERY_NAME_PREFIX)) {
+                throw new ShuntException(
+                        ErrorCode.UNAUTHENTICATED,
+                        "%s; since the catalog's recovery, operators use catalog/recovery.token in the data directory of %s"
+                                .formatted(
+                                        Tokens.createUnknownTokenError().getMessage(),
+                                        grant.getName().substring(Tokens.RECOVERY_NAME_PREFIX.length())));
+            }
+        }
     }
 
     public static ShuntException createUnverifiableTokenError() {

@@ -14,6 +14,9 @@ public final class Tokens {
     public static final List<TokenRole> ROLES =
             List.of(TokenRole.CONTROLLER, TokenRole.ANALYST, TokenRole.OPERATOR, TokenRole.MONITOR);
 
+    /** Precedes the id of the replica in the name of a token that a recovery of the catalog created. */
+    public static final String RECOVERY_NAME_PREFIX = "recovery:";
+
     private static final int TOKEN_BYTES = 32;
 
     private Tokens() {}

@@ -8,6 +8,7 @@ import io.shunt.catalog.CatalogMessages;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.SingleReplicaCheck;
 import io.shunt.catalog.WitnessQuorum;
+import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
@@ -153,6 +154,13 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         if (session != null) {
             session.startWitnessTimeout();
         }
+    }
+
+    @Override
+    public void writeRecoveryToken(String token) throws IOException {
+        Path file = directory.resolve("recovery.token");
+        DurableFiles.replace(file, token + "\n");
+        LOG.warn("every operator token may have been revoked; use the token in {}", file);
     }
 
     @Override
