@@ -25,6 +25,7 @@ import io.shunt.protocol.wire.WitnessReply;
 import io.shunt.protocol.wire.WitnessRequest;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -146,11 +147,26 @@ public final class CatalogWitness implements Component {
                 recordVersions(position, position.getActiveVersion());
             }
         } else if (envelope.getWitness().hasRequest()) {
+            sendOldLogReport(sender);
             answerRequest(sender, envelope.getWitness().getRequest());
         } else if (envelope.getWitness().hasSurveyRequest()) {
+            sendOldLogReport(sender);
             sendRecord(sender);
         } else if (envelope.getWitness().hasRetraction()) {
             retractPosition(envelope.getWitness().getRetraction());
+        } else if (envelope.getWitness().hasOldLogReport()) {
+            record = record.toBuilder()
+                    .setOldLogReport(envelope.getWitness().getOldLogReport())
+                    .build();
+            flushRecord();
+        }
+    }
+
+    private void sendOldLogReport(Peer replica) {
+        if (record.hasOldLogReport()) {
+            replica.send(Envelope.newBuilder()
+                    .setWitness(WitnessMessage.newBuilder().setOldLogReport(record.getOldLogReport()))
+                    .build());
         }
     }
 
@@ -209,6 +225,15 @@ public final class CatalogWitness implements Component {
                 .build();
     }
 
+    private long findConflictingVersion(List<VersionRange> reportedRanges) {
+        List<VersionRange> otherRanges = new ArrayList<>(record.getVersionRangesList());
+        otherRanges.removeAll(new HashSet<>(reportedRanges));
+        return VersionRanges.findConflicts(otherRanges, reportedRanges).stream()
+                .mapToLong(VersionRange::getLastVersion)
+                .max()
+                .orElse(0);
+    }
+
     private boolean raiseVersion(long version) {
         boolean isHigher = version > record.getHighestVersion();
         if (isHigher) {
@@ -227,6 +252,7 @@ public final class CatalogWitness implements Component {
             if (request.getVersionRangesCount() > 0) {
                 recordRanges(request.getVersionRangesList());
                 reply.setNewestRange(request.getVersionRanges(0));
+                reply.setConflictingVersion(findConflictingVersion(request.getVersionRangesList()));
             }
             reply.setIsGranted(applyRequest(request))
                     .setPosition(record.getPosition())
@@ -262,6 +288,9 @@ public final class CatalogWitness implements Component {
     private boolean storePosition(LogPosition position) {
         if (position.getCurrentTerm() < record.getPosition().getCurrentTerm()) {
             return false;
+        }
+        if (position.getCurrentTerm() > record.getOldLogReport().getLastTerm()) {
+            record = record.toBuilder().clearOldLogReport().build();
         }
         record = record.toBuilder()
                 .setPosition(LogPositions.merge(record.getPosition(), position))

@@ -73,6 +73,7 @@ final class LostStateDetector {
         CatalogState state = replica.getState();
         VersionId recorded = reply.getActiveVersion();
         return reply.getEpoch() > state.topology().getEpoch()
+                || reply.getConflictingVersion() > state.topology().getLineage().getVersionFloor()
                 || lacksRevocation(state.topology(), nodeId, reply)
                 || (recorded.getVersion() > state.topology().getLineage().getVersionFloor()
                         && !state.hasVersion(recorded));

@@ -14,6 +14,7 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.OldLogReport;
 import io.shunt.protocol.wire.PositionRetraction;
 import io.shunt.protocol.wire.VersionRange;
 import io.shunt.protocol.wire.WitnessMessage;
@@ -131,17 +132,25 @@ public final class WitnessQuorum implements Component {
 
     /** Withdraws this log's positions after {@code start} from every witness, again and again until the process ends. */
     public void retractPositions(LogPosition start, long lastTerm) {
-        Envelope retraction = Envelope.newBuilder()
-                .setWitness(WitnessMessage.newBuilder()
-                        .setRetraction(PositionRetraction.newBuilder()
-                                .setCatalogId(topology.getCatalogId())
-                                .setStart(start)
-                                .setLastTerm(lastTerm)))
-                .build();
+        broadcastRepeatedly(WitnessMessage.newBuilder()
+                .setRetraction(PositionRetraction.newBuilder()
+                        .setCatalogId(topology.getCatalogId())
+                        .setStart(start)
+                        .setLastTerm(lastTerm))
+                .build());
+    }
+
+    /** Has the witnesses pass {@code report} on to a replica that is down now. */
+    public void storeOldLogReport(OldLogReport report) {
+        broadcastRepeatedly(WitnessMessage.newBuilder().setOldLogReport(report).build());
+    }
+
+    private void broadcastRepeatedly(WitnessMessage message) {
+        Envelope envelope = Envelope.newBuilder().setWitness(message).build();
         witnessById.values().stream()
                 .filter(witness -> witness.peer.isWritable())
-                .forEach(witness -> witness.peer.send(retraction));
-        loop.schedule(REFRESH_RETRY_DELAY_NANOS, () -> retractPositions(start, lastTerm));
+                .forEach(witness -> witness.peer.send(envelope));
+        loop.schedule(REFRESH_RETRY_DELAY_NANOS, () -> broadcastRepeatedly(message));
     }
 
     /** Stores the head version on a majority that has {@code epoch}. The witness {@code excludedId} does not count. */

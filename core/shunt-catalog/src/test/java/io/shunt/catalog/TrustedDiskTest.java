@@ -460,6 +460,21 @@ class TrustedDiskTest {
     }
 
     @Test
+    void lateNodeStopsOldDisksThatHavePassedItsVersion() {
+        divergeAcrossRestarts();
+        // The nodes learn of the higher version before the leader asks them.
+        var dropRule =
+                cluster.network.drop((_, _, envelope) -> envelope.getWitness().hasRequest());
+        startLateNodes();
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+
+        dropRule.cancel();
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+
+        assertThat(cluster.replicaById.get("catalog-1").getUnreadyReason()).contains("disks are old");
+    }
+
+    @Test
     void numberOfAHistoryThatNoRemainingNodeSawBecomesUnreadable() {
         recoverWithEmptyCoordinator(divergeAcrossRestarts());
         startLateNodes();

@@ -4,9 +4,10 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.protobuf.ByteString;
 import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.Peer;
+import io.shunt.protocol.wire.OldLogReport;
 import io.shunt.protocol.wire.RaftMessage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,10 +40,14 @@ final class OldLog {
     private final Path root;
     private final boolean isTrusted;
     private final Runnable openLog;
+    private final SessionIds sessionIds;
     private final Set<String> answeredIds = new HashSet<>();
     private boolean isWaiting;
     private boolean hasDiverged;
-    private ByteString stateSummary = ByteString.EMPTY;
+
+    /** The marker's or a peer's, until this replica has caught up. */
+    private OldLogReport report = OldLogReport.getDefaultInstance();
+
     private boolean hasPeerWithoutState;
     private long startNanos;
     private @Nullable String failure;
@@ -54,6 +59,7 @@ final class OldLog {
         this.root = root;
         this.isTrusted = isTrusted;
         this.openLog = openLog;
+        sessionIds = new SessionIds(root);
     }
 
     /** Runs {@code openLog} at once unless the log has a marker. */
@@ -61,7 +67,7 @@ final class OldLog {
         hasDiverged = Files.exists(root.resolve(DIVERGED_MARKER_NAME));
         if (hasDiverged || Files.exists(root.resolve(MARKER_NAME))) {
             isWaiting = true;
-            stateSummary = readStateSummary();
+            report = readMarker();
             startNanos = context.loop().nanoTime();
             channel.setHasOldLog(true);
             requestLogEnds();
@@ -71,13 +77,13 @@ final class OldLog {
     }
 
     /** No peer's state contains an empty summary, so an unreadable marker needs the override. */
-    private ByteString readStateSummary() {
+    private OldLogReport readMarker() {
         try {
-            return ByteString.copyFrom(
+            return OldLogReport.parseFrom(
                     Files.readAllBytes(root.resolve(hasDiverged ? DIVERGED_MARKER_NAME : MARKER_NAME)));
         } catch (IOException e) {
             LOG.error("cannot read the marker of the old log in {}", root, e);
-            return ByteString.EMPTY;
+            return OldLogReport.getDefaultInstance();
         }
     }
 
@@ -90,17 +96,45 @@ final class OldLog {
                 : "the catalog's disks are old; waiting for a replica with a current disk (override: --trust-catalog-disk)";
     }
 
-    void writeMarker(ByteString summary, boolean hasOwnChanges) {
+    OldLogReport.Builder createReport() {
+        return OldLogReport.newBuilder().addAllSessionIds(sessionIds.listJoinedIds());
+    }
+
+    /** Returns whether {@code received} shows that this log, which has no marker, is old. */
+    boolean onReport(OldLogReport received) {
+        if (channel.hasOldLog()) {
+            return false;
+        }
+        report = received;
+        return sessionIds.containsLastSession(received.getSessionIdsList());
+    }
+
+    /** Called before the request is answered, so that a peer with an old log stops before it can win an election. */
+    void onRejoin(Peer peer, long sessionId) {
+        sessionIds.onJoined(sessionId);
+        sendReport(peer);
+    }
+
+    private void sendReport(Peer peer) {
+        if (report.getSessionIdsCount() > 0) {
+            channel.send(peer, RaftMessage.newBuilder().setOldLogReport(report));
+        }
+    }
+
+    void writeMarker(OldLogReport content) {
         try {
             DurableFiles.replace(
-                    root.resolve(hasOwnChanges ? DIVERGED_MARKER_NAME : MARKER_NAME), summary.toByteArray());
+                    root.resolve(content.getHasOwnChanges() ? DIVERGED_MARKER_NAME : MARKER_NAME),
+                    content.toByteArray());
         } catch (IOException e) {
             LOG.error("cannot mark the log in {} as old; move it away before you put a current disk back", root, e);
         }
     }
 
     /** Called when the replica has caught up with a leader. */
-    void onCaughtUp() {
+    void onCaughtUp(long sessionId) {
+        sessionIds.onCaughtUp(sessionId);
+        report = OldLogReport.getDefaultInstance();
         try {
             if (channel.hasOldLog()) {
                 deleteMarker();
@@ -143,9 +177,9 @@ final class OldLog {
             return;
         }
         for (String peerId : channel.getPeerIds()) {
-            channel.send(
-                    context.network().getPeer(peerId),
-                    RaftMessage.newBuilder().setRejoin(false).setOldState(stateSummary));
+            Peer peer = context.network().getPeer(peerId);
+            sendReport(peer);
+            channel.send(peer, RaftMessage.newBuilder().setRejoin(false).setOldState(report.getState()));
         }
         context.loop().schedule(REQUEST_INTERVAL_NANOS, this::requestLogEnds);
     }
@@ -164,6 +198,7 @@ final class OldLog {
             DurableFiles.sync(root);
             LOG.warn("a peer has another log, so the old one has moved to {}; delete it after the recovery", target);
         }
+        sessionIds.deleteLastSession();
         deleteMarker();
     }
 

@@ -15,6 +15,7 @@ import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.OldLogReport;
 import io.shunt.protocol.wire.RaftMessage;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,6 +47,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private ClusterState knownTopology = ClusterState.getDefaultInstance();
     private @Nullable SingleReplicaCheck singleReplicaCheck;
     private @Nullable OldLog oldLog;
+    private boolean hasMissedReport;
 
     /** Why the previous session ended, until the current one has caught up. */
     private @Nullable String failure;
@@ -177,22 +179,53 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         if (haltReason == null
                 && session != null
                 && requireNonNull(environment).replicaIds().size() > 1) {
-            requireNonNull(oldLog).writeMarker(requireNonNull(catalog).summarizeState(), hasOwnChanges);
-            if (!hasOwnChanges && context.nodeId().equals(session.getLeaderId())) {
-                session.retractPositions();
+            OldLogReport report = requireNonNull(oldLog)
+                    .createReport()
+                    .setState(requireNonNull(catalog).summarizeState())
+                    .setHasOwnChanges(hasOwnChanges)
+                    .setLastTerm(session.getAppliedTerm())
+                    .build();
+            oldLog.writeMarker(report);
+            if (context.nodeId().equals(session.getLeaderId())) {
+                if (!hasOwnChanges) {
+                    session.retractPositions();
+                }
+                witnesses.storeOldLogReport(report);
             }
         }
         halt(reason);
     }
 
+    /** The state machine already has the old log's entries, so only the next process can set that log aside. */
+    private void onOldLogReport(OldLogReport report) {
+        if (haltReason == null && oldLog != null && oldLog.onReport(report)) {
+            oldLog.writeMarker(report);
+            hasMissedReport = true;
+            halt("this disk is old, as the other replicas found while it was down; restart this replica");
+        }
+    }
+
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
+        if (envelope.getWitness().hasOldLogReport()) {
+            onOldLogReport(envelope.getWitness().getOldLogReport());
+        }
+        if (hasMissedReport) {
+            return;
+        }
         witnesses.onMessage(sender, envelope, delayNanos);
         if (singleReplicaCheck != null && envelope.getWitness().hasSurveyReply()) {
             singleReplicaCheck.onRecord(sender.getId(), envelope.getWitness().getSurveyReply());
         }
         RaftMessage message =
                 requireNonNull(environment).channel().receive(sender, CatalogMessages.unwrap(sender, envelope));
+        if (message != null && message.hasOldLogReport()) {
+            onOldLogReport(message.getOldLogReport());
+            return;
+        }
+        if (message != null && message.hasRejoin() && oldLog != null) {
+            oldLog.onRejoin(sender, message.getCallId());
+        }
         if (message != null && session != null) {
             session.onMessage(sender, message);
         } else if (message != null && oldLog != null) {
@@ -256,7 +289,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private void onSessionStatusChanged() {
         if (requireNonNull(session).getUnreadyReason() == null) {
             failure = null;
-            requireNonNull(oldLog).onCaughtUp();
+            requireNonNull(oldLog).onCaughtUp(session.getRejoinId());
             if (singleReplicaCheck == null
                     && !trustDisk
                     && requireNonNull(environment).replicaIds().size() == 1) {

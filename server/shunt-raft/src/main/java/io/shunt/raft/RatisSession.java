@@ -159,6 +159,10 @@ final class RatisSession {
         }
     }
 
+    long getRejoinId() {
+        return rejoinId;
+    }
+
     long getCatalogIndex() {
         return stateMachine.getCatalogIndex();
     }

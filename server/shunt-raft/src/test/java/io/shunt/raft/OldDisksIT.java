@@ -3,6 +3,7 @@ package io.shunt.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Rule;
+import io.shunt.protocol.wire.WitnessRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -67,11 +68,35 @@ class OldDisksIT {
         assertThat(catalog.addRules("third", 1)).isEqualTo(3);
     }
 
+    /** With two current disks, only the witnesses know of the report. */
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, false"})
+    void oldDiskThatMissedTheReportYieldsToACurrentOne(int currentDiskCount, boolean isTrusted) throws IOException {
+        int absentIndex = (catalog.findLeader() + 1) % 3;
+        int[] otherIndexes = {(absentIndex + 1) % 3, (absentIndex + 2) % 3};
+        catalog.stop(absentIndex);
+        catalog.startWitnesses();
+        waitUntilReported("put a current disk back", otherIndexes);
+        catalog.waitForRecords(WitnessRecord::hasOldLogReport);
+        catalog.stop(otherIndexes);
+        for (int count = 0; count < currentDiskCount; count++) {
+            catalog.restoreSavedDisk(otherIndexes[count]);
+        }
+
+        IntStream.range(0, 3).forEach(index -> catalog.start(index, isTrusted));
+        waitUntilReported("restart this replica", absentIndex);
+        catalog.stop(absentIndex);
+        catalog.start(absentIndex, isTrusted);
+
+        catalog.waitUntilReady(0, 1, 2);
+        assertThat(catalog.getRules().rules()).map(Rule::id).containsExactly("first-0", "second-0");
+    }
+
     @Test
     void oldDisksServeAgainOnlyUnderTheOverride() throws IOException {
         stopAfterReport();
         catalog.start(0, 1, 2);
-        waitUntilReported("waiting for a replica with a current disk");
+        waitUntilReported("waiting for a replica with a current disk", 0, 1, 2);
         catalog.stop(0, 1, 2);
 
         IntStream.range(0, 3).forEach(index -> catalog.start(index, true));
@@ -124,12 +149,12 @@ class OldDisksIT {
 
     private void stopAfterReport() throws IOException {
         catalog.startWitnesses();
-        waitUntilReported("put a current disk back");
+        waitUntilReported("put a current disk back", 0, 1, 2);
         catalog.stop(0, 1, 2);
     }
 
-    private void waitUntilReported(String reasonPart) {
-        catalog.waitUntil(() -> IntStream.range(0, 3)
+    private void waitUntilReported(String reasonPart, int... indexes) {
+        catalog.waitUntil(() -> IntStream.of(indexes)
                 .allMatch(index -> String.valueOf(catalog.getNode(index).getUnreadyReason())
                         .contains(reasonPart)));
     }

@@ -119,7 +119,7 @@ final class TestCatalog implements AutoCloseable {
                 && record.getActiveVersionsList().stream().anyMatch(id -> id.getVersion() == version));
     }
 
-    private void waitForRecords(Predicate<WitnessRecord> condition) {
+    void waitForRecords(Predicate<WitnessRecord> condition) {
         waitUntil(() -> witnesses.stream().allMatch(node -> {
             try {
                 return condition.test(getWitnessFile(node).readRecord());
