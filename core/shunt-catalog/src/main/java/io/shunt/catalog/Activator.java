@@ -164,12 +164,9 @@ final class Activator {
         }
         pendingByVersion.headMap(state.activeVersion(), true).clear();
         for (StoredVersion stored : state.listVersions(state.activeVersion(), state.headVersion())) {
-            VersionInfo info = stored.getInfo();
-            long timeoutNanos = BASE_TIMEOUT_NANOS
-                    + Math.max(
-                            TIMEOUT_PER_RULE_NANOS * (info.getAddedCount() + info.getModifiedCount()),
-                            TIMEOUT_PER_BYTE_NANOS * stored.getDelta().size());
-            pendingByVersion.putIfAbsent(info.getVersion(), new PendingVersion(tickCount, now + timeoutNanos));
+            pendingByVersion.computeIfAbsent(
+                    stored.getInfo().getVersion(),
+                    _ -> new PendingVersion(tickCount, computeDeadlineNanos(stored, now)));
         }
         announce(state, now);
         recordHead(state);
@@ -188,6 +185,18 @@ final class Activator {
                 update();
             });
         }
+    }
+
+    /** Activating a version also activates those before it, which workers index first, so their timeouts must pass too. */
+    private long computeDeadlineNanos(StoredVersion stored, long now) {
+        VersionInfo info = stored.getInfo();
+        Map.Entry<Long, PendingVersion> previous = pendingByVersion.lowerEntry(info.getVersion());
+        long previousRemainingNanos = previous == null ? 0 : previous.getValue().deadlineNanos - now;
+        return now
+                + Math.max(BASE_TIMEOUT_NANOS, previousRemainingNanos)
+                + Math.max(
+                        TIMEOUT_PER_RULE_NANOS * (info.getAddedCount() + info.getModifiedCount()),
+                        TIMEOUT_PER_BYTE_NANOS * stored.getDelta().size());
     }
 
     private void recordHead(CatalogState state) {

@@ -117,6 +117,20 @@ class LargeChangeTest {
     }
 
     @Test
+    void banDoesNotShortenTheWaitForWorkersToIndexALargeChange() {
+        CompletableFuture<CatalogResponse> large = commitWithoutIndexing(createRules("rule", 50_000));
+        CompletableFuture<CatalogResponse> ban = startChange(TestCluster.createUpsert("ban"));
+
+        // The ban's own timeout of 10 s passes, and the large change's of 15 s does not.
+        cluster.scheduler.runFor(Duration.ofSeconds(12));
+
+        assertThat(cluster.pin("coordinator-0").ruleVersion()).isEqualTo(1);
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(large).isCompletedWithValueMatching(response -> response.getVersion() == 2);
+        assertThat(ban).isCompletedWithValueMatching(response -> response.getVersion() == 3);
+    }
+
+    @Test
     void banDoesNotWaitForWorkersToIndexALargeChange() {
         var _ = commitWithoutIndexing();
 
@@ -127,12 +141,16 @@ class LargeChangeTest {
     }
 
     private CompletableFuture<CatalogResponse> commitWithoutIndexing() {
+        return commitWithoutIndexing(IntStream.range(0, 10)
+                .mapToObj(index -> createList("list" + index))
+                .toList());
+    }
+
+    private CompletableFuture<CatalogResponse> commitWithoutIndexing(List<Rule> upserts) {
         cluster.compilationNanos = 0;
         cluster.network.drop((_, receiver, envelope) ->
                 receiver.equals("rule-0") && envelope.getCatalog().hasChunk());
-        return startChange(encodeUpserts(IntStream.range(0, 10)
-                .mapToObj(index -> createList("list" + index))
-                .toList()));
+        return startChange(encodeUpserts(upserts));
     }
 
     private CompletableFuture<CatalogResponse> startChange(CatalogRequest request) {
