@@ -11,7 +11,9 @@ import io.shunt.protocol.wire.Blob;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.Chunk;
 import io.shunt.protocol.wire.ChunkRequest;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -50,6 +52,12 @@ public final class BlobTransfers {
 
     /** The first of them is this small, so that its time is the round trip on a link of any speed. */
     private static final int PROBE_BYTES = 64;
+
+    /** After this many chunks that missed the target, a further probe tests whether the round trip has grown. */
+    private static final int SLOW_CHUNKS_PER_PROBE = 2;
+
+    /** A probe can wait behind other receivers' chunks, so only the fastest of this many recent ones counts. */
+    private static final int RECENT_PROBE_COUNT = 4;
 
     private static final int MIN_CHUNK_BYTES = 2 << 10;
     private static final long OFFER_LIFETIME_NANOS = SECONDS.toNanos(3);
@@ -214,10 +222,14 @@ public final class BlobTransfers {
         private final Blob blob;
         private final Consumer<ByteString> onContent;
         private final Runnable onFailure;
+        private final Deque<Long> recentProbeNanos = new ArrayDeque<>(RECENT_PROBE_COUNT);
         private ByteString content = ByteString.EMPTY;
         private Cancellable timeout = () -> {};
         private long requestNanos;
-        private long roundTripNanos = Long.MAX_VALUE;
+        private long minRoundTripNanos = Long.MAX_VALUE;
+
+        /** The next chunk is a probe if this is 0. */
+        private int slowChunksUntilProbe;
 
         Download(Peer source, Blob blob, Consumer<ByteString> onContent, Runnable onFailure) {
             this.source = source;
@@ -231,20 +243,37 @@ public final class BlobTransfers {
                 timeout.cancel();
                 timeout = loop.schedule(QUEUED_TIMEOUT_NANOS, () -> requestChunk(1));
             } else {
-                resizeChunks(data.size());
+                if (attemptCount == 1) {
+                    measureChunk(data.size());
+                }
                 append(data);
             }
         }
 
-        /** A short last chunk says nothing about a larger one. */
-        private void resizeChunks(int receivedBytes) {
+        private void measureChunk(int receivedBytes) {
             long elapsedNanos = Math.max(1, loop.nanoTime() - requestNanos);
-            roundTripNanos = Math.min(roundTripNanos, elapsedNanos);
-            if (attemptCount == 1 && receivedBytes >= requestedChunkBytes) {
-                long affordableBytes = receivedBytes * (roundTripNanos + TARGET_CHUNK_NANOS) / elapsedNanos;
+            minRoundTripNanos = Math.min(minRoundTripNanos, elapsedNanos);
+            if (slowChunksUntilProbe == 0) {
+                slowChunksUntilProbe = SLOW_CHUNKS_PER_PROBE;
+                if (recentProbeNanos.size() == RECENT_PROBE_COUNT) {
+                    recentProbeNanos.removeFirst();
+                }
+                recentProbeNanos.addLast(elapsedNanos);
+            } else if (elapsedNanos > minRoundTripNanos + TARGET_CHUNK_NANOS) {
+                slowChunksUntilProbe--;
+            }
+            // A probe or a short last chunk says nothing about a larger one.
+            if (receivedBytes >= requestedChunkBytes) {
+                long affordableBytes = receivedBytes * computeTargetNanos() / elapsedNanos;
                 requestedChunkBytes =
                         Math.clamp(Math.min(affordableBytes, 2L * receivedBytes), MIN_CHUNK_BYTES, chunkBytes);
             }
+        }
+
+        /** The margins over recent probes add up among the receivers that share a link, so each takes only half. */
+        private long computeTargetNanos() {
+            return Math.max(
+                    minRoundTripNanos + TARGET_CHUNK_NANOS, Collections.min(recentProbeNanos) + TARGET_CHUNK_NANOS / 2);
         }
 
         void append(ByteString data) {
@@ -262,7 +291,7 @@ public final class BlobTransfers {
             ChunkRequest.Builder request = ChunkRequest.newBuilder()
                     .setBlobId(blob.getId())
                     .setOffset(content.size())
-                    .setMaxBytes(attemptCount == 1 && content.isEmpty() ? PROBE_BYTES : requestedChunkBytes);
+                    .setMaxBytes(attemptCount == 1 && slowChunksUntilProbe == 0 ? PROBE_BYTES : requestedChunkBytes);
             requestNanos = loop.nanoTime();
             CatalogMessages.send(source, CatalogMessage.newBuilder().setChunkRequest(request));
             timeout = loop.schedule(

@@ -6,25 +6,27 @@ import com.google.protobuf.ByteString;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.Envelope;
-import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.VirtualScheduler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Transfers between replicas over a link of 100 Mbit/s whose round trip varies by a fifth. */
+/** Transfers between replicas over a link, by default of 100 Mbit/s, whose round trip varies by a fifth. */
 class DistantLinkTest {
-    private static final int NANOS_PER_BYTE = 80;
-
     private final VirtualScheduler scheduler = new VirtualScheduler(1);
     private final SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
     private final BlobTransfers sender = BlobTransfers.createWithoutRetries(loop);
     private final BlobTransfers receiver = BlobTransfers.createWithoutRetries(loop);
+    private long nanosPerByte = 80;
     private long roundTripNanos;
+    private long linkIdleNanos = Long.MIN_VALUE;
+    private long maxQueueNanos;
     private int chunkCount;
 
     /** 4 MiB are 64 chunks of the largest size, and 2,048 of the smallest. */
@@ -48,39 +50,70 @@ class DistantLinkTest {
                 Duration.ofMillis(20).toNanos(),
                 () -> roundTripNanos = Duration.ofMillis(250).toNanos());
 
-        int count = countChunks(1);
+        assertThat(countChunks(1)).isLessThan(200);
+    }
 
-        KnownIssue.expectFailure(
-                "chunk count", () -> assertThat(count).as("chunk count").isLessThan(200));
+    /** A follower's probe waits behind the others' chunks. If they took that for distance, the queue would keep growing. */
+    @ParameterizedTest
+    @CsvSource({"2, 250", "2, 1000", "4, 250", "4, 1000", "4, 4000", "6, 4000"})
+    void followersThatShareASlowLinkKeepItsQueueShort(int followerCount, int kilobitsPerSecond) {
+        roundTripNanos = Duration.ofMillis(1).toNanos();
+        nanosPerByte = 8_000_000 / kilobitsPerSecond;
+        ByteString content = ByteString.copyFrom(new byte[2 << 20]);
+
+        CompletableFuture<Void> downloads = CompletableFuture.allOf(
+                Stream.generate(() -> startDownload(BlobTransfers.createWithoutRetries(loop), content))
+                        .limit(followerCount)
+                        .toArray(CompletableFuture<?>[]::new));
+        scheduler.runUntil(downloads::isDone, Duration.ofHours(1));
+
+        assertThat(downloads).isCompleted();
+        assertThat(Duration.ofNanos(maxQueueNanos)).isLessThan(Duration.ofMillis(400));
     }
 
     private int countChunks(int roundTripMillis) {
         roundTripNanos = Duration.ofMillis(roundTripMillis).toNanos();
         chunkCount = 0;
         ByteString content = ByteString.copyFrom(new byte[4 << 20]);
-        CompletableFuture<ByteString> download = new CompletableFuture<>();
-        loop.execute(() -> receiver.download(
-                createLink(), sender.offer(1, content), download::complete, () -> download.cancel(false)));
+        CompletableFuture<ByteString> download = startDownload(receiver, content);
         scheduler.runUntil(download::isDone, Duration.ofHours(1));
         assertThat(download.join()).isEqualTo(content);
         return chunkCount;
     }
 
-    private Peer createLink() {
+    private CompletableFuture<ByteString> startDownload(BlobTransfers follower, ByteString content) {
+        CompletableFuture<ByteString> download = new CompletableFuture<>();
+        loop.execute(() -> follower.download(
+                createLink(follower), sender.offer(1, content), download::complete, () -> download.cancel(false)));
+        return download;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The proxy implements equals.
+    private Peer createLink(BlobTransfers follower) {
         return (Peer) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Peer.class}, (self, method, arguments) -> {
                     if (method.getName().equals("send")) {
-                        deliver((Peer) self, ((Envelope) arguments[0]).getCatalog());
+                        deliver(follower, (Peer) self, ((Envelope) arguments[0]).getCatalog());
                     }
-                    return method.getName().equals("hashCode") ? (Object) 0 : true;
+                    return switch (method.getName()) {
+                        case "hashCode" -> 0;
+                        case "equals" -> self == arguments[0];
+                        default -> true;
+                    };
                 });
     }
 
-    private void deliver(Peer link, CatalogMessage message) {
-        chunkCount += message.hasChunk() ? 1 : 0;
+    private void deliver(BlobTransfers follower, Peer link, CatalogMessage message) {
+        long queueNanos = 0;
+        if (message.hasChunk()) {
+            chunkCount++;
+            linkIdleNanos = Math.max(linkIdleNanos, loop.nanoTime())
+                    + nanosPerByte * message.getChunk().getData().size();
+            queueNanos = linkIdleNanos - loop.nanoTime();
+            maxQueueNanos = Math.max(maxQueueNanos, queueNanos);
+        }
         loop.schedule(
-                (long) (roundTripNanos * loop.random().nextDouble(0.45, 0.55))
-                        + (long) NANOS_PER_BYTE * message.getChunk().getData().size(),
-                () -> (message.hasChunk() ? receiver : sender).onMessage(link, message));
+                (long) (roundTripNanos * loop.random().nextDouble(0.45, 0.55)) + queueNanos,
+                () -> (message.hasChunk() ? follower : sender).onMessage(link, message));
     }
 }
