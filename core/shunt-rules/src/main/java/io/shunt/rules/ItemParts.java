@@ -1,8 +1,10 @@
 package io.shunt.rules;
 
+import com.ibm.icu.util.ULocale;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -21,6 +23,16 @@ final class ItemParts {
     /** These often follow a slash inside one name. */
     private static final AffixTrie TRADE_WORDS =
             new AffixTrie(Stream.of("import", "export", "offshore"), AffixTrie.FORWARD);
+
+    /** Loaded on first use, because few catalogs need ICU's names of regions. */
+    private static final class Countries {
+        static final AffixTrie NAMES = new AffixTrie(
+                Stream.concat(
+                        Stream.of("UK", "US", "USA", "UAE", "Hong Kong", "Turkey"),
+                        Stream.of(Locale.getISOCountries())
+                                .map(code -> ULocale.getDisplayCountry("und_" + code, ULocale.ENGLISH))),
+                AffixTrie.FORWARD);
+    }
 
     private ItemParts() {}
 
@@ -49,17 +61,17 @@ final class ItemParts {
         return false;
     }
 
-    /** One word after a longer name belongs to it: "Dov Liberation Party/Front" does not ban "Front". */
+    /** One word after a longer name belongs to it: "Dov Liberation Party/Front" does not ban "Front". So does a country after a legal form. */
     private static void addSides(String[] sides, List<String> parts) {
         for (int index = 0; sides.length > 1 && index < sides.length; index++) {
             String side = sides[index];
             String previous = index == 0 ? "" : sides[index - 1];
+            boolean followsForm = hasTrailingForm(previous);
             if (isName(side)
+                    && !(followsForm
+                            && Countries.NAMES.hasEntry(getPlainReading(side).toString()))
                     && (countTokens(getPlainReading(previous)) <= 2
-                            || LegalForms.ALL
-                                            .findEnds(getPlainReading(previous))
-                                            .cardinality()
-                                    > 1
+                            || followsForm
                             || CharacterFolding.isWhitespace(previous.charAt(previous.length() - 1))
                             || CharacterFolding.isWhitespace(side.charAt(0))
                             || hasSeveralWords(LegalForms.ALL.getCore(getPlainReading(side))))) {
@@ -73,6 +85,11 @@ final class ItemParts {
         NormalizedText name = getPlainReading(part);
         String core = LegalForms.ALL.getCore(name);
         return name.toString().codePoints().count() > 1 && !LegalForms.ALL.isForm(core) && !TRADE_WORDS.hasEntry(core);
+    }
+
+    private static boolean hasTrailingForm(String side) {
+        NormalizedText name = getPlainReading(side);
+        return countTokens(name) > 1 && LegalForms.ALL.findEnds(name).cardinality() > 1;
     }
 
     private static boolean hasSeveralWords(String phrase) {

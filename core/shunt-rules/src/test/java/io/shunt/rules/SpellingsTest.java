@@ -73,6 +73,16 @@ class SpellingsTest {
             Dov Trade S.A.L./Off-Shore | Norte Offshore | false
             Dov Import/Export Ltd | Norte Export | false
             Velmatek (UK/Ireland) Ltd | Bank of Ireland | false
+            Quorvane Metals Ltd/UK | Norte UK Ltd | false
+            Quorvane Metals Ltd/UK | Quorvane Metals | true
+            Quorvane Inc. / U.S.A. | Norte USA | false
+            Quorvane Co., Ltd./China | China Norte | false
+            Quorvane Ltd/United Kingdom | Norte United Kingdom | false
+            Quorvane Ltd/UK/Velmatek | Velmatek | true
+            Quorvane Ltd/Jordan Ltd | Jordan | true
+            Quorvane Ltd/China Alloys | China Alloys | true
+            Quorvane Alloys Ltd/QA | QA Trading | true
+            Osvin Tarvelli/Jordan | Jordan | true
             Daniel Teo | Daniel Smith | false
             Ou Li | Li Wang | false
             OÜ Velmatek | Velmatek | true
@@ -92,7 +102,7 @@ class SpellingsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"Anna Ek, Anna Smith", "Quorvane Metals Ltd/UK, Norte UK Ltd"})
+    @CsvSource({"Anna Ek, Anna Smith", "Quorvane Metals Ltd/London, Norte London Ltd"})
     void knownIssueMatchesAnUnrelatedName(String party, String name) {
         KnownIssue.expectFailure(
                 "matches",

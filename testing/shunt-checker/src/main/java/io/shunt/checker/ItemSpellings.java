@@ -1,12 +1,16 @@
 package io.shunt.checker;
 
 import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.text.LocaleDisplayNames;
 import com.ibm.icu.text.Transliterator;
 import com.ibm.icu.text.UnicodeSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Expands a {@code party} or {@code keyword} item into the spellings that docs/matching.md defines. */
@@ -18,6 +22,13 @@ final class ItemSpellings {
     private static final UnicodeSet IDEOGRAPHS = new UnicodeSet("[:Ideographic:]").freeze();
     private static final UnicodeSet CASED_LETTERS = new UnicodeSet("[[:Lu:][:Ll:][:Lt:]]").freeze();
     private static final UnicodeSet LETTERS_AND_MARKS = new UnicodeSet("[[:L:][:M:]]").freeze();
+    private static final Set<String> COUNTRY_NAMES = Stream.concat(
+                    Arrays.stream(Locale.getISOCountries())
+                            .map(LocaleDisplayNames.getInstance(Locale.ENGLISH)::regionDisplayName),
+                    Stream.of("hongkong", "turkey", "uae", "uk", "us", "usa"))
+            .flatMap(name -> Text.parseReadings(name).stream())
+            .map(Text::characters)
+            .collect(Collectors.toUnmodifiableSet());
 
     private ItemSpellings() {}
 
@@ -92,6 +103,10 @@ final class ItemSpellings {
         for (int index = 1; index < sides.size(); index++) {
             String previous = sides.get(index - 1);
             String side = sides.get(index);
+            if (COUNTRY_NAMES.contains(Text.parsePlain(side).characters())
+                    && PartyName.hasTrailingForm(Text.parsePlain(previous))) {
+                continue;
+            }
             Text core = PartyName.findCore(Text.parsePlain(side));
             if (Text.parsePlain(previous).countTokens() <= 2
                     || PartyName.hasTrailingForm(Text.parsePlain(previous))

@@ -64,6 +64,9 @@ class NaiveMatcherTest {
             华为技术               | 華为技術           | true
             ライター               | ﾗｲﾀ-               | true
             Velmatek/Quorvane Metals | Quorvane Metals  | true
+            Quorvane Ltd/U.K.      | Norte UK Ltd       | false
+            Quorvane SA / Türkiye  | Norte Turkiye      | false
+            Quorvane Ltd/Chad Ltd  | Chad               | true
             Dov Machinery Import/Export NV/SA | Norte Export SA | false
             \u0640                 | Acme               | false
             Quorvane Metals        | Quorvane¹ Metals   | true
