@@ -108,10 +108,8 @@ final class RuleChanges {
         RuleDelta delta = changes.delta.build();
         ByteString encodedDelta = delta.toByteString();
         ByteString contentHash = ContentHashes.extend(state.getContentHash(head), encodedDelta);
-        VersionInfo.Builder info = Lineages.createNextVersionInfo(head, state.topology());
-        if (options.getIsUnversionedImport()) {
-            info.setIsUnversionedImport(true);
-        }
+        VersionInfo.Builder info = Lineages.createNextVersionInfo(head, state.topology())
+                .setIsUnversionedImport(options.getIsUnversionedImport());
         StoredVersion version = StoredVersion.newBuilder()
                 .setInfo(info.setAuthor(request.getAuthor())
                         .setComment(options.getComment())

@@ -217,6 +217,7 @@ class RuleChangeTest {
                         .setAddedCount(1)
                         .setModifiedCount(1)
                         .setDeletedCount(2)
+                        .setIsUnversionedImport(false)
                         .build());
         assertThat(history.getFirst().getCreatedAtMillis()).isGreaterThan(VirtualScheduler.START_EPOCH_MILLIS);
         assertThat(getHistory(GetHistory.newBuilder().setBeforeVersion(2))).containsExactly(history.get(1));

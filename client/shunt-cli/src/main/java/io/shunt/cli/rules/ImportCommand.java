@@ -93,9 +93,7 @@ final class ImportCommand implements Callable<Integer> {
         if (conflicts.isEmpty()) {
             return;
         }
-        String message = (isForeignExport
-                        ? "the file's version " + file.version() + " is not of this catalog's history, so "
-                        : "")
+        String message = (isForeignExport ? describeForeignExport(file) + ", so " : "")
                 + "the import overwrites changes that the file may predate: "
                 + TextTable.escapeText(
                         conflicts.stream().map(ImportConflict::describe).collect(Collectors.joining("; ")));
@@ -109,6 +107,11 @@ final class ImportCommand implements Callable<Integer> {
                     ErrorCode.VERSION_CONFLICT,
                     message + "; edit a new export, or review with --dry-run and confirm with --overwrite");
         }
+    }
+
+    private static String describeForeignExport(RuleFile file) {
+        String cause = "the file's version " + file.version() + " is not of this catalog's history";
+        return file.digest() == null && file.hasAllColumns() ? cause + ", or its header lacks base_digest" : cause;
     }
 
     @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.

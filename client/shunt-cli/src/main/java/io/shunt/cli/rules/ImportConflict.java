@@ -110,11 +110,22 @@ record ImportConflict(List<String> ruleIds, String source, boolean isOwn) {
     static long getBaseVersion(RuleFile file, VersionList history) {
         return history.getVersionsList().stream()
                 .filter(info -> file.version() != null && file.version() == info.getVersion())
-                .filter(info ->
-                        file.digest() == null || file.digest().equals(CatalogCodec.formatDigest(info.getContentHash())))
+                .filter(info -> matchesDigest(file, info))
                 .mapToLong(VersionInfo::getVersion)
                 .findFirst()
                 .orElse(0);
+    }
+
+    /**
+     * A table with all columns but no digest is an export of 0.2.0, so it is of no version that a later release created.
+     * Other files may come from a program that records only the number.
+     */
+    private static boolean matchesDigest(RuleFile file, VersionInfo info) {
+        if (file.digest() != null) {
+            return file.digest().equals(CatalogCodec.formatDigest(info.getContentHash()));
+        }
+        boolean predatesDigests = !info.hasIsUnversionedImport();
+        return predatesDigests || !file.hasAllColumns();
     }
 
     /**

@@ -84,7 +84,7 @@ class ImportConflictTest {
         var edited = new Rule(
                 "ban", Action.BLOCK, "reviewed", Conditions.builder().party("A").build());
 
-        assertThat(findConflicts(new RuleFile(List.of(edited), null, null, false), true))
+        assertThat(findConflicts(new RuleFile(List.of(edited), null, null, false, false), true))
                 .hasSize(1);
     }
 
@@ -97,6 +97,20 @@ class ImportConflictTest {
                 .matches(conflict -> !conflict.isOwn());
         assertThat(findConflicts(createExport(1, List.of("A", "B"), "A", "C"), true))
                 .isEmpty();
+    }
+
+    @Test
+    void refusesAnOldExportOfAVersionThatThisReleaseCreated() {
+        publishVersion(1, "alice", "A", "B");
+
+        assertThat(findConflicts(createOldExport(1, "A"), true)).singleElement().matches(conflict -> !conflict.isOwn());
+    }
+
+    @Test
+    void acceptsAnOldExportOfAnOldVersion() {
+        publishOldVersion(1, "A", "B");
+
+        assertThat(findConflicts(createOldExport(1, "A", "B", "C"), true)).isEmpty();
     }
 
     @Test
@@ -133,7 +147,7 @@ class ImportConflictTest {
         var unrelated = new Rule(
                 "other", Action.BLOCK, "", Conditions.builder().party("C").build());
 
-        assertThat(findConflicts(new RuleFile(List.of(unrelated), null, null, false), true))
+        assertThat(findConflicts(new RuleFile(List.of(unrelated), null, null, false, false), true))
                 .isNotEmpty()
                 .allMatch(ImportConflict::isOwn);
     }
@@ -150,7 +164,18 @@ class ImportConflictTest {
     }
 
     @Test
-    void knownIssueTakesAnotherClustersExportWithoutADigestForItsOwn() {
+    void knownIssueTakesAnotherClustersOldExportForThatOfItsOwnOldVersion() {
+        publishOldVersion(1, "A", "B");
+
+        KnownIssue.expectFailure(
+                "conflicts",
+                () -> assertThat(findConflicts(createOldExport(1, "A"), true))
+                        .as("conflicts")
+                        .isNotEmpty());
+    }
+
+    @Test
+    void knownIssueTakesAnotherClustersJsonExportWithoutADigestForItsOwn() {
         publishVersion(1, "alice", "A", "B");
 
         // Release 0.2.0 exported the file from another cluster's version 1, which lacked B.
@@ -165,8 +190,20 @@ class ImportConflictTest {
                 VersionInfo.newBuilder()
                         .setVersion(version)
                         .setAuthor(author)
+                        .setIsUnversionedImport(false)
                         .setContentHash(hashParties(List.of(parties))));
         rulesByVersion.put(version, createRules(parties));
+    }
+
+    /** Publishes as 0.2.0 did. */
+    private void publishOldVersion(long version, String... parties) {
+        publishVersion(version, "alice", parties);
+        history.getVersionsBuilder(0).clearIsUnversionedImport();
+    }
+
+    /** Returns a CSV export of 0.2.0. */
+    private static RuleFile createOldExport(long version, String... parties) {
+        return new RuleFile(createRules(parties), version, null, true, false);
     }
 
     private void importFile(long version, String... parties) {
@@ -176,7 +213,11 @@ class ImportConflictTest {
 
     private static RuleFile createExport(long version, List<String> exportedParties, String... editedParties) {
         return new RuleFile(
-                createRules(editedParties), version, CatalogCodec.formatDigest(hashParties(exportedParties)), false);
+                createRules(editedParties),
+                version,
+                CatalogCodec.formatDigest(hashParties(exportedParties)),
+                true,
+                false);
     }
 
     private static ByteString hashParties(List<String> parties) {
@@ -191,7 +232,7 @@ class ImportConflictTest {
     }
 
     private List<ImportConflict> findConflicts(Long fileVersion, boolean isUnattended, String... parties) {
-        return findConflicts(new RuleFile(createRules(parties), fileVersion, null, false), isUnattended);
+        return findConflicts(new RuleFile(createRules(parties), fileVersion, null, false, false), isUnattended);
     }
 
     private List<ImportConflict> findConflicts(RuleFile file, boolean isUnattended) {

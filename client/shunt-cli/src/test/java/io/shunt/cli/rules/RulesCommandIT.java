@@ -128,6 +128,17 @@ class RulesCommandIT {
     }
 
     @Test
+    void refusesAnOldExportOfAVersionThatThisReleaseCreated() throws IOException, InterruptedException {
+        // As in an export of 0.2.0, only base_version follows the fields.
+        String edited = exportRules("csv")
+                .replace("Norte", "Old Norte")
+                .replaceFirst("base_digest=\\w{16},", "")
+                .replace(",\n", "\n");
+
+        assertFails(importText(edited), "lacks base_digest");
+    }
+
+    @Test
     void refusesAnExportWithAnotherDigest() throws IOException, InterruptedException {
         for (String format : List.of("csv", "json")) {
             String edited = exportRules(format).replace("Norte", format + " Norte");

@@ -72,6 +72,7 @@ public final class RuleCsv {
                 collector.getRules(),
                 table.getBaseVersion(),
                 table.getBaseDigest(),
+                table.hasAllColumns(),
                 !text.endsWith("\n") && !text.endsWith("\r"));
     }
 
