@@ -50,6 +50,7 @@ final class GroupReplica implements Merge.Owner {
     private final Runnable onReady;
     private final int ownIndex;
     private final IncarnationHistory history;
+    private final RollbackQuorum rollbacks;
     private final LongAdder repairedRowCounter;
     private final List<NavigableMap<Long, RowDigest>> mergedDigestsByPeer = new ArrayList<>();
     /** The latest request of each peer that awaits a durable state. */
@@ -97,6 +98,7 @@ final class GroupReplica implements Merge.Owner {
         this.onReady = onReady;
         this.ownIndex = group.getReplicasList().indexOf(context.nodeId());
         this.history = store.state.getHistory(group.getId());
+        this.rollbacks = new RollbackQuorum(history, ownIndex);
         this.lastPeerIndex = ownIndex;
         this.recovery = new Recovery(group, loop.nanoTime(), /* isJoining= */ false, /* hasRestarted= */ false);
         this.repairedRowCounter = context.metrics().getCounter("storage_repaired_rows_total");
@@ -115,6 +117,7 @@ final class GroupReplica implements Merge.Owner {
             return;
         }
         history.initialize(group.getReplicasCount(), ownIndex);
+        rollbacks.recordRestoredIncarnations();
         hasState = getIncarnations().get(ownIndex) != 0;
         isNewGroup = isAdded && !isStarted && !hasState;
         if (hasState) {
@@ -141,6 +144,25 @@ final class GroupReplica implements Merge.Owner {
             LOG.warn("This disk is older than what the node last reported for group {}", group.getId());
             startIncarnation(/* lostRows= */ true);
         }
+        if (isRolledBack) {
+            rollbacks.recordRollback(ownIndex, witnessedIncarnation);
+        }
+    }
+
+    /** Handles a coordinator's record of a commit of {@code commitIncarnation} beyond the log that this process found. */
+    void learnMissingCommit(long commitIncarnation) {
+        if (rollbacks.getOwnIncarnation() != 0 || !history.isRestoredIncarnation(commitIncarnation)) {
+            return;
+        }
+        LOG.warn("This disk was older than what the node last acknowledged for group {}", group.getId());
+        if (ready) {
+            rollbacks.recordLateRollback(group, recovery);
+        } else {
+            startIncarnation(/* lostRows= */ true);
+        }
+        rollbacks.recordRollback(ownIndex, commitIncarnation);
+        checkForLostRows();
+        exchangeStatus();
     }
 
     /** Continues a ready replica under {@code grownGroup}. It keeps answering reads, and acknowledges once it has registered again. */
@@ -203,6 +225,10 @@ final class GroupReplica implements Merge.Owner {
 
     List<Long> getIncarnations() {
         return history.getHighestIncarnations();
+    }
+
+    boolean hasState() {
+        return hasState;
     }
 
     boolean canAcknowledge() {
@@ -471,10 +497,18 @@ final class GroupReplica implements Merge.Owner {
         if (history.addRecentIncarnations(status.getRecentIncarnationsList())) {
             store.state.markDirty();
         }
+        rollbacks.recordRollback(peerIndex, status.getRolledBackIncarnation());
+        checkForLostRows();
+        return peerIndex;
+    }
+
+    private void checkForLostRows() {
+        if (rollbacks.tryMarkRowsLost(group)) {
+            store.state.markDirty();
+        }
         if (history.hasForgottenIncarnation(ownIndex)) {
             startIncarnation();
         }
-        return peerIndex;
     }
 
     private void recordMisplacedRows(int replicaIndex, boolean hasMisplacedRows) {
@@ -493,6 +527,7 @@ final class GroupReplica implements Merge.Owner {
                 .addAllRecentIncarnations(history.getRecentIncarnations())
                 .setHasMisplacedRows(hasMisplacedRows(ownIndex))
                 .setTotalReplicaCount(totalReplicaCount)
+                .setRolledBackIncarnation(rollbacks.getOwnIncarnation())
                 .build();
     }
 

@@ -13,6 +13,7 @@ import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.ScanWriter;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.AcknowledgedProgress;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.DiskProgress;
 import io.shunt.protocol.wire.Envelope;
@@ -20,6 +21,7 @@ import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.StorageMessage;
 import io.shunt.protocol.wire.TimeRange;
 import io.shunt.protocol.wire.WriteAck;
 import java.util.ArrayList;
@@ -200,11 +202,18 @@ public final class QuorumWriter implements Component, ScanWriter {
 
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
-        if (!envelope.getStorage().hasWriteReply() || sender.getTokenHash() != null) {
+        if (!envelope.hasStorage() || sender.getTokenHash() != null) {
             return;
         }
         ReplicaLink link = linkByNodeId.get(sender.getId());
-        if (link == null) {
+        if (envelope.getStorage().hasProgressQuery()) {
+            AcknowledgedProgress progress =
+                    link == null ? AcknowledgedProgress.getDefaultInstance() : link.getAcknowledgedProgress();
+            sender.send(Envelope.newBuilder()
+                    .setStorage(StorageMessage.newBuilder().setAcknowledgedProgress(progress))
+                    .build());
+        }
+        if (link == null || !envelope.getStorage().hasWriteReply()) {
             return;
         }
         long nowNanos = loop.nanoTime();

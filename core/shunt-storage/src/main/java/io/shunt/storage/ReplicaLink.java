@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.Peer;
+import io.shunt.protocol.wire.AcknowledgedProgress;
 import io.shunt.protocol.wire.DiskProgress;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.GroupProgress;
@@ -26,6 +27,7 @@ final class ReplicaLink {
 
     private final Peer peer;
     private final Map<Integer, GroupProgress> progressByGroupId = new TreeMap<>();
+    private final Map<Integer, GroupProgress> takenProgressByGroupId = new TreeMap<>();
     private final Deque<QueuedBatch> queue = new ArrayDeque<>();
     private long lastReplyNanos = -1;
     private long nextProbeNanos;
@@ -66,8 +68,16 @@ final class ReplicaLink {
                 .setNodeId(peer.getId())
                 .putAllProgressByGroupId(progressByGroupId)
                 .build();
+        takenProgressByGroupId.putAll(progressByGroupId);
         progressByGroupId.clear();
         return progress;
+    }
+
+    AcknowledgedProgress getAcknowledgedProgress() {
+        return AcknowledgedProgress.newBuilder()
+                .addConnections(DiskProgress.newBuilder().putAllProgressByGroupId(takenProgressByGroupId))
+                .addConnections(DiskProgress.newBuilder().putAllProgressByGroupId(progressByGroupId))
+                .build();
     }
 
     void recordReply(long nowNanos) {

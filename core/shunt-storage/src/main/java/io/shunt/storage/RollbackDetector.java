@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.RateLimiter;
+import io.shunt.protocol.wire.AcknowledgedProgress;
 import io.shunt.protocol.wire.DiskProgress;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.GroupProgress;
@@ -17,8 +18,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the catalog replicas how far this node's log has come, and asks them at a start. No peer can reveal that a disk was
- * rolled back if all that confirmed a write were. P8 does not rely on this. See journal/rolled-back-disks.md.
+ * Tells the catalog replicas how far this node's log has come, and asks them and the coordinators at a start. No peer can
+ * reveal that a disk was rolled back if all that confirmed a write were. P8 does not rely on this. See
+ * journal/rolled-back-disks.md.
  */
 final class RollbackDetector {
     private static final long REPORT_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -30,6 +32,9 @@ final class RollbackDetector {
     /** How long a start waits for the witnesses beyond a majority. */
     private static final long REPLY_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
 
+    /** How long a start waits for a coordinator whose connection has not failed. */
+    private static final long COORDINATOR_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
     private final NodeContext context;
     private final ScanStore store;
     private final Collection<GroupReplica> replicas;
@@ -40,6 +45,13 @@ final class RollbackDetector {
 
     private final List<DiskProgress> replies = new ArrayList<>();
     private final List<Runnable> waiters = new ArrayList<>();
+    private final Set<String> silentCoordinatorIds = new LinkedHashSet<>();
+    /** Those of {@link #silentCoordinatorIds} for which the start still waits. */
+    private final Set<String> awaitedCoordinatorIds = new LinkedHashSet<>();
+
+    private final List<DiskProgress> coordinatorReplies = new ArrayList<>();
+    private List<String> coordinatorIds = List.of();
+    private boolean hasAskedCoordinators;
     private boolean isStarted;
     private boolean hasTimedOut;
     private boolean isChecked;
@@ -65,6 +77,12 @@ final class RollbackDetector {
         checkReplies();
     }
 
+    /** {@code newCoordinatorIds} has an id for each event loop. */
+    void setCoordinatorIds(List<String> newCoordinatorIds) {
+        coordinatorIds = newCoordinatorIds;
+        silentCoordinatorIds.retainAll(coordinatorIds);
+    }
+
     /** Called when the segments are loaded. Runs {@code action} once a rollback that the witnesses know of is recorded. */
     void runAfterCheck(Runnable action) {
         waiters.add(action);
@@ -73,8 +91,11 @@ final class RollbackDetector {
 
     @Nullable
     String getUnreadyReason() {
-        return waiters.isEmpty()
-                ? null
+        if (waiters.isEmpty()) {
+            return null;
+        }
+        return hasEnoughWitnessReplies()
+                ? "waiting for the coordinators to show that this disk is current"
                 : "waiting for a majority of the catalog replicas to show that this disk is current; silent: "
                         + String.join(", ", silentWitnessIds);
     }
@@ -87,14 +108,46 @@ final class RollbackDetector {
         }
     }
 
+    void onCoordinatorReply(String coordinatorId, AcknowledgedProgress progress) {
+        if (silentCoordinatorIds.remove(coordinatorId)) {
+            awaitedCoordinatorIds.remove(coordinatorId);
+            progress.getConnectionsList().stream()
+                    .filter(connection -> connection.getProgressByGroupIdCount() > 0)
+                    .forEach(coordinatorReplies::add);
+            checkReplies();
+        }
+    }
+
+    void onDisconnect(String peerId) {
+        if (awaitedCoordinatorIds.remove(peerId)) {
+            checkReplies();
+        }
+    }
+
     /** Compares the disk with the replies so far. Called for each replica that has just been opened too. */
     void checkReplica(GroupReplica replica) {
-        for (DiskProgress reply : isChecked ? replies : List.<DiskProgress>of()) {
-            GroupProgress progress =
-                    reply.getProgressByGroupIdOrDefault(replica.group.getId(), GroupProgress.getDefaultInstance());
+        if (!isChecked) {
+            return;
+        }
+        long witnessedIncarnation = 0;
+        for (DiskProgress reply : replies) {
+            GroupProgress progress = getGroupProgress(reply, replica);
+            witnessedIncarnation = Math.max(witnessedIncarnation, progress.getIncarnation());
             replica.learnWitnessedIncarnation(
                     progress.getIncarnation(), progress.getLogPosition() > store.getStartPosition());
         }
+        for (DiskProgress reply : coordinatorReplies) {
+            GroupProgress progress = getGroupProgress(reply, replica);
+            // The start that followed an earlier incarnation has had its own check.
+            if (progress.getIncarnation() >= witnessedIncarnation
+                    && progress.getLogPosition() > store.getStartPosition()) {
+                replica.learnMissingCommit(progress.getIncarnation());
+            }
+        }
+    }
+
+    private static GroupProgress getGroupProgress(DiskProgress progress, GroupReplica replica) {
+        return progress.getProgressByGroupIdOrDefault(replica.group.getId(), GroupProgress.getDefaultInstance());
     }
 
     /** Returns the end of the last commit, or 0 if the witnesses must not hear of it. */
@@ -116,9 +169,30 @@ final class RollbackDetector {
         return isChecked && !store.state.mayHaveUncheckedStart();
     }
 
+    private boolean hasEnoughWitnessReplies() {
+        return silentWitnessIds.isEmpty() || (hasTimedOut && answeredWitnessIds.size() > silentWitnessIds.size());
+    }
+
+    /** A coordinator may have been unable to tell the witnesses, or not have noticed yet that this node stopped. */
+    private void askCoordinators() {
+        hasAskedCoordinators = true;
+        silentCoordinatorIds.addAll(coordinatorIds);
+        awaitedCoordinatorIds.addAll(coordinatorIds);
+        send(silentCoordinatorIds, StorageMessage.newBuilder().setProgressQuery(true));
+        context.loop().schedule(COORDINATOR_TIMEOUT_NANOS, () -> {
+            awaitedCoordinatorIds.clear();
+            checkReplies();
+        });
+    }
+
     private void checkReplies() {
-        boolean hasMajority = answeredWitnessIds.size() > silentWitnessIds.size();
-        isChecked |= isStarted && !waiters.isEmpty() && (silentWitnessIds.isEmpty() || (hasTimedOut && hasMajority));
+        if (isStarted
+                && !isChecked
+                && !hasAskedCoordinators
+                && replicas.stream().anyMatch(GroupReplica::hasState)) {
+            askCoordinators();
+        }
+        isChecked |= isStarted && !waiters.isEmpty() && hasEnoughWitnessReplies() && awaitedCoordinatorIds.isEmpty();
         if (!isChecked || !store.isOpen()) {
             return;
         }
@@ -132,6 +206,7 @@ final class RollbackDetector {
     private void onTimer() {
         context.loop().schedule(REPORT_INTERVAL_NANOS, this::onTimer);
         send(silentWitnessIds, StorageMessage.newBuilder().setProgressQuery(true));
+        send(silentCoordinatorIds, StorageMessage.newBuilder().setProgressQuery(true));
         if (++idleIntervalCount >= MAX_IDLE_INTERVAL_COUNT || !createProgress().equals(reportedProgress)) {
             reportProgress();
         }
@@ -153,8 +228,8 @@ final class RollbackDetector {
         return progress.build();
     }
 
-    private void send(Collection<String> witnessIds, StorageMessage.Builder message) {
+    private void send(Collection<String> peerIds, StorageMessage.Builder message) {
         Envelope envelope = Envelope.newBuilder().setStorage(message).build();
-        witnessIds.forEach(witnessId -> context.network().getPeer(witnessId).send(envelope));
+        peerIds.forEach(peerId -> context.network().getPeer(peerId).send(envelope));
     }
 }

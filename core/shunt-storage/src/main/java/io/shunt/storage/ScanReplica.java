@@ -153,6 +153,10 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                     replicaByGroupId.values().stream().anyMatch(replica -> replica.group.getReplicasCount() == 1));
             stationCheck.checkStore(topology);
         }
+        rollbackDetector.setCoordinatorIds(topology.getLoops().stream()
+                .filter(loop -> loop.getRole() == NodeRole.COORDINATOR)
+                .map(Member::getId)
+                .toList());
         if (previous.getEpoch() == 0) {
             rollbackDetector.start(topology.getMembers(NodeRole.CATALOG).stream()
                     .map(Member::getId)
@@ -212,7 +216,14 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             }
         } else if (message.hasProgressReply()) {
             rollbackDetector.onReply(sender.getId(), message.getProgressReply());
+        } else if (message.hasAcknowledgedProgress()) {
+            rollbackDetector.onCoordinatorReply(sender.getId(), message.getAcknowledgedProgress());
         }
+    }
+
+    @Override
+    public void onDisconnect(Peer peer) {
+        rollbackDetector.onDisconnect(peer.getId());
     }
 
     @Override

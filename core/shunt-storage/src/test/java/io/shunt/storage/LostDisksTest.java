@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +28,7 @@ class LostDisksTest {
     private static final List<Integer> LOST_INDEXES = List.of(0, 1, 2);
 
     private TestCluster cluster = TestCluster.startDefault();
+    private List<MemoryDisk> snapshots = List.of();
 
     @ParameterizedTest
     @CsvSource({"4, 3, 3", "4, 3, 4", "2, 2, 2", "1, 1, 1"})
@@ -169,7 +171,7 @@ class LostDisksTest {
         assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
     }
 
-    /** Known issue: only the coordinator has a record of the last commit. See journal/rolled-back-disks.md. */
+    /** Only the coordinator has a record of the last commit. */
     @Test
     void refusesReadsAfterAllDisksLostTheLastCommitUnderLoadAndItsCoordinatorCannotReachTheCatalog() {
         cluster.addWitness();
@@ -180,8 +182,85 @@ class LostDisksTest {
             cluster.runFor(Duration.ofSeconds(5));
         });
 
-        KnownIssue.expectFailure(
-                "COMPLETE", () -> assertThat(cluster.readStatus(0)).isEqualTo(UNAVAILABLE));
+        assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+    }
+
+    /** The nodes are ready before the coordinator returns, and it has their next acknowledgements before their queries. */
+    @ParameterizedTest
+    @CsvSource({"4, 3", "3, 2", "2, 2", "1, 1"})
+    void refusesReadsOnceTheCoordinatorOfTheLostCommitIsReachableAgain(int replicaCount, int writeQuorum)
+            throws IOException {
+        cluster = new TestCluster(1, replicaCount, writeQuorum);
+        Cancellable isolation = loseLastCommitWithoutCoordinator(writeQuorum);
+        IntStream.range(0, writeQuorum).forEach(index -> cluster.start(index, snapshots.get(index)));
+        cluster.waitUntilAllReady();
+
+        isolation.cancel();
+        cluster.store(cluster.createScans(1));
+        cluster.runFor(Duration.ofSeconds(5));
+
+        for (int index = 0; index < writeQuorum; index++) {
+            assertThat(cluster.readStatus(index)).isEqualTo(UNAVAILABLE);
+            cluster.get(index).disk.write("accept-loss", 0, new byte[0]);
+        }
+        cluster.restartAll();
+        cluster.restartAll();
+    }
+
+    @Test
+    void refusesReadsIfTheCoordinatorOfTheLostCommitReturnsBeforeTheLastNode() {
+        Cancellable isolation = loseLastCommitWithoutCoordinator(3);
+        List.of(0, 1).forEach(index -> cluster.start(index, snapshots.get(index)));
+        cluster.waitUntil(() -> cluster.get(0).isReady() && cluster.get(1).isReady());
+
+        isolation.cancel();
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.start(2, snapshots.get(2));
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+    }
+
+    /** A second recovery of the first disk would overlap the loss of the second. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takesNoLateReplyOfACoordinatorForASecondLoss(boolean restartsPeers) {
+        cluster = new TestCluster(1, 3, 2);
+        Cancellable isolation = loseLastCommitWithoutCoordinator(1);
+        cluster.start(0, snapshots.getFirst());
+        if (restartsPeers) {
+            List.of(1, 2).forEach(index -> cluster.restart(index, cluster.get(index).disk));
+        }
+        cluster.waitUntilAllReady();
+        cluster.runFor(Duration.ofSeconds(2));
+        cluster.get(1).node.crash();
+
+        isolation.cancel();
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.start(1, snapshots.get(1));
+        cluster.waitUntilAllReady();
+
+        assertThat(cluster.readKeys(1)).hasSize(51);
+    }
+
+    /** The coordinator has crashed, and the nodes load for longer than they would wait for a silent peer. */
+    @Test
+    void restoresTheLostCommitFromTheFourthReplica() {
+        cluster.addWitness();
+        cluster.restartAll();
+        storeSeparately(50);
+        List<MemoryDisk> oldDisks = copyDisks();
+        List<RowKey> keys = cluster.store(cluster.createScans(1));
+        cluster.coordinator.crash();
+
+        LOST_INDEXES.forEach(index -> cluster.restart(index, oldDisks.get(index)).readNanos = Recovery.GRACE_NANOS);
+        cluster.runFor(Duration.ofSeconds(1));
+        LOST_INDEXES.forEach(index -> cluster.get(index).readNanos = cluster.get(3).readNanos);
+        cluster.waitUntilAllReady();
+
+        assertThat(LOST_INDEXES)
+                .filteredOn(index -> !cluster.readKeys(index).containsAll(keys))
+                .hasSizeLessThan(cluster.topology.getState().getGroups(0).getReadQuorum());
     }
 
     /** The first witness has missed the write. The nodes restart once before the others answer. */
@@ -301,6 +380,26 @@ class LostDisksTest {
 
             assertThat(intake.replica.getUnreadyReason()).isNull();
         }
+    }
+
+    /**
+     * Confirms a write on only a write quorum, after taking the {@link #snapshots}. Then stops the first {@code nodeCount}
+     * nodes, and returns the isolation of the coordinator.
+     */
+    private Cancellable loseLastCommitWithoutCoordinator(int nodeCount) {
+        cluster.addWitness();
+        cluster.restartAll();
+        storeSeparately(50);
+        snapshots = copyDisks();
+        cluster.storeWithout(cluster.topology.getState().getGroups(0).getWriteQuorum(), cluster.createScans(1));
+        cluster.network.partition(List.of(TestCluster.COORDINATOR_ID), List.of("catalog-0"));
+        IntStream.range(0, nodeCount).forEach(index -> cluster.get(index).node.crash());
+        cluster.runFor(Duration.ofMillis(20));
+        return cluster.network.isolate(TestCluster.COORDINATOR_ID);
+    }
+
+    private List<MemoryDisk> copyDisks() {
+        return cluster.getIntakes().stream().map(intake -> intake.disk.copy()).toList();
     }
 
     private long readIncarnation() throws IOException {

@@ -194,7 +194,7 @@ class MembershipTest {
         ClusterState.Builder state = cluster.topology.getState().toBuilder().setEpoch(2);
         state.getMembersBuilder(0).setAddress(NEW_ADDRESS);
         cluster.topology = new Topology(state.build());
-        for (int index = 1; index < state.getMembersCount(); index++) {
+        for (int index = 1; index < cluster.getIntakes().size(); index++) {
             cluster.get(index).node.setAddress("intake-0", OLD_ADDRESS);
             cluster.get(index).node.setAddress("intake-0", NEW_ADDRESS);
             cluster.get(index).replica.onTopology(cluster.topology);

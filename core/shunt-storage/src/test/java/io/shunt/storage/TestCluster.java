@@ -181,6 +181,7 @@ final class TestCluster {
         List<String> ids =
                 IntStream.range(0, replicaCount).mapToObj(TestCluster::getId).toList();
         ids.forEach(id -> state.addMembers(createMember(id)));
+        state.addMembers(createMember(COORDINATOR_ID).toBuilder().setRole(NodeRole.COORDINATOR));
         topology = new Topology(
                 state.addGroups(createGroup(0, ids, ids, writeQuorum)).build());
         startCoordinator();
