@@ -8,6 +8,7 @@ import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.SliceSource;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.HandoffStatus;
 import io.shunt.protocol.wire.RepairReply;
 import io.shunt.protocol.wire.RepairRequest;
 import io.shunt.protocol.wire.ReplicaGroup;
@@ -20,10 +21,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +60,7 @@ final class GroupReplica implements Merge.Owner {
     private final NavigableMap<Integer, RepairRequest> deferredRequests = new TreeMap<>();
 
     private Recovery recovery;
+    private Handoff handoff;
     /** 0 while a replica without state asks whether its peers remember an earlier incarnation. */
     private long incarnation;
 
@@ -101,6 +105,7 @@ final class GroupReplica implements Merge.Owner {
         this.rollbacks = new RollbackQuorum(history, ownIndex);
         this.lastPeerIndex = ownIndex;
         this.recovery = new Recovery(group, loop.nanoTime(), /* isJoining= */ false, /* hasRestarted= */ false);
+        this.handoff = new Handoff(group);
         this.repairedRowCounter = context.metrics().getCounter("storage_repaired_rows_total");
         group.getReplicasList().forEach(_ -> mergedDigestsByPeer.add(new TreeMap<>()));
     }
@@ -205,12 +210,10 @@ final class GroupReplica implements Merge.Owner {
 
     /** Stops answering until peers confirm this incarnation again. They reply only to the node's current address. */
     void restartRecovery() {
-        if (merge != null) {
-            merge.cancel();
-            merge = null;
-        }
+        cancelMerge();
         boolean isJoining = ownIndex == group.getReplicasCount() - 1 && store.state.isJoining(group.getId());
         recovery = new Recovery(group, loop.nanoTime(), isJoining, hasState);
+        handoff = new Handoff(group);
         mergedDigestsByPeer.forEach(Map::clear);
         announced = false;
         ready = false;
@@ -359,7 +362,18 @@ final class GroupReplica implements Merge.Owner {
                 hasUnwrittenRepair = store.state.hasLostRows(group.getId());
             }
         }
-        if (ready || incarnation == 0 || merge != null || !store.isLoaded()) {
+        if (incarnation == 0 || !store.isLoaded()) {
+            return;
+        }
+        if (ready) {
+            continueHandoffs();
+            return;
+        }
+        if (tryCompleteHandoff()) {
+            finishRecovery();
+            return;
+        }
+        if (merge != null) {
             return;
         }
         if (store.findDamagedFile() != null || isLossAccepted()) {
@@ -369,13 +383,48 @@ final class GroupReplica implements Merge.Owner {
         // A first incarnation has acknowledged nothing, so no read quorum relies on it for any row.
         if (!isNewGroup && !(recovery.isComplete(lostRows, loop.nanoTime()) && tryInheritWatermark(lostRows))) {
             startMerge(peerIndex -> recovery.needsMerge(peerIndex, lostRows) && (failedPeers & (1 << peerIndex)) == 0);
-        } else if (canClearLoss()) {
+        } else {
+            finishRecovery();
+        }
+    }
+
+    private void continueHandoffs() {
+        if (merge == null && store.writer.getFailure() == null) {
+            findNextPeer(peerIndex -> handoff.needsMerge(peerIndex) && (failedPeers & (1 << peerIndex)) == 0)
+                    .ifPresent(this::startMergeFrom);
+        }
+    }
+
+    private boolean tryCompleteHandoff() {
+        long watermarkSecond = handoff.getWatermarkSecond();
+        if (!recovery.isRegistered()
+                || !handoff.isComplete(ownIndex, incarnation)
+                || (watermarkSecond > store.state.getWatermarkSecond()
+                        && store.purgePolicy.isPremature(watermarkSecond))) {
+            return false;
+        }
+        cancelMerge();
+        store.raiseWatermark(watermarkSecond);
+        return true;
+    }
+
+    /** Returns whether the recovery has to wait for free space. */
+    private boolean needsHandoff() {
+        return !ready
+                && store.isLoaded()
+                && store.writer.getFailure() != null
+                && (!store.writer.hasCapacity() || needsDurableRows());
+    }
+
+    private void finishRecovery() {
+        if (canClearLoss()) {
             store.state.setLostRows(group.getId(), false);
         } else {
             LOG.info("Recovered group {} with {} rows copied from peers", group.getId(), mergedRowCount);
             ready = true;
             hasUnwrittenRepair = store.state.hasLostRows(group.getId());
             suspect = false;
+            failedPeers = 0;
             isNewGroup = false;
             scheduleTimer();
             onReady.run();
@@ -456,7 +505,11 @@ final class GroupReplica implements Merge.Owner {
         if (isUsable) {
             recovery.recordMerge(endedMerge);
         }
-        if (!isUsable || endedMerge.wasPeerSuspect()) {
+        boolean countsForHandoff = isUsable && endedMerge.wasPeerReady() && !store.writer.hasUnwrittenRowsToRead();
+        if (countsForHandoff && handoff.recordMerge(endedMerge)) {
+            exchangeStatus();
+        }
+        if (!isUsable || endedMerge.wasPeerSuspect() || (ready && !countsForHandoff)) {
             failedPeers |= 1 << endedMerge.peerIndex;
         }
         advance();
@@ -499,6 +552,7 @@ final class GroupReplica implements Merge.Owner {
         }
         rollbacks.recordRollback(peerIndex, status.getRolledBackIncarnation());
         checkForLostRows();
+        handoff.recordStatus(peerIndex, status.getHandoff());
         return peerIndex;
     }
 
@@ -522,7 +576,9 @@ final class GroupReplica implements Merge.Owner {
     }
 
     private ReplicaStatus createStatus() {
+        HandoffStatus.Builder handoffStatus = isRecovered() ? handoff.createStatus() : HandoffStatus.newBuilder();
         return ReplicaStatus.newBuilder()
+                .setHandoff(handoffStatus.setRequestedIncarnation(needsHandoff() ? incarnation : 0))
                 .setWallTimeMillis(loop.wallTimeMillis())
                 .addAllRecentIncarnations(history.getRecentIncarnations())
                 .setHasMisplacedRows(hasMisplacedRows(ownIndex))
@@ -543,9 +599,13 @@ final class GroupReplica implements Merge.Owner {
         }
     }
 
+    /** Digests omit the rows in memory, so a peer cannot recover them from this replica. */
+    private boolean isRecovered() {
+        return isReady() && !hasUnwrittenRepair;
+    }
+
     private void answerRequest(int peerIndex, RepairRequest request) {
-        // Digests omit the rows in memory, so a peer cannot recover them from this replica.
-        boolean isRecovered = isReady() && !hasUnwrittenRepair;
+        boolean isRecovered = isRecovered();
         RepairReply.Builder reply = RepairReply.newBuilder()
                 .setGroupId(group.getId())
                 .addAllIncarnations(getIncarnations())
@@ -585,22 +645,38 @@ final class GroupReplica implements Merge.Owner {
 
     /** Starts a merge with the next eligible peer in round-robin order. */
     private void startMerge(IntPredicate isEligible) {
-        for (int step = 1; step <= group.getReplicasCount(); step++) {
-            int peerIndex = (lastPeerIndex + step) % group.getReplicasCount();
-            if (peerIndex != ownIndex && isEligible.test(peerIndex)) {
-                lastPeerIndex = peerIndex;
-                merge = new Merge(
-                        loop,
-                        store,
-                        reader,
-                        this,
-                        group.getId(),
-                        peerIndex,
-                        !ready,
-                        mergedDigestsByPeer.get(peerIndex));
-                merge.start();
-                return;
-            }
+        findNextPeer(isEligible).ifPresent(peerIndex -> {
+            lastPeerIndex = peerIndex;
+            startMergeFrom(peerIndex);
+        });
+    }
+
+    private OptionalInt findNextPeer(IntPredicate isEligible) {
+        return IntStream.rangeClosed(1, group.getReplicasCount())
+                .map(step -> (lastPeerIndex + step) % group.getReplicasCount())
+                .filter(peerIndex -> peerIndex != ownIndex && isEligible.test(peerIndex))
+                .findFirst();
+    }
+
+    private void startMergeFrom(int peerIndex) {
+        boolean includesAllSeconds = !ready || handoff.needsMerge(peerIndex);
+        handoff.recordMergeStart(includesAllSeconds);
+        merge = new Merge(
+                loop,
+                store,
+                reader,
+                this,
+                group.getId(),
+                peerIndex,
+                includesAllSeconds,
+                mergedDigestsByPeer.get(peerIndex));
+        merge.start();
+    }
+
+    private void cancelMerge() {
+        if (merge != null) {
+            merge.cancel();
+            merge = null;
         }
     }
 
@@ -617,7 +693,7 @@ final class GroupReplica implements Merge.Owner {
     private void onTimer() {
         scheduleTimer();
         failedPeers = 0;
-        if (replicasWithMisplacedRows != 0) {
+        if (replicasWithMisplacedRows != 0 || needsHandoff()) {
             exchangeStatus();
         }
         if (isStarting()) {

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.wire.StoreState;
 import io.shunt.storage.TestCluster.Intake;
@@ -15,6 +16,7 @@ import io.shunt.testkit.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -314,23 +316,84 @@ class DiskFaultTest {
         assertThat(cluster.readKeys(1).equals(keys)).isTrue();
     }
 
-    /** The disk is old, so an answer from it would omit confirmed rows. See journal/full-disk-prevents-start.md. */
+    /** The disk is old, so its answer and that of the stopped peer would omit confirmed rows. See journal/full-disk-handoff.md. */
     @Test
     void leavesReadsToItsPeersWhileAFullDiskLacksMoreRowsThanItsMemoryHolds() {
+        cluster.get(3).node.crash();
         Set<RowKey> keys = restartOnFullDiskWithout(100_000);
 
         assertThat(cluster.readStatus(0)).isEqualTo(UNAVAILABLE);
         assertThat(cluster.get(0).replica.getUnreadyReason()).contains("No space left on device");
         assertThat(List.of(1, 2)).allMatch(index -> cluster.readKeys(index).equals(keys));
         cluster.get(0).disk.setCapacity(Long.MAX_VALUE);
-        cluster.waitUntilAllReady();
+        cluster.waitUntil(cluster.get(0)::isReady);
         assertThat(cluster.readKeys(0).equals(keys)).isTrue();
     }
 
-    /** Known issue: it has no space for the rows, and must not answer without them. */
     @Test
     void answersReadsAfterStartingOnAFullDiskThatLacksMoreRowsThanItsMemoryHolds() {
-        restartOnFullDiskWithout(100_000);
+        Set<RowKey> keys = restartOnFullDiskWithout(100_000);
+
+        assertThat(cluster.readStatus(0)).isEqualTo(COMPLETE);
+        cluster.get(0).disk.setCapacity(Long.MAX_VALUE);
+        cluster.runFor(Duration.ofSeconds(30));
+        assertThat(cluster.get(0).isReady()).isTrue();
+        assertThat(cluster.readKeys(0).equals(keys)).isTrue();
+    }
+
+    /** The last peer has missed the rows that the old disk has lost, and the two are a read quorum. */
+    @ParameterizedTest
+    @CsvSource({"4, 3, false", "4, 3, true", "3, 2, true"})
+    void answersReadsOnAFullOldDiskOnlyOnceEveryPeerHasWrittenItsRows(
+            int replicaCount, int writeQuorum, boolean isPeerFull) {
+        var group = new TestCluster(1, replicaCount, writeQuorum);
+        group.waitUntilAllReady();
+        MemoryDisk oldDisk = group.get(0).disk.copy();
+        oldDisk.setCapacity(oldDisk.getUsedBytes());
+        Intake peer = group.get(writeQuorum);
+        List<RowKey> keys = new ArrayList<>(group.store(group.createScans(100_000)));
+        group.runFor(Duration.ofSeconds(30));
+        peer.disk.setCapacity(isPeerFull ? peer.disk.getUsedBytes() : Long.MAX_VALUE);
+        keys.addAll(group.storeWithout(writeQuorum, group.createScans(1_000)));
+
+        group.restart(0, oldDisk);
+        if (isPeerFull) {
+            group.runFor(Duration.ofSeconds(20));
+            assertThat(group.readStatus(0)).isEqualTo(UNAVAILABLE);
+            peer.disk.setCapacity(Long.MAX_VALUE);
+        }
+        group.waitUntil(() -> group.get(0).getMetric("storage_recovering_groups") == 0);
+
+        assertThat(peer.getMetric("storage_rows")).isEqualTo(keys.size());
+        assertThat(group.readStatus(0)).isEqualTo(COMPLETE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void answersReadsAfterStartingOnAFullDiskWithADamagedSegment(boolean deleted) throws IOException {
+        Cancellable isolation = cluster.network.isolate("intake-3");
+        Set<RowKey> keys = restartOnFullDamagedDisk(deleted);
+        assertThat(cluster.readStatus(0)).isEqualTo(UNAVAILABLE);
+
+        isolation.cancel();
+        cluster.waitUntil(() -> cluster.get(0).getMetric("storage_recovering_groups") == 0);
+
+        assertThat(cluster.readKeys(3)).isEqualTo(keys);
+        assertThat(cluster.readStatus(0)).isEqualTo(COMPLETE);
+        cluster.waitUntil(cluster.restart(3, new MemoryDisk())::isReady);
+        assertThat(cluster.readKeys(3)).isEqualTo(keys);
+    }
+
+    /** Known issue: the stopped peer may have missed the rows, so the node must not answer without them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void answersReadsAfterStartingOnAFullDiskThatLacksRowsWhileAPeerIsDown(boolean isDamaged) throws IOException {
+        cluster.get(3).node.crash();
+        if (isDamaged) {
+            restartOnFullDamagedDisk(/* deleted= */ false);
+        } else {
+            restartOnFullDiskWithout(100_000);
+        }
         var status = cluster.readStatus(0);
 
         KnownIssue.expectFailure("UNAVAILABLE", () -> assertThat(status).isEqualTo(COMPLETE));
@@ -443,6 +506,16 @@ class DiskFaultTest {
         single.restartAll();
 
         assertThat(single.readKeys(0)).isEqualTo(keys);
+    }
+
+    private Set<RowKey> restartOnFullDamagedDisk(boolean deleted) throws IOException {
+        Set<RowKey> keys = storeThreeBlocks(cluster);
+        MemoryDisk disk = cluster.get(0).disk;
+        damageFirstSegment(disk, deleted);
+        disk.setCapacity(disk.getUsedBytes());
+        cluster.restart(0, disk);
+        cluster.runFor(Duration.ofSeconds(20));
+        return keys;
     }
 
     /** The missing rows share their second with rows on the disk, so the cache cannot hold them. */
