@@ -1,6 +1,7 @@
 package io.shunt.node.server;
 
 import io.shunt.protocol.DurableFiles;
+import io.shunt.protocol.MarkerFile;
 import io.shunt.protocol.Topology;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -35,7 +36,7 @@ final class DataDirectory implements AutoCloseable {
         }
     }
 
-    /** Damage can turn one id into another, so either file may show that the directory is this node's. */
+    /** Damage can turn one id into another, so either file may show that the directory is this node's. If neither has an id, the marker decides. */
     private static void checkOwner(Path directory, String nodeId) throws IOException {
         Map<Path, String> contentByFile = new LinkedHashMap<>();
         ID_FILE_NAMES.stream().map(directory::resolve).forEach(file -> contentByFile.put(file, readIdFile(file)));
@@ -45,9 +46,14 @@ final class DataDirectory implements AutoCloseable {
             // Power loss or a bad disk can leave a file empty, zeroed or truncated. An intact one ends with a line
             // break.
             if (!isOwner && Topology.NAME_PATTERN.matcher(ownerId).matches() && !nodeId.startsWith(entry.getValue())) {
-                throw new IOException(
-                        "%s holds the data of node %s, expected %s".formatted(directory, ownerId, nodeId));
+                throw createOwnerException(directory, ownerId, nodeId);
             }
+        }
+        var ownerMarker = new MarkerFile(directory, "node.owner-");
+        String markedId = ownerMarker.readValue();
+        isOwner |= nodeId.equals(markedId);
+        if (!isOwner && markedId != null) {
+            throw createOwnerException(directory, markedId, nodeId);
         }
         for (Map.Entry<Path, String> entry : contentByFile.entrySet()) {
             if (!entry.getValue().equals(nodeId + "\n")) {
@@ -61,6 +67,17 @@ final class DataDirectory implements AutoCloseable {
                 }
             }
         }
+        if (!nodeId.equals(markedId)) {
+            try {
+                ownerMarker.writeValue(nodeId);
+            } catch (IOException e) {
+                LOG.warn("Cannot create file {}{}; the next start retries", ownerMarker.prefix(), nodeId, e);
+            }
+        }
+    }
+
+    private static IOException createOwnerException(Path directory, String ownerId, String nodeId) {
+        return new IOException("%s holds the data of node %s, expected %s".formatted(directory, ownerId, nodeId));
     }
 
     /** Returns the content without zero bytes, or an empty string if the file is missing or unreadable. */

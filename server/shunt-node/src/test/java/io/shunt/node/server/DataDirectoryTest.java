@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,6 +52,23 @@ class DataDirectoryTest {
 
         assertThatThrownBy(() -> new DataDirectory(directory, "intake-2"))
                 .hasMessageContaining("holds the data of node intake-10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void opensOnlyForItsOwnerWithBothIdFilesLost(boolean isUnreadable) throws IOException {
+        new DataDirectory(directory, "intake-10").close();
+        for (String fileName : List.of("node.id", "node.id.copy")) {
+            Path idFile = Files.write(directory.resolve(fileName), new byte[10]);
+            if (isUnreadable) {
+                Files.delete(idFile);
+                Files.createDirectory(idFile);
+            }
+        }
+
+        assertThatThrownBy(() -> new DataDirectory(directory, "intake-1"))
+                .hasMessageContaining("holds the data of node intake-10");
+        new DataDirectory(directory, "intake-10").close();
     }
 
     @ParameterizedTest
