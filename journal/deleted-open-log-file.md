@@ -8,8 +8,6 @@
 
 **Cost.** One `stat` for each write.
 
-**Limit.** Deleting the newest files while the coordinator is stopped is like replacing its disk, and is not noticed.
-
 **Test.** `DecisionGapTest.coversTheVerdictsOfAFileThatWasDeletedWhileItWasOpen`.
 
 ## Corrections

@@ -79,6 +79,9 @@ public final class DecisionSearch {
                         search.reader.getLastTime(),
                         null,
                         "the last run has no stop record, so it crashed, could not write or is still running"));
+            } else if (search.reader.getFirstTime() != null && LogFiles.lacksLastFile(directory)) {
+                search.report.addGaps(
+                        DecisionCodec.encodeGap(search.reader.getLastTime(), null, "the newest files were deleted"));
             }
             reports.add(search.createReport().build());
         }

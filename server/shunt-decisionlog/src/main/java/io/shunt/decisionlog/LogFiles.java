@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import io.shunt.json.JsonBuffer;
 import io.shunt.protocol.DurableFiles;
+import io.shunt.protocol.MarkerFile;
 import io.shunt.storage.BulkFileWriter;
 import java.io.Closeable;
 import java.io.IOException;
@@ -40,7 +41,7 @@ final class LogFiles implements Closeable {
     private PreviousFiles previousFiles = new PreviousFiles(0, null);
     private boolean isDirectorySynced;
 
-    /** Of the last file that this instance created. A reader notices a deleted file only if its number is not reused. */
+    /** Of the last file that was created. A reader notices a deleted file only if its number is not reused. */
     private long sequenceNumber = -1;
 
     private @Nullable Object fileKey;
@@ -78,6 +79,30 @@ final class LogFiles implements Closeable {
             file.read(tail, file.size() - tail.capacity());
             return new String(tail.array(), ISO_8859_1).lines().reduce("", (_, line) -> line);
         }
+    }
+
+    /** Returns whether the file with the last run's stop record was deleted, and no later one exists. */
+    static boolean lacksLastFile(Path directory) throws IOException {
+        long lastNumber = readLastSequenceNumber(directory);
+        return list(directory).stream().allMatch(file -> parseSequenceNumber(file) < lastNumber);
+    }
+
+    /** Returns the number of {@link #saveLastSequenceNumber}, or -1. */
+    private static long readLastSequenceNumber(Path directory) throws IOException {
+        MarkerFile marker = locateLastFileMarker(directory);
+        String digits = Files.isReadable(marker.directory()) ? marker.readValue() : null;
+        return digits != null && digits.matches("\\d{1,10}") ? Long.parseLong(digits) : -1;
+    }
+
+    /** It is beside the directory, so that it outlasts the deletion of that too. */
+    private static MarkerFile locateLastFileMarker(Path directory) {
+        Path path = directory.toAbsolutePath().normalize();
+        return new MarkerFile(path.resolveSibling("."), path.getFileName() + ".last-");
+    }
+
+    /** Keeps the next run from reusing the current file's number. */
+    void saveLastSequenceNumber() throws IOException {
+        locateLastFileMarker(directory).writeValue(Long.toString(sequenceNumber));
     }
 
     /** Appends all of {@code lines}, or throws and appends none. */
@@ -168,6 +193,7 @@ final class LogFiles implements Closeable {
                 Files.delete(file);
             }
         }
+        sequenceNumber = Math.max(sequenceNumber, readLastSequenceNumber(directory));
         long nextNumber = Math.max(sequenceNumber, files.isEmpty() ? -1 : parseSequenceNumber(files.getLast())) + 1;
         checksums = new LineChecksums();
         writer = new BulkFileWriter(getPath(nextNumber), CREATE_NEW);

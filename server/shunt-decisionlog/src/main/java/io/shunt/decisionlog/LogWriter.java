@@ -145,6 +145,7 @@ final class LogWriter {
             if (!failed) {
                 files.append(ByteBuffer.wrap(RecordEncoder.encodeEvent("stop", nowMillis, _ -> {})));
                 files.sync();
+                files.saveLastSequenceNumber();
                 UnloggedRunMarker.deleteMarker(directory);
             }
         } catch (IOException e) {

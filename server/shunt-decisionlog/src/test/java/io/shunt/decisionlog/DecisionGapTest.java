@@ -13,6 +13,7 @@ import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.wire.DecisionReport;
 import io.shunt.protocol.wire.DecisionsRequest;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.SimulatedNetwork;
@@ -31,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -192,6 +194,24 @@ class DecisionGapTest {
         assertThat(searchOnline("P", time).gaps()).isEmpty();
     }
 
+    /** Known issue: any record of that file can report a loss at later times. */
+    @Test
+    void searchFromATimeSkipsTheEarlierPartOfTheFileAfterABackwardStep() throws IOException {
+        startRun(1 << 30);
+        logFiller(2);
+        loop.stepWallClock(-60_000);
+        logFiller(40);
+        Instant time = logScreen(log, "P");
+        logFiller(1);
+
+        var search = new DecisionSearch("coordinator-0", directory, "P", time);
+        long blockCount = Stream.generate(search::searchBlock)
+                .takeWhile(report -> !report.getFinished())
+                .count();
+
+        KnownIssue.expectFailure("less than", () -> assertThat(blockCount).isLessThan(10));
+    }
+
     @Test
     void searchFromATimeIsNotMisledByDamagedTimes() throws IOException {
         startRun(1 << 30);
@@ -229,6 +249,25 @@ class DecisionGapTest {
 
         assertCovered("P", time);
         assertThat(searchOnline("later", null).decisions()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void coversTheVerdictsOfFilesThatWereDeletedWhileTheCoordinatorWasStopped(boolean deletesAll) throws IOException {
+        startRun(1 << 30);
+        stopRun();
+        startRun(1 << 30);
+        Instant time = logScreen(log, "P");
+        stopRun();
+        assertThat(searchOffline("P").gaps()).isEmpty();
+
+        for (Path file : LogFiles.list(directory).subList(deletesAll ? 0 : 1, 2)) {
+            Files.delete(file);
+        }
+
+        assertThat(searchOffline("P").gaps()).isNotEmpty();
+        startRun(1 << 30);
+        assertCovered("P", time);
     }
 
     @Test
