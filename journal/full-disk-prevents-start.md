@@ -14,22 +14,9 @@
 | All groups merged at once, with about 14 MiB each | Two merges of a node read rows at a time. Comparing digests needs no permit |
 | Up to 32 MiB of free chunks were outside the cache's limit | They count against it |
 
-**Why a node that lacks more refuses reads.** The buffer holds about 4 MiB. A full disk that lacks more than that of too many peers refuses until it has space, and that is the only correct answer of its own:
+The buffer holds about 4 MiB. A full disk that lacks more [leaves the rows to its peers](full-disk-handoff.md).
 
-1. After a start, the node cannot tell rows that it missed from rows that it acknowledged and lost with an old disk. A read quorum of it and a peer that missed them relies on it for the latter, so it must list them all.
-2. It can keep them only on disk or in memory, and both are bounded while the missing rows are not. A larger buffer or a reserve file only moves the limit.
-3. So it could only relay the rows of the N − W + 1 peers that it merges from. That is R peers: when they have recovered, they are a read quorum themselves, and the sweep is answered without it.
-
-The replicas that have more rows still recover, because they can merge from those with fewer.
-
-The manual still promises that a full disk answers reads, so this is a known issue. Two further options were thought through, and not built:
-
-| Option | Why not |
-| --- | --- |
-| Skip the merge once the catalog replicas have shown that the disk is current | They miss the last second under load, so one old disk could cause a wrong answer where there is now a refusal |
-| Skip the seconds for which W peers report equal digests, because a write quorum has them without this node | It is safe, but needs every peer at the start, so it helps only if two of them stop afterwards. With one peer down, the refusal stays |
-
-**Tests.** `DiskFaultTest.answersReadsAfterStartingOnAFullDiskThatLacksRows`, `answersReadsOnAFullOldDiskButVouchesForNoPeerUntilItHasWrittenTheRows`, the expected failure `…ThatLacksMoreRowsThanItsMemoryHolds`, `leavesReadsToItsPeersWhileAFullDiskLacksMoreRowsThanItsMemoryHolds` and `hasAReadQuorumAfterStartingOnFullDisksOfVeryDifferentSizes`;
+**Tests.** `DiskFaultTest.answersReadsAfterStartingOnAFullDiskThatLacksRows`, `answersReadsOnAFullOldDiskButVouchesForNoPeerUntilItHasWrittenTheRows`, `leavesReadsToItsPeersWhileAFullDiskLacksMoreRowsThanItsMemoryHolds` and `hasAReadQuorumAfterStartingOnFullDisksOfVeryDifferentSizes`;
 `MergeLimitsTest.copiesRowsOfOnlyAFewGroupsAtATime` and `countsFreeChunksAgainstTheLimitOfTheCache`.
 
 **Cost.** A node in many groups copies their rows two groups at a time.

@@ -29,7 +29,7 @@ covers the rollback of all disks of a group. The first version left six holes:
 
 ## Left
 
-A rollback passes if it loses only the last second under load, and the confirming coordinator crashes at the same moment, or cannot reach the catalog before the nodes have restarted.
+A rollback passes if it loses only the last second under load, and the confirming coordinator crashes at the same moment, or for as long as it reaches neither the catalog nor the nodes.
 No design closes that without enlarging the write quorum:
 
 1. In run A, W replicas sync a write, the coordinator confirms it and crashes, every message in flight is lost, and the W disks return without the write.
@@ -38,10 +38,7 @@ No design closes that without enlarging the write quorum:
 4. The runs differ only if a confirmation waits for a record on a further machine. That machine is then part of the write quorum: storing stops with it, and the same argument holds with its disk included.
 
 Waiting for every coordinator at a start would cover one that is only cut off, but one dead coordinator would then stop the sweeps of each restarted group.
-
-Sending the coordinator's report to the restarted node too was built for that case. It refused the reads in the test, but it arrives after the node may have recovered from its peers, and marks that node as lost again.
-If another disk is lost before the second recovery ends, the group needs `accept-loss` although it has every scan. `RandomFaultTest` failed that way in 1 of 200 seeds, with one bad disk at a time. That fault is far likelier than this one, so the change was undone.
-A version that marks a loss only once W replicas have had such a report needs a further exchange between them, and was not built.
+A start [asks them, with a timeout](coordinator-knows-lost-commit.md).
 
 Both forms of a report for each commit were built, and run once in the simulator on `larkspur` (400 intake nodes, no faults, 2 s of warm-up and 4 s measured):
 
@@ -56,11 +53,10 @@ The second would also make a slow or full catalog disk stop all storing.
 | Other alternative | Why not |
 | --- | --- |
 | Commit the reports to the catalog | Its log would grow with the time, and the last interval would still be open |
-| Ask the coordinators at a start | Every intake node would connect to every coordinator, and could not wait for a dead one |
 | Recognize a copy by its inode or creation time | A block-level snapshot keeps both, and moving a stopped node's directory would count as a loss |
 | Confirm only on all N replicas | One node's restart would stop storing |
 
-**Tests.** In `LostDisksTest`: `refusesReadsOnceAPeerRemembersAnIncarnationThatTheDisksNeverHad`, the cases named `refusesReadsAfterAllDisks…`, of which those with a crashed or cut-off coordinator are
+**Tests.** In `LostDisksTest`: `refusesReadsOnceAPeerRemembersAnIncarnationThatTheDisksNeverHad`, the cases named `refusesReadsAfterAllDisks…`, of which the one with a crashed coordinator is
 expected to fail, and `answersNoReadUntilAMajorityOfTheWitnessesHasAnswered`. The cases named `takesNo…` and `suspectsNoDiskThatHasRecoveredWhileAPeerWasDown` guard against false alarms.
 
 **Cost.** About one small message a second from each intake node to each catalog replica, up to 20 syncs a second on each catalog replica, 9 bytes in each acknowledgement, and 256 bytes in each repair

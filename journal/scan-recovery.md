@@ -40,7 +40,7 @@ machine. A segment now also has to be a full retention old in uptime, which each
 - **A stale cursor hung a peer.** At least two of 1,000 random seeds never ended. A merge's cursor is an offset into the peer's cache, and only the
   requester checked for a restart, after the peer had already read from the middle of a row. The peer now refuses a cursor of another incarnation.
 - **A torn commit looked like corruption.** In a zero-filled file, power loss can persist a commit's later pages only. Blocks now record where their commit starts.
-- **A second with 600,000 rows takes 6 s per peer** to merge, because the key set is bounded and the second is read in 16 partitions. It was left so.
+- **A second with 600,000 rows takes 6 s per peer** to merge, because the key set is bounded and the second is read in 16 partitions. It was left so, as was a start's reading of every segment: both only delay readiness, and an unready replica answers no read.
 
 ## Do the tests notice?
 

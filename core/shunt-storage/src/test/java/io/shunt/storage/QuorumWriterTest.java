@@ -10,6 +10,7 @@ import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.storage.TestCluster.Write;
+import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -228,6 +229,25 @@ class QuorumWriterTest {
         partition.cancel();
         cluster.runFor(Duration.ofSeconds(5));
         assertThat(cluster.write(scans)).isEqualTo("CONFIRMED");
+    }
+
+    /** Known issue: the group does not count as stalled yet when it takes the memory. */
+    @Test
+    void leavesMemoryToAHealthyGroupAfterABurstToAGroupThatLacksItsQuorum() {
+        cluster.addStation(4, 0, 1);
+        cluster.waitUntilAllReady();
+        cluster.network.partition(List.of(COORDINATOR_ID), List.of("intake-2", "intake-3"));
+        List<EncodedScan> scans = cluster.createScans(20_000);
+        for (int count = 0; count < 60; count++) {
+            cluster.startWrite(scans, Duration.ofSeconds(5));
+        }
+        cluster.runFor(Duration.ofSeconds(1));
+
+        String outcome = cluster.write(Stream.generate(() -> cluster.createScan(4, cluster.getTime()))
+                .limit(25_000)
+                .toList());
+
+        KnownIssue.expectFailure("OVERLOADED", () -> assertThat(outcome).isEqualTo("CONFIRMED"));
     }
 
     private double getWriterMetric(String name) {
