@@ -162,8 +162,7 @@ record CatalogState(
     }
 
     void checkNotSkipped(long version) {
-        if (!hasVersion(version)
-                || VersionRanges.containsVersion(topology.getLineage().getAmbiguousVersionsList(), version)) {
+        if (!hasVersion(version) || VersionRanges.containsVersion(topology.getAmbiguousVersionsList(), version)) {
             throw ShuntException.invalidArgument(
                     "version=%d was lost or skipped in a recovery of the catalog".formatted(version));
         }

@@ -225,13 +225,10 @@ public final class CatalogWitness implements Component {
                 .build();
     }
 
-    private long findConflictingVersion(List<VersionRange> reportedRanges) {
+    private List<VersionRange> findConflicts(List<VersionRange> reportedRanges) {
         List<VersionRange> otherRanges = new ArrayList<>(record.getVersionRangesList());
         otherRanges.removeAll(new HashSet<>(reportedRanges));
-        return VersionRanges.findConflicts(otherRanges, reportedRanges).stream()
-                .mapToLong(VersionRange::getLastVersion)
-                .max()
-                .orElse(0);
+        return VersionRanges.findConflicts(otherRanges, reportedRanges);
     }
 
     private boolean raiseVersion(long version) {
@@ -252,7 +249,7 @@ public final class CatalogWitness implements Component {
             if (request.getVersionRangesCount() > 0) {
                 recordRanges(request.getVersionRangesList());
                 reply.setNewestRange(request.getVersionRanges(0));
-                reply.setConflictingVersion(findConflictingVersion(request.getVersionRangesList()));
+                reply.addAllConflictingRanges(findConflicts(request.getVersionRangesList()));
             }
             reply.setIsGranted(applyRequest(request))
                     .setPosition(record.getPosition())

@@ -46,10 +46,10 @@ final class FirstTopology {
                 TopologyChanges.placeNewStations(topology);
             }
             Lineages.continueLineage(topology, recorded, summary.getHighestVersion());
-            topology.getLineageBuilder()
-                    .addSupersededCatalogIds(recorded.getCatalogId())
-                    .addAllAmbiguousVersions(VersionRanges.findConflicts(
-                            summary.getVersionRangesList(), summary.getVersionRangesList()));
+            topology.getLineageBuilder().addSupersededCatalogIds(recorded.getCatalogId());
+            VersionRanges.addAmbiguousVersions(
+                    topology,
+                    VersionRanges.findConflicts(summary.getVersionRangesList(), summary.getVersionRangesList()));
         } else if (!isHistoryUnknown) {
             // The file has no group for a station that entered it after its initialization.
             TopologyChanges.placeNewStations(topology);

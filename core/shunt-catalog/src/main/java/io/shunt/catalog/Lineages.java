@@ -8,7 +8,6 @@ import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.protocol.wire.WitnessRecord;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Numbers the versions and epochs of a catalog that has lost state, so that no number is used twice. */
 final class Lineages {
@@ -41,10 +40,6 @@ final class Lineages {
                                         ? lost.getLastSharedRevocationId()
                                         : lostTopology.getRevokedTokenIds(0))
                         .addAllSupersededCatalogIds(current.getSupersededCatalogIdsList())
-                        .addAllAmbiguousVersions(Stream.of(current, lost)
-                                .flatMap(lineage -> lineage.getAmbiguousVersionsList().stream())
-                                .distinct()
-                                .toList())
                         .addAllEarlierHighestEpochs(lost.getEarlierHighestEpochsList())
                         .addAllEarlierHighestEpochs(
                                 lost.getHighestEpoch() == 0 ? List.of() : List.of(lost.getHighestEpoch()))
@@ -52,6 +47,7 @@ final class Lineages {
         if (lost.getUnsurveyedNodeIdsCount() == 0) {
             topology.clearSubjectsChangedSinceRecovery();
         }
+        VersionRanges.addAmbiguousVersions(topology, lostTopology.getAmbiguousVersionsList());
         // A group may have started in a lost epoch.
         topology.clearEmptyGroupIds();
     }
@@ -117,7 +113,7 @@ final class Lineages {
     static void republishIfSuperseded(CatalogCommand.Builder command, VersionInfo head, long wallTimeMillis) {
         CatalogLineage lineage = command.getTopology().getLineage();
         boolean isLossKnown = lineage.getHighestVersion() > head.getVersion()
-                || VersionRanges.containsVersion(lineage.getAmbiguousVersionsList(), head.getVersion());
+                || VersionRanges.containsVersion(command.getTopology().getAmbiguousVersionsList(), head.getVersion());
         if (!isLossKnown && lineage.getUnsurveyedNodeIdsCount() == 0) {
             return;
         }

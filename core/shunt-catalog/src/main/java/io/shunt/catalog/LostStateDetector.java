@@ -3,11 +3,13 @@ package io.shunt.catalog;
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogLineage;
 import io.shunt.protocol.wire.CatalogStateId;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.VersionId;
+import io.shunt.protocol.wire.VersionRange;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessReply;
 import java.util.List;
@@ -54,6 +56,9 @@ final class LostStateDetector {
         if (isConfirming || uncheckedReplyById.isEmpty() || !replica.isLeader() || !replica.isCurrent()) {
             return;
         }
+        if (commitAmbiguousVersions()) {
+            return;
+        }
         uncheckedReplyById.entrySet().removeIf(entry -> !lacksRecord(entry.getKey(), entry.getValue()));
         Map.Entry<String, WitnessReply> suspect = uncheckedReplyById.firstEntry();
         if (suspect != null) {
@@ -68,15 +73,46 @@ final class LostStateDetector {
         }
     }
 
+    /** Returns true until the topology has the numbers that a recovery kept, although a node that it missed knows them otherwise. */
+    private boolean commitAmbiguousVersions() {
+        CatalogState state = replica.getState();
+        long lastVersion = Math.min(state.topology().getLineage().getVersionFloor(), state.activeVersion() - 1);
+        List<VersionRange> ranges = uncheckedReplyById.values().stream()
+                .flatMap(reply -> reply.getConflictingRangesList().stream())
+                .filter(range -> range.getLastVersion() <= lastVersion
+                        && state.hasVersion(range.getFirstVersion())
+                        && !state.topology().getAmbiguousVersionsList().contains(range))
+                .toList();
+        // A new epoch could hide that a node has recorded a later one.
+        if (ranges.isEmpty()
+                || uncheckedReplyById.entrySet().stream()
+                        .anyMatch(entry -> lacksRecord(entry.getKey(), entry.getValue()))) {
+            return false;
+        }
+        if (replica.canPropose()) {
+            long epoch = state.topology().getEpoch();
+            ClusterState.Builder topology = state.topology().toBuilder().setEpoch(epoch + 1);
+            VersionRanges.addAmbiguousVersions(topology, ranges);
+            CatalogCommand command = CatalogState.createCommand()
+                    .setTopology(topology)
+                    .setBaseEpoch(epoch)
+                    .setBaseState(state.getId())
+                    .build();
+            isConfirming = true;
+            replica.log().append(command.toByteString(), _ -> isConfirming = false);
+        }
+        return true;
+    }
+
     /** Nodes record only committed changes. A recovery has accepted the loss of the versions up to its floor. */
     private boolean lacksRecord(String nodeId, WitnessReply reply) {
         CatalogState state = replica.getState();
         VersionId recorded = reply.getActiveVersion();
+        long versionFloor = state.topology().getLineage().getVersionFloor();
         return reply.getEpoch() > state.topology().getEpoch()
-                || reply.getConflictingVersion() > state.topology().getLineage().getVersionFloor()
+                || reply.getConflictingRangesList().stream().anyMatch(range -> range.getLastVersion() > versionFloor)
                 || lacksRevocation(state.topology(), nodeId, reply)
-                || (recorded.getVersion() > state.topology().getLineage().getVersionFloor()
-                        && !state.hasVersion(recorded));
+                || (recorded.getVersion() > versionFloor && !state.hasVersion(recorded));
     }
 
     /** A node that a recovery missed reports a conflict instead, until it has the recovered topology. */

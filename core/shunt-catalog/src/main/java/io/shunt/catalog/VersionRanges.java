@@ -1,5 +1,6 @@
 package io.shunt.catalog;
 
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.VersionRange;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -38,6 +39,14 @@ final class VersionRanges {
                                 .build()))
                 .distinct()
                 .toList();
+    }
+
+    static void addAmbiguousVersions(ClusterState.Builder topology, List<VersionRange> ranges) {
+        for (VersionRange range : ranges) {
+            if (!topology.getAmbiguousVersionsList().contains(range)) {
+                topology.addAmbiguousVersions(range);
+            }
+        }
     }
 
     static boolean containsVersion(List<VersionRange> ranges, long version) {

@@ -475,6 +475,22 @@ class TrustedDiskTest {
     }
 
     @Test
+    void numberBecomesUnreadableWhenTheOnlyWitnessOfTheOtherHistoryReturns() {
+        List<ByteString> currentDisk = divergeAcrossRestarts();
+        cluster.nodeById.get("coordinator-0").crash();
+        restartReplicas(currentDisk, REPLICA_IDS);
+        startLateNodes();
+        long version = cluster.pin("coordinator-1").ruleVersion();
+
+        cluster.start("coordinator-0");
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+
+        assertThat(readFailureMessage(2)).contains("version=2 was lost");
+        assertThat(readFailureMessage(1)).isEmpty();
+        assertThat(cluster.upsert("next")).isEqualTo(version + 1);
+    }
+
+    @Test
     void numberOfAHistoryThatNoRemainingNodeSawBecomesUnreadable() {
         recoverWithEmptyCoordinator(divergeAcrossRestarts());
         startLateNodes();
