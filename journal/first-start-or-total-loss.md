@@ -21,11 +21,11 @@ with nodes down, the operator's statement is `--trust-catalog-disk`. [Stale disk
 | Let the file's tokens, or a permit, expire | Rejected. It is wrong on both sides of any duration: a first start can be late, and a loss early |
 | Tolerate a small share of silent nodes | Rejected. The survivors of a fire can be one rack, which is also the last to start |
 | Let the file's tokens do only what a restore needs | Done over disks of 0.1.0, which prove an earlier cluster. With no disk left, it would restrict every first start too. It is no full fix either: a restore needs only a backup, which anyone can make, and returns a new `admin` token |
-| Over disks of 0.1.0, accept only a new credential from a replica's disk or the cluster secret | Possible, but not built. It is the outside input, as removing the token from the file is. Every such recovery would lose its status and its documented restore, even in a cluster that never revoked a token |
+| Over disks of 0.1.0, accept only a new credential from a replica's disk | [Done](revoked-token-restores.md), in place of the previous row. With no disk left, every first start would need it too |
 | Check the caller's token against the backup | Rejected. The caller supplies the backup |
 | Overwrite `admin.token` with the new token | Rejected. Operators put the revoked token's successor there |
 
 **Tests.** `DisasterRecoveryIT.restoreWithoutSurvivorsNeedsFloorAndReplacesTokens`, which used to restore with the revoked token. In `CatalogRecoveryTest`: `newClusterStartsUnderTheOverrideWhileOneNodeIsDown`, and the
-expected failures `revocationSurvivesTheLossOfEveryDisk`, `revocationSurvivesTheLossOfTheCatalogOverDisksWithoutARecord` and `newClusterStartsWhileOneNodeIsDown`.
+expected failures `revocationSurvivesTheLossOfEveryDisk` and `newClusterStartsWhileOneNodeIsDown`.
 
 **Cost.** None.

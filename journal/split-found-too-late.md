@@ -4,10 +4,29 @@
 
 **Cause.** A witness kept only its newest active version. The recovery therefore found the split too late, or not at all if the other history was longer.
 
-**Fix.** A witness keeps the latest 64 active versions that it has seen since the last recovery. The recovery renumbers from the first that differs from its log.
+**First fix.** A witness keeps the latest 64 active versions that it has seen since the last recovery. The recovery renumbers from the first that differs from its log.
+That still failed after 65 changes, or if the nodes that saw the first one were down.
 
-**Open.** The split is still found too late if no answering node has the discarded history's first version. `TrustedDiskTest.numberBeforeTheRecordedVersionsBecomesUnreadable` is the expected failure. The old log's marker could supply the split, but only for the changes since the replica's last start.
+**Second fix.** Each version has the id of the replica process that wrote it. Two histories split only at a restart, so their ids differ from there on. A replica reports its
+history to each witness as ranges of versions with one writer, so a late node learns all of it. A number with two writers is ambiguous:
 
-**Test.** `TrustedDiskTest.everyNumberThatOldDisksUsedBecomesUnreadable`.
+| Found | Effect |
+| --- | --- |
+| While old disks serve | They stop, even if they have passed the late node's version |
+| By an override | The versions from there on get new numbers |
+| By an empty catalog, or after an override that missed the node | The topology lists the numbers, and reads of them are refused |
 
-**Cost.** Up to 63 more version ids in each witness record and survey reply.
+| Option | Outcome |
+| --- | --- |
+| Treat every number above the last match with a witness as ambiguous | Rejected. A late node has versions of both histories, so a match proves nothing, and a disk that is only old would lose sound numbers |
+| Report hashes at doubling distances | Rejected. It too renumbers sound versions, and makes every report large |
+
+**What no fix can cover.** Suppose that the old disks are replaced, and the few nodes that saw their changes are down. Every running node is then as after a plain restart with those nodes down,
+which must serve every version (P7, CAT-1). `numberOfAHistoryThatNoRemainingNodeSawBecomesUnreadable` is the expected failure. A report also covers only the last 1,000 writers, which is one
+for each change of leader that a rule change follows.
+
+**Tests.** In `TrustedDiskTest`: `everyNumberThatOldDisksUsedBecomesUnreadable`, `numberBeforeTheRecordedVersionsBecomesUnreadable`, `lateNodeKnowsWhereTheHistoriesSplit`, `lateNodeStopsOldDisksThatHavePassedItsVersion`,
+`restoredNumberThatOldDisksUsedBecomesUnreadable` and `numberBecomesUnreadableWhenTheOnlyWitnessOfTheOtherHistoryReturns`. `diskThatIsOnlyOldKeepsItsNumbers` guards against false alarms.
+
+**Cost.** 9 bytes in each version. About 20 bytes for each range: at most 4 in a request to a witness, 1,000 in the first on a connection, and 2,000 in a record, beside 64 version ids.
+A change that was repeated exactly on the old disks counts as another history.

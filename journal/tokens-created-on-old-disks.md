@@ -8,8 +8,18 @@
 
 **Fix.** A witness keeps its previous tokens while its topology lacks a revocation. If a recovery applies an operator's revocation, it also revokes the tokens that the other history lacks. If no operator remains, it adds those of the other history.
 
-**Open.** If the old disks also revoked that operator, they look like a continuation of the other history, and their tokens stay. If each history revoked an operator that the other kept, and they share none, the higher epoch keeps its operators. `overrideDropsTheTokenOfAnOperatorThatBothHistoriesRevoked` is the expected failure. Recording each token's creator would resolve the first case.
+**Second fix.** If the old disks also revoked that operator, they looked like a continuation of the other history, and their tokens stayed. The topology now records each token's creator.
+A token counts as revoked if another topology does not know it, and has revoked the nearest of its creators that it knows. That never holds within one history.
 
-**Tests.** In `TrustedDiskTest`: `overrideDropsTokensThatARevokedOperatorCreatedOnOldDisks` and `overrideKeepsAnOperatorWithoutTheCurrentDisk`.
+The rule is symmetric, so it can leave no operator. The leader then writes [a recovery token](revoked-token-restores.md) to its own disk.
 
-**Cost.** Such a recovery also drops the tokens that a valid operator created since the split, and logs their names. One field in the witness record.
+| Option | Outcome |
+| --- | --- |
+| Compare the times of the creation and the revocation | Rejected. Machines on old disks may have wrong clocks |
+| Keep the tokens of the log that the override continues | Rejected. Without a current disk, that is the revoked operator's history |
+
+**Tests.** In `TrustedDiskTest`: `overrideDropsTokensThatARevokedOperatorCreatedOnOldDisks`, `overrideKeepsAnOperatorWithoutTheCurrentDisk`, `overrideDropsTheTokenOfAnOperatorThatBothHistoriesRevoked`,
+`overrideFollowsTheCreatorsOfRevokedTokens` and `overrideDropsTheTokenOfARevokedOperatorThatRevokedTheOther`. `tokensOutlastTheirCreatorInASingleHistory` guards against false alarms.
+
+**Cost.** Such a recovery also drops the tokens that a valid operator created since the split. If both histories replaced an operator, both successors are dropped. One field in the witness record,
+and 21 bytes in the topology for each token and each recorded revocation.
