@@ -103,7 +103,8 @@ final class Lineages {
         long skippedCount = Math.max(0, topology.getLineage().getVersionFloor() - headVersion);
         return VersionInfo.newBuilder()
                 .setVersion(headVersion + skippedCount + 1)
-                .setSkippedVersionCount(skippedCount);
+                .setSkippedVersionCount(skippedCount)
+                .setIsUnversionedImport(false);
     }
 
     /**
