@@ -9,7 +9,9 @@ import io.shunt.cli.TextTable;
 import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.VersionList;
 import io.shunt.rules.RuleDiff;
+import io.shunt.rules.RuleField;
 import io.shunt.rules.format.RuleFile;
+import io.shunt.rules.format.TruncatedLists;
 import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -67,6 +69,7 @@ final class ImportCommand implements Callable<Integer> {
                 publisher.requireConfirmation(
                         "the file may be truncated: its last row has no line break, and the catalog continues past it");
             }
+            diff.modified().forEach(this::checkListLengths);
             publisher.publish(
                     catalog,
                     active,
@@ -106,6 +109,19 @@ final class ImportCommand implements Callable<Integer> {
             publisher.refuse(
                     ErrorCode.VERSION_CONFLICT,
                     message + "; edit a new export, or review with --dry-run and confirm with --overwrite");
+        }
+    }
+
+    private void checkListLengths(RuleDiff.Modification change) {
+        for (RuleField field : change.findChangedFields()) {
+            if (TruncatedLists.isTruncated(field, field.getValues(change.before()), field.getValues(change.after()))) {
+                publisher.requireConfirmation(
+                        "rule %s: %s may be truncated: it lacks exactly the last items, which do not fit into a spreadsheet's cell"
+                                .formatted(
+                                        TextTable.escapeText(
+                                                RuleField.quote(change.after().id())),
+                                        field));
+            }
         }
     }
 

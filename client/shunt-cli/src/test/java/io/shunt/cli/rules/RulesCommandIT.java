@@ -88,6 +88,17 @@ class RulesCommandIT {
     }
 
     @Test
+    void refusesAListThatWasEditedAfterASpreadsheetCutIt() throws IOException {
+        String cell =
+                IntStream.range(0, 4_000).mapToObj(index -> "Velmatek " + index).collect(Collectors.joining("|"));
+        assertSucceeds(importText(CATALOG.replace("Müller 100", cell)));
+        String edited = CATALOG.replace("Müller 100", cell.substring(0, 32_767) + "|Quorvane");
+
+        assertFails(importText(edited), "rule \"r100\": party may be truncated");
+        assertSucceeds(importText(edited, "--allow-mass-delete"));
+    }
+
+    @Test
     void refusesToUndoAnotherAuthorsNewerChange() throws IOException {
         String tokenFile = createAnalystToken("alice");
         String aliceRow = "alice-1,block,Horn Traders,,\n";

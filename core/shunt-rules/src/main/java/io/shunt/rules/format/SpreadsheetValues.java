@@ -3,6 +3,7 @@ package io.shunt.rules.format;
 import io.shunt.rules.RuleField;
 import java.text.DateFormatSymbols;
 import java.text.Normalizer;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
@@ -13,6 +14,9 @@ import java.util.stream.Stream;
 
 /** Recognizes the cells that a spreadsheet converts when it opens a CSV file, and what it then saves for them. */
 final class SpreadsheetValues {
+    /** Those of Excel and LibreOffice, in ascending order. */
+    static final List<Integer> MAX_CELL_LENGTHS = List.of(32_767, 65_535);
+
     /** From 12 digits on, a spreadsheet saves a rounded number with an exponent. */
     private static final Pattern STABLE_INTEGER = Pattern.compile("0|-?[1-9]\\d{0,10}");
 
@@ -113,7 +117,7 @@ final class SpreadsheetValues {
 
     /** Returns whether {@code cell} has the length to which Excel or LibreOffice cuts a longer one. */
     static boolean hasTruncatedLength(String cell) {
-        return cell.length() == 32_767 || cell.length() == 65_535;
+        return MAX_CELL_LENGTHS.contains(cell.length());
     }
 
     private static boolean isErrorOrNumeric(String cell) {

@@ -1,0 +1,47 @@
+package io.shunt.rules.format;
+
+import io.shunt.rules.RuleField;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Recognizes a list that a spreadsheet has cut, even if a later edit has changed the length of its cell. */
+public final class TruncatedLists {
+    /** Fewer items are often removed on purpose, so they count only if the first has left a fragment. */
+    private static final int MIN_LOST_ITEM_COUNT = 3;
+
+    private TruncatedLists() {}
+
+    /** Returns whether {@code imported} has the last item of {@code stored} that fits into a cell, and none after it. */
+    public static boolean isTruncated(RuleField field, List<String> stored, List<String> imported) {
+        // Escapes at most double an item's length.
+        if (stored.stream().mapToInt(item -> 2 * item.length() + 1).sum()
+                < SpreadsheetValues.MAX_CELL_LENGTHS.getFirst()) {
+            return false;
+        }
+        List<String> items = stored.stream().map(RuleField::strip).toList();
+        return SpreadsheetValues.MAX_CELL_LENGTHS.stream()
+                .anyMatch(maxLength -> endsAt(countFittingItems(field, items, maxLength), items, imported));
+    }
+
+    private static int countFittingItems(RuleField field, List<String> items, int maxLength) {
+        int count = items.size();
+        for (int length = CellText.format(field, items).length(); length > maxLength; count--) {
+            length -= ListCell.format(field, List.of(items.get(count - 1))).length() + 1;
+        }
+        return count;
+    }
+
+    private static boolean endsAt(int keptCount, List<String> stored, List<String> imported) {
+        List<String> lostItems = stored.subList(keptCount, stored.size());
+        if (lostItems.isEmpty() || !imported.contains(stored.get(keptCount - 1))) {
+            return false;
+        }
+        Set<String> furtherItems = new HashSet<>(imported);
+        stored.subList(0, keptCount).forEach(furtherItems::remove);
+        return lostItems.stream().noneMatch(furtherItems::contains)
+                && !imported.containsAll(lostItems)
+                && (lostItems.size() >= MIN_LOST_ITEM_COUNT
+                        || furtherItems.stream().anyMatch(lostItems.getFirst()::startsWith));
+    }
+}

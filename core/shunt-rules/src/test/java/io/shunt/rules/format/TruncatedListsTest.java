@@ -1,0 +1,54 @@
+package io.shunt.rules.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.rules.RuleField;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TruncatedListsTest {
+    /** Each takes 16 characters with its escape and separator, so exactly 2,048 fit into Excel's cell. */
+    private static final List<String> NAMES = IntStream.range(1_000, 6_000)
+            .mapToObj(index -> "Velmatek; " + index)
+            .toList();
+
+    @ParameterizedTest
+    @ValueSource(ints = {32_767, 65_535})
+    void findsACutAtEachOffsetOfAnItemAfterAnEdit(int maxLength) {
+        for (int padding = 0; padding < 16; padding++) {
+            String cell = "x".repeat(padding) + ListCell.format(RuleField.PARTY, NAMES);
+            List<String> edited = ListCell.parse(RuleField.PARTY, "Added|" + cell.substring(0, maxLength));
+
+            assertThat(isTruncated(ListCell.parse(RuleField.PARTY, cell), edited))
+                    .as("padding=%d", padding)
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void findsACutInTheLastItem() {
+        String cell = "Quorvane|" + ListCell.format(RuleField.PARTY, NAMES.subList(0, 2_048));
+
+        assertThat(isTruncated(
+                        ListCell.parse(RuleField.PARTY, cell),
+                        ListCell.parse(RuleField.PARTY, cell.substring(0, 32_767) + "|Added")))
+                .isTrue();
+    }
+
+    @Test
+    void acceptsOtherRemovals() {
+        assertThat(isTruncated(NAMES, NAMES.subList(100, 5_000))).isFalse();
+        assertThat(isTruncated(NAMES, NAMES.subList(0, 2_047))).isFalse();
+        assertThat(isTruncated(NAMES, NAMES.subList(0, 2_049))).isFalse();
+        assertThat(isTruncated(NAMES.subList(0, 2_050), NAMES.subList(0, 2_048)))
+                .isFalse();
+        assertThat(isTruncated(NAMES, List.of())).isFalse();
+    }
+
+    private static boolean isTruncated(List<String> stored, List<String> imported) {
+        return TruncatedLists.isTruncated(RuleField.PARTY, stored, imported);
+    }
+}
