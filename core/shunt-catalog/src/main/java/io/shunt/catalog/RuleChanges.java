@@ -16,6 +16,7 @@ import io.shunt.protocol.wire.RuleRecord;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.rules.CompiledRules;
+import io.shunt.rules.RuleValidator;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -92,7 +93,7 @@ final class RuleChanges {
                 Limits.MAX_RULE_COUNT + (options.getIsRollback() ? RESERVED_RULE_COUNT : 0));
         long head = state.headVersion();
         RuleChanges changes = new RuleChanges(state, table, requested.getUpsertsCount(), request.getChangeCache());
-        requested.getUpsertsList().forEach(changes::upsert);
+        requested.getUpsertsList().forEach(rule -> changes.upsert(rule, options.getIsRollback()));
         changes.changedRules.sort(null);
         changes.changedRules.forEach(rule -> changes.delta.addUpserts(rule.encoded()));
         if (options.hasBaseVersion() && options.getBaseVersion() != head) {
@@ -132,7 +133,7 @@ final class RuleChanges {
         return compiled == null ? command : command.setCompiledDelta(compiled);
     }
 
-    private void upsert(ByteString requestedRule) {
+    private void upsert(ByteString requestedRule, boolean isRollback) {
         Rule canonicalRule = CanonicalRuleParser.parse(requestedRule);
         Rule rule = canonicalRule != null
                 ? canonicalRule
@@ -147,6 +148,9 @@ final class RuleChanges {
             return;
         }
         sizes.addRule(rule, canonical);
+        if (!isRollback) {
+            RuleValidator.validateNewItems(rule);
+        }
         if (!previous.isEmpty()) {
             sizes.removeRule(rule.id(), previous);
         }

@@ -81,6 +81,19 @@ class RuleChangeTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"\u0640", "\u3164-"})
+    void refusesAnItemOfOnlyFillerLettersExceptInARollback(String item) {
+        CatalogRequest change = CatalogCodec.encodeChange(RuleChange.of(List.of(createRule("a", item)), List.of()));
+
+        cluster.assertRefused(change, ErrorCode.INVALID_ARGUMENT, "has no letter or digit");
+
+        cluster.callSuccessfully(editOptions(change, options -> options.setIsRollback(true)));
+        // The stored rule is unchanged.
+        cluster.callSuccessfully(change);
+        assertThat(cluster.workerById.get("rule-0").getNewestVersion()).isEqualTo(2);
+    }
+
     @Test
     void keepsEveryVersionReadableInOrderOfId() {
         cluster.change(List.of(createRule("b", "ivory"), createRule("a", "horn")), List.of());

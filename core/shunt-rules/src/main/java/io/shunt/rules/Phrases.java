@@ -86,7 +86,7 @@ final class Phrases {
         }
     }
 
-    private static boolean hasToken(String item) {
+    static boolean hasToken(String item) {
         for (int index = 0; index < item.length(); index++) {
             String folded = CharacterFolding.fold(item.codePointAt(index)).visual();
             for (int foldedIndex = 0; foldedIndex < folded.length(); foldedIndex++) {

@@ -19,6 +19,17 @@ public final class RuleValidator {
         compile(rule, scorerNames);
     }
 
+    /** Throws {@link ShuntException} if an item has only filler letters. It matches nothing, but stored rules may have one. */
+    public static void validateNewItems(Rule rule) {
+        for (RuleField field : List.of(RuleField.PARTY, RuleField.KEYWORD)) {
+            for (String item : field.getValues(rule)) {
+                if (!Phrases.hasToken(item)) {
+                    throw addRuleId(rule, field.createError(item, "has no letter or digit"));
+                }
+            }
+        }
+    }
+
     static CompiledConditions compile(Rule rule, List<String> scorerNames) {
         validateId(rule.id());
         try {
@@ -35,8 +46,12 @@ public final class RuleValidator {
             }
             return conditions;
         } catch (ShuntException e) {
-            throw new ShuntException(e.getCode(), "rule " + RuleField.quote(rule.id()) + ": " + e.getMessage());
+            throw addRuleId(rule, e);
         }
+    }
+
+    private static ShuntException addRuleId(Rule rule, ShuntException error) {
+        return new ShuntException(error.getCode(), "rule " + RuleField.quote(rule.id()) + ": " + error.getMessage());
     }
 
     private static void validateId(String id) {
