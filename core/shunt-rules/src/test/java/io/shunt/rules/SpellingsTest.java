@@ -109,6 +109,23 @@ class SpellingsTest {
                 () -> assertThat(matchesParty(party, name)).as("matches").isFalse());
     }
 
+    @Test
+    void knownIssueMissesOneWordAfterALongerNameAndASlash() {
+        KnownIssue.expectFailure(
+                "matches",
+                () -> assertThat(matchesParty("Quorvane Metals Trading/Velmatek", "Velmatek"))
+                        .as("matches")
+                        .isTrue());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"8507 9306", "8507 93:06", "85/07/93/06", "1) 850760 9306"})
+    void knownIssueMissesAHeadingThatCanBeTheEndOfThePreviousCode(String field) {
+        KnownIssue.expectFailure(
+                "matches",
+                () -> assertThat(matchesHsPrefix("9306", field)).as("matches").isTrue());
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"Jr.", "Sr", "III", "Ph.D.", "Júnior"})
     void matchesEveryOrderOfANameWithASuffix(String suffix) {

@@ -153,6 +153,31 @@ class ImportConflictTest {
     }
 
     @Test
+    void knownIssueUndoesAChangeOfTheTokenAtItsFirstImport() {
+        publishVersion(1, "script", "A");
+        publishVersion(2, "script", "A", "B");
+
+        KnownIssue.expectFailure(
+                "refusals",
+                () -> assertThat(listRefusals(null, "A")).as("refusals").isNotEmpty());
+    }
+
+    @Test
+    void knownIssueUndoesAChangeOfTheTokenWithAnUnrelatedFile() {
+        importFile(1, "A");
+        // A colleague adds a ban over HTTP with the script's token.
+        publishVersion(2, "script", "A", "B");
+        var unrelated = new Rule(
+                "other", Action.BLOCK, "", Conditions.builder().party("C").build());
+
+        List<ImportConflict> conflicts =
+                findConflicts(new RuleFile(List.of(unrelated), null, null, false, false), true);
+
+        KnownIssue.expectFailure(
+                "refusals", () -> assertThat(conflicts).as("refusals").anyMatch(conflict -> !conflict.isOwn()));
+    }
+
+    @Test
     void knownIssueTakesAColleaguesImportWithTheSameTokenForTheScriptsOwn() {
         importFile(1, "A");
         // A colleague imports a copy of the file with the script's token.

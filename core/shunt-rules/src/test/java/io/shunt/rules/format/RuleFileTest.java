@@ -18,6 +18,7 @@ import io.shunt.rules.RandomRules;
 import io.shunt.rules.RuleDiff;
 import io.shunt.rules.RuleField;
 import io.shunt.rules.RuleIndex;
+import io.shunt.testkit.KnownIssue;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -242,6 +243,18 @@ class RuleFileTest {
     void escapesAKeywordThatIsAValueInSomeCountry(String text) {
         assertThat(CellText.format(RuleField.KEYWORD, List.of(text))).isEqualTo("'" + text);
         assertThat(CellText.parseText("'" + text)).isEqualTo(text);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,action,hs_prefix\na,block,28 29 36\n",
+                "id,action,hs_prefix\na,block,9301 36\n",
+                "id,action,party,keyword\na,block,Acme Co.,Ltd.,\nb,block,Norte Co.,Ltd.,\n"
+            })
+    void knownIssueAcceptsASlipThatEqualsAnOrdinaryFile(String csv) {
+        KnownIssue.expectFailure(
+                "Expecting code to raise a throwable", () -> assertRejected(csv.getBytes(UTF_8), "may be one"));
     }
 
     @Test

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.Rule;
 import io.shunt.rules.RuleField;
+import io.shunt.testkit.KnownIssue;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Collections;
@@ -77,6 +78,14 @@ class RuleWorkbookTest {
     void rejectsNumberOfUncertainMeaning(String field, double value, String format, String expectedMessage) {
         assertThatThrownBy(() -> readValues(createWithNumber(field, value, format), field))
                 .hasMessageContainingAll("row 2", "cell D2", expectedMessage);
+    }
+
+    @Test
+    void knownIssueTakesTwoChaptersThatADecimalCommaJoinedForAHeading() {
+        KnownIssue.expectFailure(
+                "Expecting code to raise a throwable",
+                () -> assertThatThrownBy(() -> readValues(createWithNumber("hs_prefix", 93.36, "General"), "hs_prefix"))
+                        .hasMessageContaining("may be one code or several"));
     }
 
     @ParameterizedTest
