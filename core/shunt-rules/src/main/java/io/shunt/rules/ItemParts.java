@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds the names or keywords in a list item that may hold several, as "Parts of an item" in docs/matching.md defines. */
@@ -26,12 +28,17 @@ final class ItemParts {
 
     /** Loaded on first use, because few catalogs need ICU's names of regions. */
     private static final class Countries {
-        static final AffixTrie NAMES = new AffixTrie(
-                Stream.concat(
-                        Stream.of("UK", "US", "USA", "UAE", "Hong Kong", "Turkey"),
+        private static final Set<String> NAMES = Stream.concat(
+                        Stream.of("UK", "U.K.", "US", "U.S.", "USA", "U.S.A.", "UAE", "U.A.E.", "Hong Kong", "Turkey"),
                         Stream.of(Locale.getISOCountries())
-                                .map(code -> ULocale.getDisplayCountry("und_" + code, ULocale.ENGLISH))),
-                AffixTrie.FORWARD);
+                                .map(code -> ULocale.getDisplayCountry("und_" + code, ULocale.ENGLISH)))
+                .map(name -> name.toLowerCase(Locale.ROOT))
+                .collect(Collectors.toUnmodifiableSet());
+
+        /** Compares the text as written, because the readings of "Ma Li" and "M. Ali" would match Mali. */
+        static boolean isCountry(String side) {
+            return NAMES.contains(side.toLowerCase(Locale.ROOT));
+        }
     }
 
     private ItemParts() {}
@@ -68,8 +75,7 @@ final class ItemParts {
             String previous = index == 0 ? "" : sides[index - 1];
             boolean followsForm = hasTrailingForm(previous);
             if (isName(side)
-                    && !(followsForm
-                            && Countries.NAMES.hasEntry(getPlainReading(side).toString()))
+                    && !(followsForm && Countries.isCountry(side))
                     && (countTokens(getPlainReading(previous)) <= 2
                             || followsForm
                             || CharacterFolding.isWhitespace(previous.charAt(previous.length() - 1))

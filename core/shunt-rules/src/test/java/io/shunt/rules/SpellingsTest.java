@@ -75,7 +75,7 @@ class SpellingsTest {
             Velmatek (UK/Ireland) Ltd | Bank of Ireland | false
             Quorvane Metals Ltd/UK | Norte UK Ltd | false
             Quorvane Metals Ltd/UK | Quorvane Metals | true
-            Quorvane Inc. / U.S.A. | Norte USA | false
+            Quorvane Inc./U.S.A. | Norte USA | false
             Quorvane Co., Ltd./China | China Norte | false
             Quorvane Ltd/United Kingdom | Norte United Kingdom | false
             Quorvane Ltd/UK/Velmatek | Velmatek | true
@@ -83,6 +83,11 @@ class SpellingsTest {
             Quorvane Ltd/China Alloys | China Alloys | true
             Quorvane Alloys Ltd/QA | QA Trading | true
             Osvin Tarvelli/Jordan | Jordan | true
+            Quorvane Co., Ltd. / Ma Li | Ma Li | true
+            Quorvane Co., Ltd./Su Dan | Su Dan | true
+            Quorvane Ltd/M.Ali | M. Ali | true
+            Quorvane Ltd/Chi-Le | Chi Le | true
+            Quorvane Ltd / Jordan | Jordan | true
             Daniel Teo | Daniel Smith | false
             Ou Li | Li Wang | false
             OÜ Velmatek | Velmatek | true

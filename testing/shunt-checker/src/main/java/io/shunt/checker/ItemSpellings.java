@@ -25,9 +25,8 @@ final class ItemSpellings {
     private static final Set<String> COUNTRY_NAMES = Stream.concat(
                     Arrays.stream(Locale.getISOCountries())
                             .map(LocaleDisplayNames.getInstance(Locale.ENGLISH)::regionDisplayName),
-                    Stream.of("hongkong", "turkey", "uae", "uk", "us", "usa"))
-            .flatMap(name -> Text.parseReadings(name).stream())
-            .map(Text::characters)
+                    Stream.of("Hong Kong", "Turkey", "UAE", "UK", "US", "USA", "U.A.E.", "U.K.", "U.S.", "U.S.A."))
+            .map(name -> UCharacter.toLowerCase(Locale.ROOT, name))
             .collect(Collectors.toUnmodifiableSet());
 
     private ItemSpellings() {}
@@ -103,7 +102,7 @@ final class ItemSpellings {
         for (int index = 1; index < sides.size(); index++) {
             String previous = sides.get(index - 1);
             String side = sides.get(index);
-            if (COUNTRY_NAMES.contains(Text.parsePlain(side).characters())
+            if (COUNTRY_NAMES.contains(UCharacter.toLowerCase(Locale.ROOT, side))
                     && PartyName.hasTrailingForm(Text.parsePlain(previous))) {
                 continue;
             }

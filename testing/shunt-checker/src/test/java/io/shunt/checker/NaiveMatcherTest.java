@@ -65,7 +65,8 @@ class NaiveMatcherTest {
             ライター               | ﾗｲﾀ-               | true
             Velmatek/Quorvane Metals | Quorvane Metals  | true
             Quorvane Ltd/U.K.      | Norte UK Ltd       | false
-            Quorvane SA / Türkiye  | Norte Turkiye      | false
+            Quorvane SA/TÜRKIYE    | Norte Turkiye      | false
+            Quorvane Ltd/Ma Li     | Ma Li              | true
             Quorvane Ltd/Chad Ltd  | Chad               | true
             Dov Machinery Import/Export NV/SA | Norte Export SA | false
             \u0640                 | Acme               | false
