@@ -19,12 +19,19 @@ import org.jspecify.annotations.Nullable;
 final class CatalogCall extends OrderedCall<CatalogResponse> {
     private final CatalogRequest catalogRequest;
     private final long deliveredVersion;
+    private final boolean repeatsOutdatedRead;
     private @Nullable Request keyedRequest;
     private CatalogResponse result = CatalogResponse.getDefaultInstance();
 
     CatalogCall(CallContext context, CatalogRequest request, Deadline deadline) {
+        this(context, request, deadline, /* repeatsOutdatedRead= */ true);
+    }
+
+    /** Without {@code repeatsOutdatedRead}, the caller must update a result that is below the delivered version. */
+    CatalogCall(CallContext context, CatalogRequest request, Deadline deadline, boolean repeatsOutdatedRead) {
         super(context, Requests.build(Request.newBuilder().setCatalog(request)), deadline, null);
         catalogRequest = request;
+        this.repeatsOutdatedRead = repeatsOutdatedRead;
         deliveredVersion = context.getDeliveredVersion();
     }
 
@@ -108,8 +115,10 @@ final class CatalogCall extends OrderedCall<CatalogResponse> {
             succeed(response.toBuilder()
                     .setVersion(sequencer.getDeliveredVersion())
                     .build());
-        } else {
+        } else if (repeatsOutdatedRead) {
             dispatch(AttemptReason.VERSION);
+        } else {
+            deliver();
         }
     }
 

@@ -192,6 +192,15 @@ public final class ShuntClient implements AutoCloseable {
     }
 
     /**
+     * Reads rules for an HTTP server, which promises no order among overlapping responses. Unlike {@link #getRules}, it can
+     * return a version below one that an overlapping call has delivered.
+     */
+    public CompletableFuture<CatalogResponse> readEncodedRules(GetRules selection, Duration timeout) {
+        return submitRuleRead(
+                CatalogRequest.newBuilder().setGetRules(selection).build(), Deadline.after(engine.nanoTime(), timeout));
+    }
+
+    /**
      * Lists versions, newest first.
      *
      * @param beforeVersion lists the versions below this one; 0 starts at the active version
@@ -326,6 +335,10 @@ public final class ShuntClient implements AutoCloseable {
         return engine.submit(context -> new CatalogCall(context, request, deadline));
     }
 
+    private CompletableFuture<CatalogResponse> submitRuleRead(CatalogRequest request, Deadline deadline) {
+        return engine.submit(context -> new CatalogCall(context, request, deadline, /* repeatsOutdatedRead= */ false));
+    }
+
     private static <T, R> CompletableFuture<R> mapResult(CompletableFuture<T> call, Function<T, R> mapper) {
         return propagateCancellation(call.thenApply(mapper), call);
     }
@@ -373,19 +386,51 @@ public final class ShuntClient implements AutoCloseable {
     }
 
     private void completeWithRules(CompletableFuture<RuleSet> outcome, CatalogRequest request, Deadline deadline) {
-        var call = submitCatalogCall(request, deadline);
+        runRuleRead(outcome, request, deadline, CatalogCodec::decodeRuleSet, outcome::completeExceptionally);
+    }
+
+    /** A read of the active version continues with a delta for as long as other calls deliver newer versions. */
+    private void runRuleRead(
+            CompletableFuture<RuleSet> outcome,
+            CatalogRequest request,
+            Deadline deadline,
+            Function<CatalogResponse, RuleSet> decoder,
+            Consumer<Throwable> onFailure) {
+        var call = submitRuleRead(request, deadline);
         var _ = propagateCancellation(outcome, call);
-        var _ = call.thenApplyAsync(CatalogCodec::decodeRuleSet).whenCompleteAsync((rules, failure) -> {
+        var _ = call.thenApplyAsync(decoder).whenCompleteAsync((rules, failure) -> {
+            long deliveredVersion = engine.getDeliveredVersion();
             if (failure != null) {
-                outcome.completeExceptionally(failure);
+                onFailure.accept(failure);
             } else if (engine.nanoTime() > deadline.endNanos()) {
                 outcome.completeExceptionally(new CompletionException(createTimeoutException(deadline)));
-            } else if (!request.getGetRules().hasVersion() && rules.version() < engine.getDeliveredVersion()) {
-                // A newer version was delivered during the decoding.
-                completeWithRules(outcome, request, deadline);
+            } else if (!request.getGetRules().hasVersion() && rules.version() < deliveredVersion) {
+                updateRules(outcome, rules, deliveredVersion, deadline);
             } else {
                 outcome.complete(rules);
             }
         });
+    }
+
+    private void updateRules(CompletableFuture<RuleSet> outcome, RuleSet rules, long version, Deadline deadline) {
+        runRuleRead(
+                outcome,
+                RuleSets.createDeltaRequest(rules.version(), version),
+                deadline,
+                response -> RuleSets.applyDelta(rules, response),
+                failure -> {
+                    // The delta is too large, or a recovery has lost its first version.
+                    if (failure.getCause() instanceof ShuntException e
+                            && (e.getCode() == ErrorCode.LIMIT_EXCEEDED || e.getCode() == ErrorCode.INVALID_ARGUMENT)) {
+                        completeWithRules(
+                                outcome,
+                                CatalogRequest.newBuilder()
+                                        .setGetRules(GetRules.getDefaultInstance())
+                                        .build(),
+                                deadline);
+                    } else {
+                        outcome.completeExceptionally(failure);
+                    }
+                });
     }
 }

@@ -11,7 +11,6 @@ import io.shunt.api.RuleChange;
 import io.shunt.api.ShuntException;
 import io.shunt.json.JsonOutput;
 import io.shunt.protocol.CatalogCodec;
-import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.RuleDelta;
@@ -226,10 +225,8 @@ final class RuleRoutes {
     private static EncodedRules fetchRules(Exchange exchange, @Nullable Long version) {
         GetRules.Builder selection =
                 version == null ? GetRules.newBuilder() : GetRules.newBuilder().setVersion(version);
-        CatalogRequest request =
-                CatalogRequest.newBuilder().setGetRules(selection).build();
-        CatalogResponse response =
-                exchange.call(client -> client.callCatalog(request, TIMEOUT)).join();
+        CatalogResponse response = exchange.call(client -> client.readEncodedRules(selection.build(), TIMEOUT))
+                .join();
         return new EncodedRules(
                 response.getVersion(),
                 CatalogCodec.formatDigest(response.getContentHash()),
