@@ -92,31 +92,40 @@ public final class ClusterDirectory {
 
     /** Adds the member to the cluster file, or replaces the one with its id, and issues its certificate. */
     public void putMember(MemberConfig member) throws IOException {
-        List<MemberConfig> members = new ArrayList<>(getConfig().members());
-        int index = getNodeIds().indexOf(member.id());
-        if (index < 0) {
-            members.add(member);
-        } else {
-            members.set(index, member);
-        }
-        saveMembers(members);
+        FileLocks.callLocked(getLockFile(), () -> {
+            List<MemberConfig> members = new ArrayList<>(reloadConfig().members());
+            int index = getNodeIds().indexOf(member.id());
+            if (index < 0) {
+                members.add(member);
+            } else {
+                members.set(index, member);
+            }
+            saveMembers(members);
+            return member;
+        });
+    }
+
+    /** Another command may have edited the file since it was opened. The caller holds the lock until it has saved its edit. */
+    private ClusterConfig reloadConfig() throws IOException {
+        file = ClusterFile.read(file.path());
+        return getConfig();
     }
 
     void removeMember(String nodeId) throws IOException {
-        saveMembers(getConfig().members().stream()
+        saveMembers(reloadConfig().members().stream()
                 .filter(member -> !member.id().equals(nodeId))
                 .toList());
     }
 
     void replaceToken(String token) throws IOException {
         DurableFiles.replace(file.getAdminTokenFile(), token + "\n");
-        saveConfig(getConfig().withTokens(List.of(TokenConfig.createAdmin(token))));
+        saveConfig(reloadConfig().withTokens(List.of(TokenConfig.createAdmin(token))));
     }
 
     /** Returns the file with a new token, if the cluster file would otherwise have no operator. */
     @Nullable
     Path removeToken(String name) throws IOException {
-        List<TokenConfig> tokens = new ArrayList<>(getConfig().tokens());
+        List<TokenConfig> tokens = new ArrayList<>(reloadConfig().tokens());
         if (!tokens.removeIf(token -> token.name().equals(name))) {
             return null;
         }

@@ -235,11 +235,20 @@ public final class LocalCluster implements AutoCloseable {
         stop(readEntries().keySet());
     }
 
+    /** Returns whether the cluster file or {@code processes.json} has the node. */
+    public boolean hasNode(String nodeId) throws IOException {
+        return directory.getNodeIds().contains(nodeId) || readEntries().containsKey(nodeId);
+    }
+
     /** Stops the node, and deletes it from the cluster file and from {@code processes.json}. Its data stays. */
     public void remove(String nodeId) throws IOException, InterruptedException {
-        stop(List.of(nodeId));
+        // The drain takes seconds, and a command that is interrupted meanwhile must leave no node to start again.
         FileLocks.callLocked(directory.getLockFile(), () -> {
             directory.removeMember(nodeId);
+            return nodeId;
+        });
+        stop(List.of(nodeId));
+        FileLocks.callLocked(directory.getLockFile(), () -> {
             Map<String, ProcessFile.Entry> entries = readEntries();
             entries.remove(nodeId);
             writeEntries(entries);

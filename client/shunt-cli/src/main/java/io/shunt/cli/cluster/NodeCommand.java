@@ -5,11 +5,13 @@ import io.shunt.client.ReplacementCheck;
 import io.shunt.client.ShuntClient;
 import io.shunt.launcher.LocalCluster;
 import io.shunt.launcher.NodeCommandLine;
+import io.shunt.node.config.Address;
 import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.config.MemberConfig;
 import io.shunt.node.server.NodeOptions;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
@@ -17,6 +19,7 @@ import io.shunt.protocol.wire.SetDraining;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -116,7 +119,14 @@ public final class NodeCommand {
             }
             List<MemberConfig> siblings = cluster.getDirectory().getConfig().getMembers(role);
             Double cores = siblings.isEmpty() ? null : siblings.getFirst().cores();
-            launchMember(cluster, cluster.getDirectory().allocateMember(nodeId, role, rack, cores), addition);
+            // An interrupted command can have added the member to the catalog alone.
+            Member added = findMember(options.connection, nodeId);
+            launchMember(
+                    cluster,
+                    added == null
+                            ? cluster.getDirectory().allocateMember(nodeId, role, rack, cores)
+                            : createMemberConfig(added, cores),
+                    addition);
         }
     }
 
@@ -187,13 +197,36 @@ public final class NodeCommand {
             })
     void removeNode(@Parameters(paramLabel = "NODE") String nodeId, @Mixin ConnectionOptions connection)
             throws IOException, InterruptedException {
-        changeMembers(connection, CatalogRequest.newBuilder().setRemoveMember(nodeId), nodeId + " is removed");
         Path directory = connection.getDirectory();
-        if (directory != null) {
-            try (LocalCluster cluster = ClusterCommand.openCluster(directory)) {
+        try (LocalCluster cluster = directory == null ? null : ClusterCommand.openCluster(directory)) {
+            if (cluster != null && cluster.hasNode(nodeId) && findMember(connection, nodeId) == null) {
+                // An interrupted command has removed it from the catalog alone.
+                spec.commandLine().getOut().println(nodeId + " is removed");
+            } else {
+                changeMembers(connection, CatalogRequest.newBuilder().setRemoveMember(nodeId), nodeId + " is removed");
+            }
+            if (cluster != null) {
                 cluster.remove(nodeId);
             }
         }
+    }
+
+    private static @Nullable Member findMember(ConnectionOptions connection, String nodeId) throws IOException {
+        try (ShuntClient client = connection.createClient()) {
+            CatalogRequest request =
+                    CatalogRequest.newBuilder().setGetTopology(true).build();
+            return new Topology(client.callCatalog(request, TIMEOUT).join().getTopology()).findMember(nodeId);
+        }
+    }
+
+    private static MemberConfig createMemberConfig(Member member, @Nullable Double cores) {
+        Iterator<String> addresses = List.of(
+                        member.getAddress(),
+                        member.getClientAddress(),
+                        member.getHttpUrl().replaceFirst("^https?://", ""))
+                .iterator();
+        return MemberConfig.create(
+                member.getId(), member.getRole(), member.getRack(), cores, () -> Address.parse(addresses.next()));
     }
 
     @FunctionalInterface

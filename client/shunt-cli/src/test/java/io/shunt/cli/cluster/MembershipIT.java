@@ -7,6 +7,7 @@ import io.shunt.api.QueryResult;
 import io.shunt.api.SweepRequest;
 import io.shunt.cli.TestCluster;
 import io.shunt.cli.TestCluster.CommandResult;
+import io.shunt.launcher.ClusterDirectory;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.node.config.MemberConfig;
 import io.shunt.protocol.Topology;
@@ -16,6 +17,7 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -134,6 +136,38 @@ class MembershipIT {
         traffic.awaitRound();
         assertThat(CheckedTraffic.publishRule(CLUSTER.getClient())).isPositive();
         CLUSTER.start(peerId);
+    }
+
+    @Test
+    void completesAnAdditionAndARemovalThatOnlyTheCatalogHas() throws Exception {
+        Member member = CLUSTER.getDirectory()
+                .allocateMember("coordinator-2", NodeRole.COORDINATOR, /* rack= */ 2, null)
+                .toMember(/* hasTls= */ false);
+        CLUSTER.getClient()
+                .callCatalog(CatalogRequest.newBuilder().setAddMember(member).build(), TestCluster.TIMEOUT)
+                .join();
+
+        run("node", "add", "coordinator-2");
+
+        Path root = CLUSTER.getDirectory().getRoot();
+        assertThat(ClusterDirectory.open(root)
+                        .getConfig()
+                        .getMember("coordinator-2")
+                        .toMember(/* hasTls= */ false))
+                .isEqualTo(member);
+        run("node", "drain", "coordinator-2");
+        CLUSTER.getClient()
+                .callCatalog(
+                        CatalogRequest.newBuilder()
+                                .setRemoveMember("coordinator-2")
+                                .build(),
+                        TestCluster.TIMEOUT)
+                .join();
+
+        run("node", "remove", "coordinator-2");
+
+        assertThat(ClusterDirectory.open(root).getNodeIds()).doesNotContain("coordinator-2");
+        assertThat(CLUSTER.getDirectory().getProcessFile()).content().doesNotContain("coordinator-2");
     }
 
     @Test

@@ -204,8 +204,6 @@ class DisasterRecoveryIT {
         for (MemberConfig member : file.config().members()) {
             CLUSTER.getDirectory().putMember(member);
         }
-        // That has saved the former tokens too.
-        Files.writeString(file.path(), ClusterFile.formatYaml(file.config()));
         List<String> nodeIds = CLUSTER.getDirectory().getNodeIds();
         CLUSTER.getProcesses().kill(nodeIds);
         for (String nodeId : nodeIds.stream().filter(losesDisk).toList()) {
