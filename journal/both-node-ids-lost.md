@@ -1,6 +1,6 @@
 # With both id files lost, a directory had no owner
 
-**Found** as a lead on [the fix for one damaged file](damaged-node-id.md), and reproduced in a test.
+**Found** as a lead on [the fix for one damaged file](damaged-node-id.md), and reproduced on real processes.
 
 **How it showed.** With `node.id` and `node.id.copy` both zeroed or unreadable, any node could open the directory, and took it over (REC-7). If the files could not be rewritten either, the owner did not start.
 

@@ -27,9 +27,10 @@ The second counted any W replicas that had had a rollback. With three replicas, 
 While the coordinator reaches neither the nodes nor the catalog, nothing tells it from a crashed one, and [no fix is possible](rolled-back-disks.md#left) for that. Its return ends the wrong answers, unless the nodes have restarted again, since a process knows only the log that it found.
 
 A fourth replica that has the write and is running restores it, with no coordinator. Each restarted replica merges from two peers in round-robin order, so at most one of the three skips the fourth, and a read quorum is two. That needed no change.
-If the fourth returns later, the background repair restores the rows then.
+If the fourth returns or finishes loading later, the background repair restores the rows then. Waiting for it would let one dead machine or hung disk stop the sweeps after a plain power loss, and a longer timeout only moves the limit.
 
 **Tests.** In `LostDisksTest`: `…AndItsCoordinatorCannotReachTheCatalog`, `refusesReadsOnceTheCoordinatorOfTheLostCommitIsReachableAgain`, `refusesReadsIfTheCoordinatorOfTheLostCommitReturnsBeforeTheLastNode` and
 `restoresTheLostCommitFromTheFourthReplica`. On real processes, both cases now get 503. With one rolled-back disk, or a crashed coordinator and a running fourth replica, the sweep is complete.
+`RandomFaultTest`, whose topology now has its coordinator, passed 500 seeds, and `shunt simulate random-faults` 700.
 
 **Cost.** A restarted intake node opens a connection to each event loop of each coordinator: by arithmetic 20,000 after a restart of all of `larkspur`. A first start opens none. A paused or unreachable coordinator delays the node's first read by up to a second.

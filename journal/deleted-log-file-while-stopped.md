@@ -1,6 +1,6 @@
 # Deleting the newest decision log files of a stopped coordinator left no gap
 
-**Found by** a review (by a model) of the limits that [an earlier fix](deleted-open-log-file.md) had recorded, and reproduced in a test.
+**Found by** a review (by a model) of the limits that [an earlier fix](deleted-open-log-file.md) had recorded, and reproduced on real processes.
 
 **How it showed.** After a clean stop, the last run's files, or all files, were deleted. A search then had neither their verdicts nor a gap.
 
