@@ -83,6 +83,11 @@ final class SimulatedSandbox implements ScorerSandbox {
     }
 
     @Override
+    public void close() {
+        throw new UnsupportedOperationException("a worker never closes its sandbox");
+    }
+
+    @Override
     public void killIsolatedProcess() {
         isolated.readyAtNanos = getNowNanos() + startDurationNanos;
     }

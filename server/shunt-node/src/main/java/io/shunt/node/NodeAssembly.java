@@ -209,7 +209,9 @@ public final class NodeAssembly implements Component {
                         clusterFile.config().scorers(), clusterFile.path().resolveSibling("")),
                 version -> loadScorers(version, processor),
                 resources.createExecutor("scorer-load")));
-        add(new ScorerRegistration(context, versions.describeScorers()));
+        if (versions.hasConfiguredScorers()) {
+            add(new ScorerRegistration(context, versions.describeScorers()));
+        }
         return versions;
     }
 

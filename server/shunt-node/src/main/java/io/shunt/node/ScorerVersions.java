@@ -71,6 +71,7 @@ final class ScorerVersions implements Component, ScorerSource {
     private final BackgroundExecutor background;
     private final Map<Long, LoadedScorers> scorersByDigest = new LinkedHashMap<>();
     private @Nullable Long activeDigest;
+    private boolean isAdoptionPending;
     private int loadingCount;
     private Cancellable deletionTimer = () -> {};
     private List<Member> workers = List.of();
@@ -104,13 +105,13 @@ final class ScorerVersions implements Component, ScorerSource {
                         "scorers_differ", () -> activeDigest == null || activeDigest == getConfiguredDigest() ? 0 : 1);
     }
 
-    /** Returns null if they fail but have a copy from 0.2.0, whose order of class loading they may need. */
+    /** Returns null if they fail, but have a copy from 0.2.0 or load in its order. */
     private static @Nullable LoadedScorers loadConfiguredScorers(
             ScorerArchive archive, ScorerArchive.Version version, Loader loader) throws IOException {
         try {
             return loader.loadScorers(version);
         } catch (IOException e) {
-            if (archive.findVersion(version.legacyDigest()).isEmpty()) {
+            if (archive.findVersion(version.legacyDigest()).isEmpty() && !canLoadParentFirst(version, loader)) {
                 throw e;
             }
             LOG.error(
@@ -118,6 +119,19 @@ final class ScorerVersions implements Component, ScorerSource {
                     formatDigest(version.digest()),
                     e.getMessage());
             return null;
+        }
+    }
+
+    private static boolean canLoadParentFirst(ScorerArchive.Version version, Loader loader) {
+        ScorerArchive.Version legacyVersion = version.resolveDigest(version.legacyDigest());
+        if (!legacyVersion.isParentFirst()) {
+            return false;
+        }
+        try {
+            Optional.ofNullable(loader.loadScorers(legacyVersion).sandbox()).ifPresent(ScorerSandbox::close);
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 
@@ -131,6 +145,10 @@ final class ScorerVersions implements Component, ScorerSource {
     public @Nullable ScorerSandbox findSandbox(long scorerDigest) {
         LoadedScorers loaded = scorersByDigest.get(scorerDigest);
         return loaded == null ? null : loaded.sandbox();
+    }
+
+    boolean hasConfiguredScorers() {
+        return configuredScorers != null;
     }
 
     ScorerReport describeScorers() {
@@ -164,9 +182,8 @@ final class ScorerVersions implements Component, ScorerSource {
     public void onTopology(Topology topology) {
         long digest = topology.getState().getScorerDigest();
         workers = topology.getWorkers();
-        if (topology.getEpoch() == 0
-                || ScorerRegistration.isPending(describeScorers(), topology.getState())
-                || Objects.equals(activeDigest, digest)) {
+        isAdoptionPending = ScorerRegistration.isPending(describeScorers(), topology.getState());
+        if (topology.getEpoch() == 0 || isAdoptionPending || Objects.equals(activeDigest, digest)) {
             return;
         }
         activeDigest = digest;
@@ -298,6 +315,9 @@ final class ScorerVersions implements Component, ScorerSource {
 
     @Override
     public @Nullable String getUnreadyReason() {
+        if (isAdoptionPending && !hasConfiguredScorers()) {
+            return "cannot load the scorers with class_path before Shunt's libraries; see this node's log";
+        }
         return loadingCount == 0 ? null : "loading the active scorers";
     }
 

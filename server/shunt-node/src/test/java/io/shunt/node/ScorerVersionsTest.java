@@ -1,7 +1,6 @@
 package io.shunt.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.node.config.ScorerConfig;
@@ -11,7 +10,6 @@ import io.shunt.protocol.wire.HeldScorers;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeReport;
 import io.shunt.protocol.wire.NodeRole;
-import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
@@ -41,6 +39,8 @@ class ScorerVersionsTest {
 
     private int loadCount;
     private boolean loadsOnlyParentFirst;
+    private boolean failsEveryLoad;
+    private long activeDigest = HexFormat.fromHexDigitsToLong(LEGACY_DIGEST);
     private ScorerArchive.Version lastLoadedVersion;
     private VirtualScheduler scheduler;
 
@@ -78,7 +78,6 @@ class ScorerVersionsTest {
     void startsOnTheLegacyCopyOfAScorerThatLoadsOnlyParentFirst() throws IOException {
         hasPeer = false;
         loadsOnlyParentFirst = true;
-        assertThatThrownBy(() -> startWorker(JOINED_SETTINGS)).hasMessage("ClassCastException");
         copyFixture("scorers");
 
         ScorerVersions versions = startWorker(JOINED_SETTINGS);
@@ -90,12 +89,32 @@ class ScorerVersionsTest {
     }
 
     @Test
-    void knownIssueStartsOnAnEmptyDiskWithAScorerThatLoadsOnlyParentFirst() {
+    void scoresOnAnEmptyDiskWithAScorerThatLoadsOnlyParentFirst() throws IOException {
         loadsOnlyParentFirst = true;
 
-        KnownIssue.expectFailure(
-                "ClassCastException",
-                () -> assertThatCode(() -> startWorker(JOINED_SETTINGS)).doesNotThrowAnyException());
+        ScorerVersions versions = startWorker(JOINED_SETTINGS);
+
+        assertThat(computeActiveScore(versions)).isEqualTo(100);
+        assertThat(versions.getUnreadyReason()).isNull();
+        assertThat(createReport(versions).getHeldScorersList())
+                .extracting(HeldScorers::getDigest)
+                .containsExactly(LEGACY_DIGEST);
+    }
+
+    @Test
+    void isNotReadyInANewClusterWithAScorerThatLoadsOnlyParentFirst() throws IOException {
+        loadsOnlyParentFirst = true;
+        activeDigest = ScorerConfig.computeSettingsDigest(createScorers(JOINED_SETTINGS));
+
+        assertThat(startWorker(JOINED_SETTINGS).getUnreadyReason()).contains("class_path");
+    }
+
+    @Test
+    void failsToStartWithAScorerThatLoadsInNeitherOrder() {
+        hasPeer = false;
+        failsEveryLoad = true;
+
+        assertThatThrownBy(() -> startWorker(JOINED_SETTINGS)).hasMessage("ClassCastException");
     }
 
     @Test
@@ -186,8 +205,7 @@ class ScorerVersionsTest {
                 archive.addVersion(scorers, directory),
                 this::loadScorers,
                 new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000));
-        ClusterState.Builder state =
-                ClusterState.newBuilder().setEpoch(2).setScorerDigest(HexFormat.fromHexDigitsToLong(LEGACY_DIGEST));
+        ClusterState.Builder state = ClusterState.newBuilder().setEpoch(2).setScorerDigest(activeDigest);
         List.of("rule-0", "rule-1")
                 .forEach(id -> state.addMembers(Member.newBuilder().setId(id).setRole(NodeRole.RULE)));
         node.start(new Topology(state.build()), versions);
@@ -196,7 +214,7 @@ class ScorerVersionsTest {
     }
 
     private ScorerVersions.LoadedScorers loadScorers(ScorerArchive.Version version) throws IOException {
-        if (loadsOnlyParentFirst && !version.isParentFirst()) {
+        if (failsEveryLoad || (loadsOnlyParentFirst && !version.isParentFirst())) {
             throw new IOException("ClassCastException");
         }
         loadCount++;

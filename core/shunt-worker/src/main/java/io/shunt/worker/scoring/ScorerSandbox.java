@@ -37,4 +37,7 @@ public interface ScorerSandbox {
     boolean prepareIsolatedProcess();
 
     void killIsolatedProcess();
+
+    /** Kills all processes. */
+    void close();
 }
