@@ -3,12 +3,10 @@ package io.shunt.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,19 +16,9 @@ class BlockingScorerTest {
     private static final int SCANS_PER_SCREEN = 16;
 
     @ParameterizedTest
-    @CsvSource({"6, 1", "10, 5"})
-    void answersEveryScreenWhileTheScorerWaitsBriefly(int waitMs, int rowInterval) {
+    @CsvSource({"6, 1", "10, 5", "30, 5"})
+    void answersEveryScreenWhileTheScorerWaits(int waitMs, int rowInterval) {
         assertThat(countAnswers(waitMs, rowInterval)).isEqualTo(SCREEN_COUNT);
-    }
-
-    /** The mean wait is the same 6 ms as above. */
-    @Test
-    void knownIssueAnswersEveryScreenWhileTheScorerWaitsLongOnSomeRows() {
-        long answerCount = countAnswers(30, 5);
-
-        assertThat(answerCount).isGreaterThan(SCREEN_COUNT / 3);
-        KnownIssue.expectFailure(
-                "answers", () -> assertThat(answerCount).as("answers").isEqualTo(SCREEN_COUNT));
     }
 
     /** The scorer waits on one of each {@code rowInterval} rows. */

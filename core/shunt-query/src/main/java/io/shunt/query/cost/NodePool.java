@@ -17,6 +17,7 @@ public final class NodePool {
     private double medianJoinSpeed = 1;
     private double scoreCapacity = 1;
     private double joinCapacity = 1;
+    private long scoreWaitNanos;
     private double utilization;
     private double roundTripNanos;
     private boolean isDrainIgnored;
@@ -72,18 +73,21 @@ public final class NodePool {
             joinCapacity = joinSum;
             scoreSpeed = weightedScoreSpeed / scoreSum;
             joinSpeed = weightedJoinSpeed / joinSum;
-            medianScoreSpeed = computeMedian(WorkerLoad::getScoreSpeed);
-            medianJoinSpeed = computeMedian(WorkerLoad::getSpeed);
+            medianScoreSpeed = computeMedian(WorkerLoad::getScoreSpeed, _ -> true);
+            medianJoinSpeed = computeMedian(WorkerLoad::getSpeed, _ -> true);
+            // The lower median, so that one slow worker of two is not typical. One that cannot score has no samples.
+            scoreWaitNanos = (long) -computeMedian(load -> -load.getScoreWaitNanos(), load -> !load.getCannotScore());
             utilization = weightedUtilization / joinSum;
             roundTripNanos = countUsable(nodes) / roundTripRate;
         }
     }
 
-    private double computeMedian(ToDoubleFunction<WorkerLoad> getValue) {
+    /** Returns 0 if no usable node meets {@code condition}. */
+    private double computeMedian(ToDoubleFunction<WorkerLoad> getValue, Predicate<WorkerLoad> condition) {
         double[] values = new double[nodes.size()];
         int count = 0;
         for (NodeModel node : nodes) {
-            if (node.isUsable()) {
+            if (node.isUsable() && condition.test(node.getLoad())) {
                 values[count++] = getValue.applyAsDouble(node.getLoad());
             }
         }
@@ -123,6 +127,11 @@ public final class NodePool {
 
     public double getUtilization() {
         return utilization;
+    }
+
+    /** Returns for how long the scorers of a typical node block a batch. */
+    public long getScoreWaitNanos() {
+        return scoreWaitNanos;
     }
 
     public double getRoundTripNanos() {
