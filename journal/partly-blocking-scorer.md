@@ -13,19 +13,6 @@ Only Linux reports the time in a run queue, so other systems behave as before.
 
 **Cost.** A scorer thread reads a file in `/proc` at most every 2 ms, and after each call that waited for 1 ms. That was not timed.
 
-## Open: longer waits
+Longer waits had [another cause](long-scorer-waits.md).
 
-An independent tester (a model) of this fix made the scorer sleep 30 ms on a fifth of the rows. On real processes, 188 and 117 of 800 screens were answered, and the rest got 504.
-With 6 ms on every row, all were. `BlockingScorerTest` shows the same contrast on the virtual clock at a higher rate, as an expected failure: 159 of 300 against 300.
-The failure that was sampled there is a 429, so the real 504s may have a further cause.
-
-| Tried on the virtual clock | Answers of 300 |
-| --- | --- |
-| A call is overdue after 100 ms instead of 20 | 155 |
-| No cap on a run's blocked time | 148 |
-| A window of 128 runs instead of 16 | 153 |
-| Congestion from 200 overdue calls instead of 8 | 159 |
-
-A rule worker was 26% busy while the coordinator refused for capacity. So the coordinator's price of a row, which it learns from elapsed times, is the next place to look.
-
-The same tester saw 42 to 72 threads for a scorer that waits under a `ReentrantLock`. Screens timed out in 2 of 6 runs on a loaded machine, which is not established as a bug.
+A tester of this fix saw 42 to 72 threads for a scorer that waits under a `ReentrantLock`. Screens timed out in 2 of 6 runs on a loaded machine, which is not established as a bug.

@@ -24,4 +24,5 @@ After the activation it gave 2,000 `block`, under the new digest.
 
 An independent tester (a model) of this fix had a scorer with its own slf4j-api that used Shunt's Logback. It loads only in the old order, so every worker exited at the upgrade, before any activation.
 A worker that has the copy from 0.2.0 now starts without the new version, which then cannot be activated (`ScorerVersionsTest.startsOnTheLegacyCopyOfAScorerThatLoadsOnlyParentFirst`).
-A worker without that copy still exits with the cause, as for any scorer that fails to load.
+A worker without that copy tries the old order once, which costs one more start of a scorer process, and exits only if that fails too. It then makes the copy like any other (`scoresOnAnEmptyDiskWithAScorerThatLoadsOnlyParentFirst`).
+In a new cluster, such a worker stays unready and reports no digest, so the catalog adopts none that cannot load.
