@@ -49,6 +49,7 @@ final class CallContext {
     private volatile int activeCallCount;
     private long lastRequestId;
     private double screenLatencyNanos;
+    private int resendCount;
     private long resendBytes;
     private long resultPageBytes;
     private boolean closed;
@@ -209,7 +210,7 @@ final class CallContext {
 
     /** Reserves memory to keep a screen's scans after its deadline. Half of the pending calls are left to new queries. */
     boolean tryReserveResend(int byteCount) {
-        while (activeCallCount >= ClientEngine.MAX_PENDING_CALL_COUNT / 2
+        while (resendCount >= ClientEngine.MAX_PENDING_CALL_COUNT / 2
                 || resendBytes + byteCount > Math.min(MAX_RESEND_BYTES, bufferLimitBytes)) {
             if (refusedStores.isEmpty()) {
                 return false;
@@ -217,6 +218,7 @@ final class CallContext {
             Map.Entry<StoreCall, Failure> oldest = refusedStores.pollFirstEntry();
             oldest.getKey().failWithRefusal(oldest.getValue());
         }
+        resendCount++;
         resendBytes += byteCount;
         return true;
     }
@@ -227,6 +229,7 @@ final class CallContext {
     }
 
     void releaseResend(int byteCount) {
+        resendCount--;
         resendBytes -= byteCount;
     }
 

@@ -154,6 +154,31 @@ class StoreTest {
     }
 
     @Test
+    void keepsUnconfirmedScansBesideManyPendingQueries() {
+        var request = new ScreenRequest(List.of(TestCluster.createScan(0)), Duration.ofSeconds(60));
+        cluster.setHandler(_ -> {});
+        var pending = Stream.generate(() -> cluster.client.screen(request))
+                .limit(ClientEngine.MAX_PENDING_CALL_COUNT / 2)
+                .toList();
+        while (cluster.exchanges.size() < pending.size()) {
+            cluster.runFor(10);
+        }
+        cluster.setHandler(exchange -> {
+            if (exchange.request.getTimeoutMicros() < 1_000_000) {
+                exchange.answerUnstored();
+                exchange.runAfter(500, exchange::confirmStore);
+            }
+        });
+        cluster.runFor(100);
+
+        var future = cluster.screen(0);
+        cluster.runFor(700);
+
+        assertThat(pending).noneMatch(CompletableFuture::isDone);
+        assertThat(future.resultNow().storeOutcome()).isCompleted();
+    }
+
+    @Test
     void closeFailsABacklogWhoseFailuresSubmitFurtherCalls() {
         var futures = Stream.generate(() -> cluster.screen(0).exceptionallyCompose(_ -> cluster.screen(0)))
                 .limit(50_000)
