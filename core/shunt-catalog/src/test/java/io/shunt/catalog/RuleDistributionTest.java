@@ -193,6 +193,25 @@ class RuleDistributionTest {
     }
 
     @Test
+    void workersThatAreCutOffFromTheLeaderHoldEachVersionAtItsActivation() {
+        cluster.upsert("first");
+        String leaderId = cluster.log.leaderId;
+        cluster.network.drop((sender, receiver, _) -> (sender.equals(leaderId) && receiver.startsWith("rule-"))
+                || (receiver.equals(leaderId) && sender.startsWith("rule-")));
+        // The subscribers of the leader move to a follower.
+        cluster.scheduler.runFor(Duration.ofSeconds(4));
+
+        for (int index = 0; index < 5; index++) {
+            CompletableFuture<CatalogResponse> response = cluster.startCall(createUpsert("rule" + index));
+
+            assertThat(cluster.measure(() -> cluster.await(response))).isLessThan(Duration.ofSeconds(4));
+            assertThat(cluster.workerById.values())
+                    .map(RuleSubscription::getNewestVersion)
+                    .containsOnly(response.join().getVersion());
+        }
+    }
+
+    @Test
     void pauseOfLeaderDoesNotActivateVersionThatFewWorkersHold() {
         cluster.network.drop(withholdFrom(9));
         CompletableFuture<CatalogResponse> response = cluster.startCall(createUpsert("first"));
