@@ -19,7 +19,7 @@ public final class CompiledRules {
      * Raise it with every change of the encoded bytes or their meaning: the layout, the normalization, the legal forms, the
      * terms or a hash. A process that used another release's compiled rules would miss matches.
      */
-    static final int FORMAT_VERSION = 5;
+    static final int FORMAT_VERSION = 6;
 
     final RuleStore store;
     private final List<String> scorerNames;

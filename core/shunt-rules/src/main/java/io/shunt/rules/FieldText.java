@@ -81,8 +81,18 @@ final class FieldText {
         return cache;
     }
 
-    /** A superscript digit can belong to a word, or be a footnote mark between two. */
     private static NormalizedText[] createReadings(String text) {
+        String withoutDashes = KanaDashes.replaceDashes(text);
+        return withoutDashes.equals(text)
+                ? createSuperscriptReadings(text)
+                : Stream.of(text, withoutDashes)
+                        .map(FieldText::createSuperscriptReadings)
+                        .flatMap(Stream::of)
+                        .toArray(NormalizedText[]::new);
+    }
+
+    /** A superscript digit can belong to a word, or be a footnote mark between two. */
+    private static NormalizedText[] createSuperscriptReadings(String text) {
         NormalizedText[] readings = NormalizedText.createReadings(text);
         String unmarked = text;
         for (int index = 0; index < text.length(); index++) {

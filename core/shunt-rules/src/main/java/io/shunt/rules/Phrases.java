@@ -126,6 +126,10 @@ final class Phrases {
     }
 
     private void addReadings(RuleField field, String item) {
+        String withoutDashes = KanaDashes.replaceDashes(item);
+        if (!withoutDashes.equals(item)) {
+            addReadings(field, withoutDashes);
+        }
         for (NormalizedText reading : NormalizedText.createReadings(item)) {
             if (reading.length() > 0 && field == RuleField.PARTY) {
                 addName(reading);

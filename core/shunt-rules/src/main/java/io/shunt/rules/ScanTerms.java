@@ -85,7 +85,12 @@ final class ScanTerms {
                         terms)) {
             return 0;
         }
-        var codes = WrittenCodes.findUnNumbers(WrittenCodes.simplifyField(scan.getText(UN_NUMBER_FIELD_NUMBER)));
+        String field = scan.getText(UN_NUMBER_FIELD_NUMBER);
+        var codes = WrittenCodes.findUnNumbers(WrittenCodes.simplifyField(field));
+        String dotted = SplitHsCodes.replaceInnerMarks(field);
+        if (!dotted.equals(field)) {
+            codes.addAll(WrittenCodes.findUnNumbers(WrittenCodes.simplifyField(dotted)));
+        }
         codes.forEach(code -> tryAddUnNumber(code.getBytes(US_ASCII), 0, code.length(), terms));
         return codes.isEmpty() ? 1 << UN_NUMBER_FIELD_NUMBER : 0;
     }

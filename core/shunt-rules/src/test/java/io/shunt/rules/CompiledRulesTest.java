@@ -23,7 +23,7 @@ class CompiledRulesTest {
 
         assertThat(List.of(CompiledRules.FORMAT_VERSION, (int) checksum.getValue()))
                 .as("raise FORMAT_VERSION if the checksum changes")
-                .containsExactly(5, 1885903886);
+                .containsExactly(6, 121286942);
     }
 
     @Test

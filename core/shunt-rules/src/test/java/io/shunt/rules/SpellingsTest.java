@@ -88,6 +88,8 @@ class SpellingsTest {
             Quorvane Ltd/M.Ali | M. Ali | true
             Quorvane Ltd/Chi-Le | Chi Le | true
             Quorvane Ltd / Jordan | Jordan | true
+            ベルマ-テック&サンズ | ベルマ テック and サンズ | true
+            ベルマ テック and サンズ | ベルマ－テック&サンズ | true
             Daniel Teo | Daniel Smith | false
             Ou Li | Li Wang | false
             OÜ Velmatek | Velmatek | true
@@ -314,6 +316,15 @@ class SpellingsTest {
                 0x7FF,
                 terms);
         return IntStream.range(0, terms.size()).mapToObj(terms::get).collect(Collectors.toSet());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"3'480, 1'203", "UN 1’203 / 3’480"})
+    void findsAUnNumberWithAnInnerMarkInAList(String field) {
+        assertThat(matches(
+                        Conditions.builder().unNumber("3480").build(),
+                        createScan().unNumber(field).build()))
+                .isTrue();
     }
 
     @Test

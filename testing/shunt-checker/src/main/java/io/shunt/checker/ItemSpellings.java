@@ -52,6 +52,7 @@ final class ItemSpellings {
         return spellings
                 .distinct()
                 .flatMap(ItemSpellings::expandHanVariants)
+                .flatMap(Text::expandKanaDashes)
                 .flatMap(spelling -> Text.parseReadings(spelling).stream())
                 .distinct();
     }

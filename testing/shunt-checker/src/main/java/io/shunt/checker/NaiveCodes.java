@@ -25,16 +25,22 @@ final class NaiveCodes {
 
     /** Returns the codes without leading zeros. */
     static List<String> parseUnNumbers(String field) {
-        String text = classifyCharacters(field);
+        return Stream.of(field, NaiveHsCodes.replaceInnerMarks(field))
+                .distinct()
+                .map(NaiveCodes::classifyCharacters)
+                .flatMap(NaiveCodes::findUnNumbers)
+                .distinct()
+                .toList();
+    }
+
+    private static Stream<String> findUnNumbers(String text) {
         return Stream.concat(
                         splitText(text, "x, .-").stream(),
                         Stream.of(splitText(text, "x"), splitText(text, "x,"))
                                 .flatMap(List::stream)
                                 .map(NaiveCodes::keepDigits)
                                 .filter(code -> code.length() == 4))
-                .map(digits -> digits.replaceFirst("^0+(?=.)", ""))
-                .distinct()
-                .toList();
+                .map(digits -> digits.replaceFirst("^0+(?=.)", ""));
     }
 
     /** Returns the code in upper case, and the country whose rules it matches too. */

@@ -52,7 +52,7 @@ final class NaiveHsCodes {
     }
 
     /** Returns {@code field} with a period instead of each inner mark. */
-    private static String replaceInnerMarks(String field) {
+    static String replaceInnerMarks(String field) {
         int[] codePoints = field.codePoints().toArray();
         var replaced = new StringBuilder();
         for (int index = 0; index < codePoints.length; index++) {

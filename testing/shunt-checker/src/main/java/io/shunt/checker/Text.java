@@ -1,5 +1,6 @@
 package io.shunt.checker;
 
+import com.ibm.icu.text.UnicodeSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -18,13 +19,31 @@ import java.util.stream.Stream;
 record Text(
         String characters, BitSet boundaries, BitSet hardGaps, BitSet separators, BitSet commas, BitSet ampersands) {
     private static final Pattern SUPERSCRIPT_DIGIT = Pattern.compile("[⁰¹²³⁴⁵⁶⁷⁸⁹]");
+    private static final UnicodeSet KANA = new UnicodeSet("[[:Hiragana:][:Katakana:]]").freeze();
+    private static final UnicodeSet SOUND_MARKS = new UnicodeSet("[[:M:]ﾞﾟ]").freeze();
 
     /** Returns the readings of a scan's field, also with a period instead of each superscript digit. */
     static List<Text> parseField(String source) {
-        return Stream.of(source, SUPERSCRIPT_DIGIT.matcher(source).replaceAll("."))
+        return expandKanaDashes(source)
+                .flatMap(text -> Stream.of(text, SUPERSCRIPT_DIGIT.matcher(text).replaceAll(".")))
                 .distinct()
                 .flatMap(text -> parseReadings(text).stream())
                 .toList();
+    }
+
+    /** Returns {@code source}, and its spelling with a period instead of each dash after kana. */
+    static Stream<String> expandKanaDashes(String source) {
+        var replaced = new StringBuilder();
+        int previous = 0;
+        int beforePrevious = 0;
+        for (int codePoint : source.codePoints().toArray()) {
+            boolean isKanaDash = Character.getType(codePoint) == Character.DASH_PUNCTUATION
+                    && KANA.contains(SOUND_MARKS.contains(previous) ? beforePrevious : previous);
+            replaced.appendCodePoint(isKanaDash ? '.' : codePoint);
+            beforePrevious = previous;
+            previous = codePoint;
+        }
+        return Stream.of(source, replaced.toString()).distinct();
     }
 
     /** Returns the plain reading, and the visual one if it differs. */
