@@ -1,5 +1,7 @@
 package io.shunt.catalog;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.NodeContext;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * A replica that reports less is told the maximum, which is safe because it is committed. See models/pin.pml.
  */
 final class QuorumPinner {
+    /** An older round also asks the replicas that have answered it, which may know new addresses of the others. */
+    private static final long STALLED_ROUND_NANOS = SECONDS.toNanos(1);
 
     private final NodeContext context;
     private final EventLoop loop;
@@ -226,6 +230,7 @@ final class QuorumPinner {
             if (round.retryCount++ == 0) {
                 hedgeCounter.increment();
             }
+            boolean isStalled = loop.nanoTime() - round.startNanos >= STALLED_ROUND_NANOS;
             for (Replica replica : replicas) {
                 // A replica that is only slow would get slower with each repeated request.
                 long waitNanos = replica.answeredSequence < replica.askedSequence
@@ -233,7 +238,7 @@ final class QuorumPinner {
                         : delayNanos;
                 boolean wasJustAsked = replica.askedSequence >= round.roundSequence
                         && loop.nanoTime() - replica.askedNanos < waitNanos;
-                if (!round.isSatisfiedBy(replica) && !wasJustAsked) {
+                if ((isStalled || !round.isSatisfiedBy(replica)) && !wasJustAsked) {
                     ask(replica);
                 }
             }

@@ -18,7 +18,9 @@ import io.shunt.protocol.wire.PinRequest;
 import io.shunt.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -163,6 +165,31 @@ class PinTest {
         cluster.clusterFile.setMembers(2, replacement);
         cluster.restart("catalog-2");
         assertThat(cluster.await(pin).topology().findMember("catalog-2")).isEqualTo(replacement);
+    }
+
+    @Test
+    void learnsNewAddressesFromASurvivorThatHasAnsweredEveryRound() {
+        List.of("catalog-1", "catalog-2").forEach(id -> cluster.nodeById.get(id).crash());
+        CompletableFuture<Pin> pin = cluster.startPin("coordinator-0");
+        cluster.scheduler.runFor(Duration.ofSeconds(4));
+        cluster.clusterFile.getMembersBuilder(1).setAddress("new-1:7000");
+        cluster.clusterFile.getMembersBuilder(2).setAddress("new-2:7000");
+        // The simulated network routes by node id, whereas no request to a former address would arrive.
+        Set<String> informedIds = new HashSet<>();
+        cluster.network.drop((sender, receiver, envelope) -> {
+            if (envelope.getCatalog().getPinReply().getPosition().hasTopology()) {
+                informedIds.add(receiver);
+            }
+            return envelope.getCatalog().hasPinRequest()
+                    && !receiver.equals("catalog-0")
+                    && !informedIds.contains(sender);
+        });
+        cluster.log.trustedIds = List.of("catalog-0", "catalog-1", "catalog-2");
+
+        cluster.log.trustedIds.forEach(cluster::restart);
+
+        assertThat(cluster.await(pin).topology().findMember("catalog-1").getAddress())
+                .isEqualTo("new-1:7000");
     }
 
     @Test
