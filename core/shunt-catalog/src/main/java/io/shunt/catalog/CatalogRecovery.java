@@ -221,8 +221,9 @@ final class CatalogRecovery {
     private static boolean hasLostTopology(ClusterState topology, WitnessRecord summary) {
         ClusterState recorded = summary.getTopology();
         boolean hasOmittedRecord = summary.getHasConflict()
-                && !summary.getUnsurveyedNodeIdsList()
-                        .containsAll(topology.getLineage().getUnsurveyedNodeIdsList());
+                && (Lineages.lacksStation(topology, recorded)
+                        || !summary.getUnsurveyedNodeIdsList()
+                                .containsAll(topology.getLineage().getUnsurveyedNodeIdsList()));
         return hasOmittedRecord || (recorded.getEpoch() >= topology.getEpoch() && !recorded.equals(topology));
     }
 

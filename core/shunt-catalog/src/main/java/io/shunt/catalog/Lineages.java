@@ -4,10 +4,14 @@ import com.google.protobuf.ByteString;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogLineage;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.protocol.wire.WitnessRecord;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Numbers the versions and epochs of a catalog that has lost state, so that no number is used twice. */
 final class Lineages {
@@ -30,6 +34,8 @@ final class Lineages {
         CatalogLineage current = topology.getLineage();
         CatalogLineage lost = lostTopology.getLineage();
         long version = Math.max(highestVersion, Math.max(current.getHighestVersion(), lost.getHighestVersion()));
+        // Unrecorded versions follow the floor of an earlier recovery.
+        long lastReservedVersion = Math.max(version, lost.getVersionFloor());
         topology.setEpoch(Math.max(topology.getEpoch(), lostTopology.getEpoch()) + SAFETY_MARGIN)
                 .setLineage(CatalogLineage.newBuilder()
                         .setOriginalCatalogId(getOriginalCatalogId(lostTopology))
@@ -43,7 +49,7 @@ final class Lineages {
                         .addAllEarlierHighestEpochs(lost.getEarlierHighestEpochsList())
                         .addAllEarlierHighestEpochs(
                                 lost.getHighestEpoch() == 0 ? List.of() : List.of(lost.getHighestEpoch()))
-                        .setVersionFloor(version == 0 ? 0 : version + SAFETY_MARGIN));
+                        .setVersionFloor(version == 0 ? 0 : lastReservedVersion + SAFETY_MARGIN));
         if (lost.getUnsurveyedNodeIdsCount() == 0) {
             topology.clearSubjectsChangedSinceRecovery();
         }
@@ -64,10 +70,27 @@ final class Lineages {
         }
     }
 
-    /** Returns whether the recovery behind {@code topology} did not reach the node, which has a later or unrelated history. */
+    /** No change removes an intake node, so a later topology that lacks one is of another history. */
+    static boolean lacksStation(ClusterState topology, ClusterState recorded) {
+        Set<String> memberIds =
+                topology.getMembersList().stream().map(Member::getId).collect(Collectors.toSet());
+        return recorded.getMembersList().stream()
+                .anyMatch(member -> member.getRole() == NodeRole.INTAKE && !memberIds.contains(member.getId()));
+    }
+
+    /**
+     * Returns whether the recovery behind {@code topology} did not reach the node, which has a later or unrelated history, or
+     * {@code topology} is from old disks that have reached the node's epoch without one of its stations.
+     */
     static boolean omitsRecord(ClusterState topology, String nodeId, WitnessRecord record) {
         CatalogLineage lineage = topology.getLineage();
         ClusterState recorded = record.getTopology();
+        if (recorded.getCatalogId() == topology.getCatalogId()
+                && recorded.getEpoch() <= topology.getEpoch()
+                && recorded.getLineage().equals(lineage)
+                && lacksStation(topology, recorded)) {
+            return true;
+        }
         if (!record.hasTopology() || !lineage.getUnsurveyedNodeIdsList().contains(nodeId)) {
             return false;
         }

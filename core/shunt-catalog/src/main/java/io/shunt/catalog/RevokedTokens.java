@@ -54,6 +54,12 @@ final class RevokedTokens {
                         recovered.getRevokedTokenIdsList().stream()
                                 .takeWhile(id -> id != recovered.getLineage().getLastSharedRevocationId()))
                 .anyMatch(missedIds::contains);
+        List<Long> unauthorizedIds = TokenCreators.findUnauthorizedIds(recovered, topology, missedIds);
+        missedIds.addAll(unauthorizedIds);
+        // They are added only so that their revocation is recorded.
+        recovered.getTokensList().stream()
+                .filter(grant -> unauthorizedIds.contains(getId(grant)))
+                .forEach(topology::addTokens);
         Predicate<TokenGrant> isRevoked =
                 grant -> revokedIds.contains(getId(grant)) || missedIds.contains(getId(grant));
         revoke(topology, isRevoked);

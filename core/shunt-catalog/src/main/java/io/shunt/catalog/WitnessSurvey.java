@@ -58,7 +58,8 @@ final class WitnessSurvey {
     private boolean isFinished;
 
     /**
-     * Starts the survey. Unless {@code topology} is a cluster file's, the topologies of other catalogs are ignored.
+     * Starts the survey. Unless {@code topology} is a cluster file's, the topologies of other catalogs are ignored,
+     * except those that the log's last recovery missed.
      *
      * @param isOverridden the operator's override, with which any answer suffices
      */
@@ -118,6 +119,7 @@ final class WitnessSurvey {
             summary.setHasUnrecordedHistory(summary.getHasUnrecordedHistory() || record.getHasUnrecordedHistory());
         } else if (catalogId == 0
                 || catalogId == record.getTopology().getCatalogId()
+                || Lineages.omitsRecord(logTopology.get(), nodeId, record)
                 || record.getTopology()
                         .getLineage()
                         .getSupersededCatalogIdsList()
@@ -231,16 +233,18 @@ final class WitnessSurvey {
         topologies.add(logTopology.get());
         for (ClusterState topology : topologies) {
             for (ClusterState other : topologies) {
-                revokedTokenIds.addAll(TokenCreators.findUnauthorizedIds(topology, other, List.of()));
+                // A missed history precedes the recovered one, and their merge handles the tokens.
+                if (!summary.getHasConflict()
+                        || (topology.getLineage().equals(other.getLineage())
+                                && topology.getCatalogId() == other.getCatalogId())) {
+                    revokedTokenIds.addAll(TokenCreators.findUnauthorizedIds(topology, other, List.of()));
+                }
             }
         }
     }
 
     private void finish() {
-        // The order of a missed and a recovered history is known, and their merge handles the tokens.
-        if (!summary.getHasConflict()) {
-            addUnauthorizedTokens();
-        }
+        addUnauthorizedTokens();
         summary.addAllActiveVersions(activeVersions)
                 .addAllVersionRanges(VersionRanges.removePrefixes(versionRanges))
                 .addAllUnsurveyedNodeIds(unansweredIds)

@@ -458,6 +458,48 @@ class CatalogRecoveryTest {
         assertThat(pinTopology().getTokensList()).containsExactly(BELT_GRANT, NEW_GRANT);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedRecoveryDropsTheOnlyOperatorIfARevokedOneCreatedIt(boolean isOverridden) {
+        overrideSurveyWithoutSurvivor();
+        cluster.setDefaultGrant(FILE_GRANT);
+        call(createTokenRequest(NEW_GRANT));
+        call(CatalogRequest.newBuilder().setRevokeToken("admin"));
+        cluster.start("intake-0");
+        cluster.log.trustedIds = isOverridden ? REPLICA_IDS : List.of();
+
+        repeatRecovery(isOverridden);
+
+        assertThat(pinTopology().getTokensList()).map(TokenGrant::getName).containsExactly("recovery:catalog-0");
+    }
+
+    @Test
+    void secondRecoverySkipsTheUnrecordedVersionAfterTheFirst() {
+        startAllMembers();
+        backup = readBackup();
+        loseCatalog(List.of());
+        call(createRestore(RestoreOptions.newBuilder()));
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        cluster.nodeById.get("intake-0").crash();
+        long lostVersion = cluster.upsert("unrecorded");
+        cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
+
+        loseCatalog(List.of());
+        call(createRestore(RestoreOptions.newBuilder()));
+
+        assertThat(cluster.upsert("next")).isGreaterThan(lostVersion);
+    }
+
+    @Test
+    void revocationThatOnlyASilentNodeRecordedSurvivesTheOverride() {
+        overrideSurveyWithoutSurvivor();
+        List<TokenGrant> grants = pinTopology().getTokensList();
+
+        KnownIssue.expectFailure(
+                "tokens after the override",
+                () -> assertThat(grants).as("tokens after the override").doesNotContain(FILE_GRANT));
+    }
+
     @Test
     void repeatedRecoveryKeepsTokensThatAValidOperatorCreatedMeanwhile() {
         cluster.clusterFile.clearMembers().addAllMembers(lostTopology.getMembersList());

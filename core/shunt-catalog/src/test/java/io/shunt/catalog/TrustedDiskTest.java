@@ -14,6 +14,8 @@ import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.GetBackupPage;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.GroupReport;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.RestoreOptions;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
@@ -322,7 +324,7 @@ class TrustedDiskTest {
         cluster.callSuccessfully(createOperatorRequest("intruder"));
         revokeUnconfirmed("admin");
 
-        recoverTokens(recoveredDisk, currentDisk);
+        overrideWithAllNodes(recoveredDisk, currentDisk);
 
         assertThat(listTokenNames()).containsExactly("recovery:catalog-0");
         TokenGrant grant = cluster.pin("coordinator-1").topology().getState().getTokens(0);
@@ -340,7 +342,7 @@ class TrustedDiskTest {
                 "coordinator-0", createTokenRequest("intruder"), TestCluster.createGrant("proxy", TokenRole.OPERATOR)));
         List.of("proxy", "admin").forEach(this::revokeUnconfirmed);
 
-        recoverTokens(recoveredDisk, currentDisk);
+        overrideWithAllNodes(recoveredDisk, currentDisk);
 
         assertThat(listTokenNames()).containsExactly("owner");
     }
@@ -353,7 +355,7 @@ class TrustedDiskTest {
         cluster.callSuccessfully(createOperatorRequest("intruder"));
         revokeUnconfirmed("owner");
 
-        recoverTokens(recoveredDisk, currentDisk);
+        overrideWithAllNodes(recoveredDisk, currentDisk);
 
         assertThat(listTokenNames()).containsExactly("recovery:catalog-0");
     }
@@ -385,7 +387,7 @@ class TrustedDiskTest {
         cluster.call(CatalogRequest.newBuilder().setRevokeToken(name).build());
     }
 
-    private void recoverTokens(String recoveredDisk, List<ByteString> currentDisk) {
+    private void overrideWithAllNodes(String recoveredDisk, List<ByteString> currentDisk) {
         startLateNodes();
         restartReplicas(
                 switch (recoveredDisk) {
@@ -499,6 +501,41 @@ class TrustedDiskTest {
 
         assertThat(readFailureMessage(1)).isEmpty();
         KnownIssue.expectFailure("version=2 was lost", () -> assertThat(message).contains("version=2 was lost"));
+    }
+
+    @Test
+    void oldDisksServeNoOlderVersionWhileEveryWitnessOfTheNewerIsDown() {
+        cluster.upsert("ivory");
+        serveFromOldDisks(() -> cluster.upsert("coral"));
+
+        var pin = cluster.startPin("coordinator-0");
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+
+        KnownIssue.expectFailure(
+                "serves version 1",
+                () -> assertThat(pin.isDone() && pin.join().ruleVersion() == 1)
+                        .as("serves version 1")
+                        .isFalse());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"current, 1", "current, 2", "old, 1", "old, 2", "empty, 2"})
+    void addedStationSurvivesOldDisksThatHaveReachedItsEpoch(String recoveredDisk, int oldChangeCount) {
+        Member station = TestCluster.createMember("intake-4", NodeRole.INTAKE, 0);
+        List<ByteString> currentDisk = serveFromOldDisks(() -> cluster.callSuccessfully(
+                CatalogRequest.newBuilder().setAddMember(station).build()));
+        IntStream.range(0, oldChangeCount)
+                .forEach(index -> cluster.callSuccessfully(createTokenRequest("old" + index)));
+        cluster.start("intake-0");
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        assertThat(cluster.replicaById.get("catalog-1").getUnreadyReason()).contains("[intake-0]");
+        cluster.nodeById.get("intake-0").crash();
+
+        overrideWithAllNodes(recoveredDisk, currentDisk);
+
+        assertThat(cluster.pin("coordinator-1").topology().findGroup("intake-4"))
+                .isNotNull();
+        assertThat(listTokenNames()).contains("admin", "old0");
     }
 
     @Test
