@@ -184,6 +184,13 @@ final class CatalogRecovery {
         } else if (conflictingIds.add(nodeId)) {
             LOG.error("this replica stops serving: {}", describeConflict(conflictingIds));
             pollConflicts();
+            if (isFinished && !isLogOverridden() && Lineages.hasLostStation(topology, record.getTopology())) {
+                // The marker makes this log yield to a current disk under the override.
+                log.haltOldLog(
+                        "the catalog's disks are old: they lack a station that [%s] recorded, and have accepted changes since (override on every replica: --trust-catalog-disk)"
+                                .formatted(nodeId),
+                        /* hasOwnChanges= */ true);
+            }
             onChanged.run();
         }
     }

@@ -71,6 +71,13 @@ final class Lineages {
     }
 
     /** No change removes an intake node, so a later topology that lacks one is of another history. */
+    static boolean hasLostStation(ClusterState topology, ClusterState recorded) {
+        return recorded.getCatalogId() == topology.getCatalogId()
+                && recorded.getEpoch() <= topology.getEpoch()
+                && recorded.getLineage().equals(topology.getLineage())
+                && lacksStation(topology, recorded);
+    }
+
     static boolean lacksStation(ClusterState topology, ClusterState recorded) {
         Set<String> memberIds =
                 topology.getMembersList().stream().map(Member::getId).collect(Collectors.toSet());
@@ -85,10 +92,7 @@ final class Lineages {
     static boolean omitsRecord(ClusterState topology, String nodeId, WitnessRecord record) {
         CatalogLineage lineage = topology.getLineage();
         ClusterState recorded = record.getTopology();
-        if (recorded.getCatalogId() == topology.getCatalogId()
-                && recorded.getEpoch() <= topology.getEpoch()
-                && recorded.getLineage().equals(lineage)
-                && lacksStation(topology, recorded)) {
+        if (hasLostStation(topology, recorded)) {
             return true;
         }
         if (!record.hasTopology() || !lineage.getUnsurveyedNodeIdsList().contains(nodeId)) {

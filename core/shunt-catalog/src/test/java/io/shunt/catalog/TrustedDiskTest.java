@@ -528,7 +528,7 @@ class TrustedDiskTest {
                 .forEach(index -> cluster.callSuccessfully(createTokenRequest("old" + index)));
         cluster.start("intake-0");
         cluster.scheduler.runFor(Duration.ofSeconds(3));
-        assertThat(cluster.replicaById.get("catalog-1").getUnreadyReason()).contains("[intake-0]");
+        assertThat(cluster.replicaById.get("catalog-1").getUnreadyReason()).contains("disks are old", "[intake-0]");
         cluster.nodeById.get("intake-0").crash();
 
         overrideWithAllNodes(recoveredDisk, currentDisk);
