@@ -10,6 +10,9 @@
 **What cannot be fixed.** Every reserve is finite. Bans are rules, a worker holds all rules, and every version stays readable, so enough bans fill any machine. Nothing in a request tells an urgent ban from the
 ten thousand before it.
 
+The external contract leaves no way out. An acknowledged ban must survive, and old versions stay readable, so n distinct bans need space that grows with n. A replica of B bytes therefore has a last ban,
+whatever the encoding. It can then refuse, forget a ban, or crash, and the contract's answer is the refusal, 413 `LIMIT_EXCEEDED`. A larger reserve only moves that point.
+
 | Option | Outcome |
 | --- | --- |
 | Exempt small changes from all limits | Rejected. The replicas would exit at a snapshot of 2 GiB, and a version over 64 MiB could not be read or backed up |

@@ -53,4 +53,4 @@ Another independent tester (a model) found that the first version matched too mu
 Independent testers (models) found that `8708-931500` matched the prefix `93`, and that a leading `OÜ` was a legal form only in upper case and NFC. The first had been
 hidden by changing the workload's spelling of ten digits, which is now restored. Both have cases in `SpellingsTest`. One author changed the engine and the checker for them.
 
-Still open, as expected failures: `Anna Ek` matches every Anna, and `Quorvane Metals Ltd/UK` every name with UK. Both flag too much, and clear nothing.
+For `Anna Ek` and `Quorvane Metals Ltd/UK`, which flagged too much, see [ambiguous-name-items.md](ambiguous-name-items.md).

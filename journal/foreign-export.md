@@ -17,8 +17,28 @@ differs, or whose version the history lacks, is older than the whole history. `G
 **Check.** With two clusters on real processes, one of them upgraded from 0.2.0: its CSV, JSON and HTTP exports were refused by the other, and accepted by itself, also
 after a restore. So was its CSV export of 0.2.0. LibreOffice saved an export as CSV and xlsx in English, German and Japanese, and each import changed nothing.
 
-**What cannot be fixed.** Another cluster's export by 0.2.0 can have the same bytes as an edited export of this cluster by 0.2.0, which must still import.
-
 **Cost.** A script that copies one cluster's exports to another needs `--overwrite`. Earlier releases cannot read the new exports.
 
 **Tests.** `ImportConflictTest.refusesAnotherClustersExportOfAVersionWithTheSameNumber` and `RulesCommandIT.refusesAnExportWithAnotherDigest`.
+
+## Exports of 0.2.0
+
+They have no digest. The first argument was that each could be this cluster's own, but 0.2.0 cannot have exported a version that a later release created.
+
+**Fix.** Every new version has the field `is_unversioned_import`, true or false, so its absence marks an old one. A CSV or xlsx file with all of an export's columns,
+`base_version` and no `base_digest` is foreign if it names a new version.
+
+Refusing every file without a digest was rejected. The manual of 0.2.0 lets a program write `base_version` into its own table, as `RulesCommandIT` does.
+
+**Check.** On real processes, a CSV export of 0.2.0 removed a new cluster's ban before the fix, and is now refused. It still imports into its own upgraded cluster.
+
+**Test.** `refusesAnOldExportOfAVersionThatThisReleaseCreated` in `ImportConflictTest`, where it failed before the fix, and in `RulesCommandIT`.
+
+**Cost.** A new export from which only `base_digest` was deleted needs `--overwrite` or `--base-version`. The history shows the field for every new version.
+
+**What cannot be fixed.** Two foreign files have the bytes of one that must import. Each has an expected failure in `ImportConflictTest`.
+
+| Foreign file | Equals |
+| --- | --- |
+| It names a version that 0.2.0 created here | This cluster's own export from before the upgrade, edited |
+| It is JSON, or columns were deleted | A program's file with only the number. The external contract gives `{"version": 8, "rules": [...]}` as a JSON file's shape |

@@ -33,3 +33,6 @@ An independent tester (a model) of the upgrade saw a field that matched only und
 0.2.0 read `·`, `'` and `*` as hyphens, and matching version 3 only as list separators. Now both readings count.
 The last 11 are like `1) 850760 3604`, where 0.2.0 counted the label's digit and so found two codes. The missed lists that were sampled are of the kind
 of `8507 9306`, which is also one code, or write a heading as `93:06` or `93/06`.
+
+Those that were tried again, `8507 93:06` and `85/07/93/06`, also have the digits of one code of eight. Reading a second heading there would put `8471 3010` into chapter 30.
+`SpellingsTest.knownIssueMissesAHeadingThatCanBeTheEndOfThePreviousCode` shows them.

@@ -21,6 +21,12 @@ another token's: API changes, rollbacks and imported exports. The file must shar
 - A colleague imports a copy of the file with a further ban, under the script's token. That equals a night on which the feed had the ban, followed by one on which it has not.
 - The token's first import of such a file, or an unrelated file, has no earlier import that another change could be newer than. Versions of 0.2.0 have no mark, so this includes the first night after the upgrade.
 
+The external contract requires both. It gives a local cluster one token, says that `rules import` replaces the catalog, and names only `--allow-mass-delete` as a confirmation. So a program
+that follows it may import files A, B and A, or import any file after changes over HTTP.
+
+Protecting a colleague's import because it ran at a terminal was considered again. An operator who runs the feed by hand sends the same request, and the feed would stop on the night that it drops one of those rules.
+Each of the three triggers has an expected failure in `ImportConflictTest`.
+
 **Check.** On real processes, a nightly import over its own last one passed before and after the upgrade from 0.2.0. One over an API ban was refused, also after a restore, and passed once the file had the ban.
 
 **Cost.** A program that mixes API changes and such imports under one token needs `--overwrite`, or the changes in its file. A version has one more field.

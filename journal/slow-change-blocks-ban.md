@@ -16,7 +16,7 @@ Compiling in steps on the one thread was rejected, because a single rule can tak
 | 51 MiB, past the compiled limit | 504 twice | 2 of 5 got 504 | 413 after 11.8 and 9.6 s | 21, in at most 0.15 s |
 | 48 MiB, valid | 504 twice | 5 and 8 s, and one 504 | 200 after 17.2 and 1.8 s | 8 in at most 0.18 s, and one in 9.9 s |
 
-**Open.** That last ban followed the large change's commit. Its version contains the large change, so no worker can serve it before it has indexed that. Avoiding the wait needs workers that index a change before it is committed, which was not built.
+**Open.** That last ban followed the large change's commit. Its version contains the large change, so no worker can serve it before it has indexed that. Avoiding the wait needs workers that index a change before it is committed, which was not built. [ban-shortens-activation-timeout.md](ban-shortens-activation-timeout.md) has the measured wait.
 
 **Test.** `LargeChangeTest`, with an expected failure for the open part.
 

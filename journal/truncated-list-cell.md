@@ -6,6 +6,15 @@
 
 **Fix.** A cell of exactly such a length is refused. An export that would have it appends `|`. Refusing every list that shrinks was rejected, since analysts do remove names.
 
-**Left.** A cell that is edited after the cut has another length. The import's diff then shows the removed names.
-
 **Test.** `RuleFileTest.rejectsAListThatFillsASpreadsheetsCellButImportsItsExport`.
+
+## A cell that is edited after the cut
+
+It has another length, so the names were still dropped. An independent review (a model) of the journal pointed that out.
+
+**Fix.** The import compares each modified list with the active one. It needs `--allow-mass-delete` if it has the last item that fits into a cell and none after it,
+provided that three or more are lost, or that the first has left a fragment.
+
+**Tests.** `RulesCommandIT.refusesAListThatWasEditedAfterASpreadsheetCutIt`, which failed before the fix, and `TruncatedListsTest`. The case was also run on real processes, before and after.
+
+**Cost.** Removing exactly those items on purpose needs the flag. A list whose author also removes the last whole item is taken for an intended edit.

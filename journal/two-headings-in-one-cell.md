@@ -11,3 +11,5 @@ So did `9301..9302`, `36 9301` and `36 93`.
 `28 29 36` and `9301 36` are still one code, like the ordinary `93 06 30` and `9306 30`.
 
 **Test.** `RuleFileTest.rejectsAmbiguousCellButImportsItsExport`.
+
+Those two cannot be refused without `93 06 30` and `9306 30`, whose spaces the external contract ignores. `RuleFileTest.knownIssueAcceptsASlipThatEqualsAnOrdinaryFile` shows them.

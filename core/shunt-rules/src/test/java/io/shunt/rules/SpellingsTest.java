@@ -126,7 +126,7 @@ class SpellingsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"8507 9306", "8507 93:06", "85/07/93/06", "1) 850760 9306"})
+    @ValueSource(strings = {"8507 9306", "8507 93:06", "85/07/93/06", "1) 850760 9306", "HS 9301 9306 (2022)"})
     void knownIssueMissesAHeadingThatCanBeTheEndOfThePreviousCode(String field) {
         KnownIssue.expectFailure(
                 "matches",

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.raft.ScriptedGroup.ScriptedPeer;
+import io.shunt.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -228,6 +230,22 @@ class RaftRulesIT {
         }
 
         group.waitUntil(group::isLeader);
+    }
+
+    @Test
+    void knownIssueNoCandidateWinsIfTheRoundTripExceedsTheInitialTimeout() {
+        var voteRequestCount = new AtomicInteger();
+        for (ScriptedPeer peer : List.of(group.firstPeer, group.secondPeer)) {
+            peer.onRequest = request -> {
+                voteRequestCount.addAndGet(request.hasRequestVote() ? 1 : 0);
+                peer.grantRequest(request, 800);
+            };
+        }
+
+        group.waitUntil(() -> group.isLeader() || voteRequestCount.get() > 20);
+
+        KnownIssue.expectFailure(
+                "is leader", () -> assertThat(group.isLeader()).as("is leader").isTrue());
     }
 
     @Test

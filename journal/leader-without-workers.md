@@ -1,0 +1,13 @@
+# A leader that reached no join worker failed queries after each change
+
+**Found by** an independent tester (a model). With the leader cut off from the rule and mixed workers, all queries got 504 for up to 2 s after each change.
+
+**Cause.** The leader ignores silent workers. With none left, it activated each version at once. The workers learned of it from a follower, but only when they renewed their subscriptions, every 2 s.
+
+**Fix.** If no worker answers, the leader waits 3 s, plus the allowance for the change's size.
+
+Stepping down would rotate leaders for as long as the workers are down. A fetch at the first rejected task would still fail queries while a large change is indexed. Neither was built.
+
+**Test.** `RuleDistributionTest.workersThatAreCutOffFromTheLeaderHoldEachVersionAtItsActivation`, which failed before the fix. The tester's script, in which 60 to 110 of 320 screens had failed, now passes.
+
+**Cost.** Each change takes 3 s during such a partition, and while all join workers are down.

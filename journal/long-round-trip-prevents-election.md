@@ -1,0 +1,10 @@
+# No leader at a round trip of 400 ms
+
+**Found by** an independent tester (a model) of [the fix for distant links](distant-catalog-links.md), which did not cause it. At 450 ms between the replicas, the leader stepped down, none followed,
+and a ban got `OUTCOME_UNKNOWN` until the delay ended. At 350 ms it was published.
+
+**Cause.** Ratis abandons a pre-vote after at most 400 ms. [The backoff](slow-fsync-elections.md) counts only real votes, which never start.
+
+**Open.** No fix was tried. Backing off at every failed pre-vote would slow the election after each outage, so it would have to count only late replies. Calls between replicas also time out after 1 s.
+
+**Test.** The expected failure `RaftRulesIT.knownIssueNoCandidateWinsIfTheRoundTripExceedsTheInitialTimeout`.
