@@ -6,4 +6,4 @@
 
 **Fix.** It counts only the resends. New calls are still refused at 100,000 pending ones of both kinds.
 
-**Test.** `StoreTest.keepsUnconfirmedScansBesideManyPendingQueries`.
+**Test.** `StoreTest.keepsUnconfirmedScansBesideManyPendingQueries`. On real processes, the same burst now has 50,000 screens resent and stored.
