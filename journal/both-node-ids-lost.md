@@ -6,8 +6,8 @@
 
 **Cause.** Such a directory looked like a new one.
 
-**Fix.** The name of an empty file, `node.owner-ID`, has the id too. It has no data block to lose, and decides only if neither file has an id. Refusing every node instead would have stopped the owner.
+**Fix.** The name of an empty file, `node.owner-ID`, has the id too. It has no data block to lose, and decides unless both files have the same intact id. In the first version one file overrode it, and an independent tester (a model) took over a directory with one flipped bit. Refusing every node instead would have stopped the owner.
 
-**Test.** `DataDirectoryTest.opensOnlyForItsOwnerWithBothIdFilesLost`.
+**Tests.** `DataDirectoryTest.opensOnlyForItsOwnerWithBothIdFilesLost` and `opensOnlyForItsOwnerAfterDamageHasTurnedOneIdIntoAnother`.
 
 **Cost.** One more file, and one more sync at the first start.

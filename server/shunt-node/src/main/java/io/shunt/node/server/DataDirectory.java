@@ -36,11 +36,19 @@ final class DataDirectory implements AutoCloseable {
         }
     }
 
-    /** Damage can turn one id into another, so either file may show that the directory is this node's. If neither has an id, the marker decides. */
+    /** Damage can turn one id into another, so the marker decides unless both files agree. Without a marker, either file suffices. */
     private static void checkOwner(Path directory, String nodeId) throws IOException {
         Map<Path, String> contentByFile = new LinkedHashMap<>();
         ID_FILE_NAMES.stream().map(directory::resolve).forEach(file -> contentByFile.put(file, readIdFile(file)));
         boolean isOwner = contentByFile.values().stream().map(String::strip).anyMatch(nodeId::equals);
+        var ownerMarker = new MarkerFile(directory, "node.owner-");
+        String markedId = ownerMarker.readValue();
+        if (markedId != null && !haveSameIntactId(List.copyOf(contentByFile.values()))) {
+            if (!nodeId.equals(markedId)) {
+                throw createOwnerException(directory, markedId, nodeId);
+            }
+            isOwner = true;
+        }
         for (Map.Entry<Path, String> entry : contentByFile.entrySet()) {
             String ownerId = entry.getValue().strip();
             // Power loss or a bad disk can leave a file empty, zeroed or truncated. An intact one ends with a line
@@ -48,12 +56,6 @@ final class DataDirectory implements AutoCloseable {
             if (!isOwner && Topology.NAME_PATTERN.matcher(ownerId).matches() && !nodeId.startsWith(entry.getValue())) {
                 throw createOwnerException(directory, ownerId, nodeId);
             }
-        }
-        var ownerMarker = new MarkerFile(directory, "node.owner-");
-        String markedId = ownerMarker.readValue();
-        isOwner |= nodeId.equals(markedId);
-        if (!isOwner && markedId != null) {
-            throw createOwnerException(directory, markedId, nodeId);
         }
         for (Map.Entry<Path, String> entry : contentByFile.entrySet()) {
             if (!entry.getValue().equals(nodeId + "\n")) {
@@ -74,6 +76,11 @@ final class DataDirectory implements AutoCloseable {
                 LOG.warn("Cannot create file {}{}; the next start retries", ownerMarker.prefix(), nodeId, e);
             }
         }
+    }
+
+    private static boolean haveSameIntactId(List<String> contents) {
+        return contents.getFirst().equals(contents.getLast())
+                && contents.getFirst().matches(Topology.NAME_PATTERN.pattern() + "\n");
     }
 
     private static IOException createOwnerException(Path directory, String ownerId, String nodeId) {

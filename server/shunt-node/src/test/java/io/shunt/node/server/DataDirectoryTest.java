@@ -72,6 +72,20 @@ class DataDirectoryTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void opensOnlyForItsOwnerAfterDamageHasTurnedOneIdIntoAnother(boolean losesCopy) throws IOException {
+        new DataDirectory(directory, "intake-0").close();
+        Files.writeString(directory.resolve("node.id"), "intake-1\n");
+        if (losesCopy) {
+            Files.delete(directory.resolve("node.id.copy"));
+        }
+
+        assertThatThrownBy(() -> new DataDirectory(directory, "intake-1"))
+                .hasMessageContaining("holds the data of node intake-0");
+        new DataDirectory(directory, "intake-0").close();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"intake-1\n", "rule"})
     void refusesTheDirectoryOfAnotherNode(String content) throws IOException {
         Files.writeString(directory.resolve("node.id"), content);
