@@ -22,9 +22,19 @@ The replica that counts W adds, for each of them, an incarnation that its disk n
 **Failed attempts.** The first sent the coordinator's report to the node, which marked a loss whenever it arrived. A replica that had already recovered then counted as lost again, and a second bad disk forced `accept-loss`: 1 of 200 seeds of `RandomFaultTest`.
 The second counted any W replicas that had had a rollback. With three replicas, one late reply and a later loss of another disk were enough. `takesNoLateReplyOfACoordinatorForASecondLoss` showed it.
 
+## Corrections
+
+An independent tester (a model) of this fix found three faults in the handling of a late reply, on real processes.
+
+| Case | Correction | Test in `LostDisksTest` |
+| --- | --- | --- |
+| W disks were rolled back one at a time, each recovered, and all then asked for `accept-loss` | The peers that kept running are counted at the end of the recovery, not at the reply. A replica that had enough reports no rollback | `takesNoSuccessiveRollbacksForTheLossOfAWriteQuorum` |
+| The third node was still down, and the other two kept answering | They refuse reads until they have merged from it. One rolled-back disk with free space never causes that | `refusesReadsOfTwoRolledBackDisksOnlyUntilTheThirdReturnsIntact` |
+| The third node had restarted again, and reported no rollback | It finds that the commit's segment is too short | `…ReturnsAfterOneNodeHasRestartedAgain` |
+
 ## Left
 
-While the coordinator reaches neither the nodes nor the catalog, nothing tells it from a crashed one, and [no fix is possible](rolled-back-disks.md#left) for that. Its return ends the wrong answers, unless the nodes have restarted again, since a process knows only the log that it found.
+While the coordinator reaches neither the nodes nor the catalog, nothing tells it from a crashed one, and [no fix is possible](rolled-back-disks.md#left) for that. Its return ends the wrong answers, unless all W nodes have restarted again. No process then knows whether their rollbacks overlapped, and assuming so would bring back the needless `accept-loss`. Storing that with each incarnation was not built. It would only shorten the time of wrong answers.
 
 A fourth replica that has the write and is running restores it, with no coordinator. Each restarted replica merges from two peers in round-robin order, so at most one of the three skips the fourth, and a read quorum is two. That needed no change.
 If the fourth returns or finishes loading later, the background repair restores the rows then. Waiting for it would let one dead machine or hung disk stop the sweeps after a plain power loss, and a longer timeout only moves the limit.

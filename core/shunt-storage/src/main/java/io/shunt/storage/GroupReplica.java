@@ -156,18 +156,26 @@ final class GroupReplica implements Merge.Owner {
 
     /** Handles a coordinator's record of a commit of {@code commitIncarnation} beyond the log that this process found. */
     void learnMissingCommit(long commitIncarnation) {
-        if (rollbacks.getOwnIncarnation() != 0 || !history.isRestoredIncarnation(commitIncarnation)) {
+        if (rollbacks.getOwnIncarnation() >= commitIncarnation || !history.isRestoredIncarnation(commitIncarnation)) {
             return;
         }
         LOG.warn("This disk was older than what the node last acknowledged for group {}", group.getId());
         if (ready) {
-            rollbacks.recordLateRollback(group, recovery);
+            rollbacks.recordLateRollback();
         } else {
             startIncarnation(/* lostRows= */ true);
         }
         rollbacks.recordRollback(ownIndex, commitIncarnation);
         checkForLostRows();
         exchangeStatus();
+    }
+
+    /** Tells the peers of a rollback from which an earlier process has recovered without knowing of it. */
+    void learnEarlierRollback(long commitIncarnation) {
+        if (rollbacks.getOwnIncarnation() == 0 && history.isRestoredIncarnation(commitIncarnation)) {
+            rollbacks.recordRollback(ownIndex, commitIncarnation);
+            exchangeStatus();
+        }
     }
 
     /** Continues a ready replica under {@code grownGroup}. It keeps answering reads, and acknowledges once it has registered again. */
@@ -247,7 +255,12 @@ final class GroupReplica implements Merge.Owner {
     }
 
     boolean canAnswerReads() {
-        return isReady() && replicasWithMisplacedRows == 0;
+        return isReady() && replicasWithMisplacedRows == 0 && !mayHaveLostRows();
+    }
+
+    /** Returns whether a ready replica must first merge from a further peer, which may have the only copy of a commit. */
+    boolean mayHaveLostRows() {
+        return rollbacks.mayHaveLostRows(group) && !isLossAccepted();
     }
 
     String describeRecovery() {
@@ -423,6 +436,7 @@ final class GroupReplica implements Merge.Owner {
             LOG.info("Recovered group {} with {} rows copied from peers", group.getId(), mergedRowCount);
             ready = true;
             hasUnwrittenRepair = store.state.hasLostRows(group.getId());
+            rollbacks.recordRecovery(group, recovery);
             suspect = false;
             failedPeers = 0;
             isNewGroup = false;
@@ -504,6 +518,7 @@ final class GroupReplica implements Merge.Owner {
                 && (store.acceptsLoss() || !store.purgePolicy.isInFuture(endedMerge.getPeerWatermarkSecond()));
         if (isUsable) {
             recovery.recordMerge(endedMerge);
+            rollbacks.recordMerge(endedMerge.peerIndex);
         }
         boolean countsForHandoff = isUsable && endedMerge.wasPeerReady() && !store.writer.hasUnwrittenRowsToRead();
         if (countsForHandoff && handoff.recordMerge(endedMerge)) {
@@ -583,7 +598,7 @@ final class GroupReplica implements Merge.Owner {
                 .addAllRecentIncarnations(history.getRecentIncarnations())
                 .setHasMisplacedRows(hasMisplacedRows(ownIndex))
                 .setTotalReplicaCount(totalReplicaCount)
-                .setRolledBackIncarnation(rollbacks.getOwnIncarnation())
+                .setRolledBackIncarnation(rollbacks.getReportedIncarnation())
                 .build();
     }
 

@@ -138,12 +138,19 @@ final class RollbackDetector {
         }
         for (DiskProgress reply : coordinatorReplies) {
             GroupProgress progress = getGroupProgress(reply, replica);
-            // The start that followed an earlier incarnation has had its own check.
             if (progress.getIncarnation() >= witnessedIncarnation
                     && progress.getLogPosition() > store.getStartPosition()) {
                 replica.learnMissingCommit(progress.getIncarnation());
+            } else if (isBeyondSegmentEnd(progress.getLogPosition())) {
+                replica.learnEarlierRollback(progress.getIncarnation());
             }
         }
+    }
+
+    /** Each process starts a new segment, so one that was rolled back stays short. */
+    private boolean isBeyondSegmentEnd(long logPosition) {
+        Segment segment = store.getSegments().get(Segment.getId(logPosition));
+        return segment != null && !segment.lacksCommittedBlocks() && segment.length < Segment.getOffset(logPosition);
     }
 
     private static GroupProgress getGroupProgress(DiskProgress progress, GroupReplica replica) {

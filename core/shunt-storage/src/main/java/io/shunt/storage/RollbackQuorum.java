@@ -17,7 +17,10 @@ final class RollbackQuorum {
     private final Map<Integer, Long> incarnationByReplicaIndex = new TreeMap<>();
 
     private List<Long> restoredIncarnations = List.of();
-    private boolean isRecoveryUnverified;
+    private boolean isRecoveryVerified;
+    private boolean hasUnresolvedRollback;
+    /** As a bit mask. */
+    private int mergedPeers;
 
     RollbackQuorum(IncarnationHistory history, int ownIndex) {
         this.history = history;
@@ -41,15 +44,38 @@ final class RollbackQuorum {
         incarnationByReplicaIndex.put(replicaIndex, incarnation);
     }
 
-    /** Records that {@code recovery} ended before this replica knew of its rollback. A peer that kept running had none. */
-    void recordLateRollback(ReplicaGroup group, Recovery recovery) {
+    /** Returns what the peers must count. A rollback whose rows were restored for certain is no part of a loss. */
+    long getReportedIncarnation() {
+        return isRecoveryVerified && isRolledBack(ownIndex) ? 0 : getOwnIncarnation();
+    }
+
+    /** Called at the end of {@code recovery}. A peer that has kept running until then has had no rollback. */
+    void recordRecovery(ReplicaGroup group, Recovery recovery) {
         long runningPeerCount = IntStream.range(0, restoredIncarnations.size())
                 .filter(index -> recovery.isRegisteredWith(index)
                         && restoredIncarnations
                                 .get(index)
                                 .equals(history.getHighestIncarnations().get(index)))
                 .count();
-        isRecoveryUnverified = group.getReplicasCount() - runningPeerCount >= group.getWriteQuorum();
+        isRecoveryVerified |= group.getReplicasCount() - runningPeerCount < group.getWriteQuorum();
+    }
+
+    /** Records that the recovery ended before this replica knew of its rollback. */
+    void recordLateRollback() {
+        hasUnresolvedRollback = !isRecoveryVerified;
+    }
+
+    void recordMerge(int peerIndex) {
+        mergedPeers |= 1 << peerIndex;
+    }
+
+    /** Returns whether the rolled-back replicas and the peers that this process has not merged from are a write quorum. */
+    boolean mayHaveLostRows(ReplicaGroup group) {
+        return hasUnresolvedRollback
+                && IntStream.range(0, restoredIncarnations.size())
+                                .filter(index -> isRolledBack(index) || (mergedPeers & (1 << index)) == 0)
+                                .count()
+                        >= group.getWriteQuorum();
     }
 
     /**
@@ -57,21 +83,25 @@ final class RollbackQuorum {
      * carries the history, so none of them can recover from another that has not heard of it.
      */
     boolean tryMarkRowsLost(ReplicaGroup group) {
-        if (!isRecoveryUnverified) {
+        if (!hasUnresolvedRollback) {
             return false;
         }
-        // The rollback of a later incarnation is a separate fault.
         List<Integer> indexes = IntStream.range(0, restoredIncarnations.size())
-                .filter(index -> restoredIncarnations.get(index) != 0
-                        && restoredIncarnations.get(index).equals(incarnationByReplicaIndex.get(index)))
+                .filter(this::isRolledBack)
                 .boxed()
                 .toList();
         if (indexes.size() < group.getWriteQuorum()) {
             return false;
         }
-        isRecoveryUnverified = false;
+        hasUnresolvedRollback = false;
         indexes.forEach(index ->
                 history.addIncarnation(index, history.getHighestIncarnations().get(index) + 1));
         return true;
+    }
+
+    /** The rollback of a later incarnation is a separate fault. */
+    private boolean isRolledBack(int replicaIndex) {
+        Long incarnation = restoredIncarnations.get(replicaIndex);
+        return incarnation != 0 && incarnation.equals(incarnationByReplicaIndex.get(replicaIndex));
     }
 }

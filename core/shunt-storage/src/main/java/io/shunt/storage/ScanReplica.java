@@ -241,6 +241,9 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                         replicaByGroupId.values().stream().anyMatch(GroupReplica::hasUnwrittenRepair)
                                 ? "writing the scans that were copied from peers"
                                 : null,
+                        replicaByGroupId.values().stream().anyMatch(GroupReplica::mayHaveLostRows)
+                                ? "this disk has lost its last scans; waiting for the other replicas, which may have the only copy"
+                                : null,
                         // Until the first rule version no sweep runs, and a restore can still correct the groups.
                         hasRuleVersion ? stationCheck.getFailure() : null,
                         store.purgePolicy.getUnreadyReason())

@@ -221,6 +221,53 @@ class LostDisksTest {
         assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
     }
 
+    @Test
+    void refusesReadsIfTheCoordinatorOfTheLostCommitReturnsAfterOneNodeHasRestartedAgain() {
+        restartAgainWithoutCoordinator(List.of(2));
+
+        assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+    }
+
+    /** Known issue: no process knows whether the disks were rolled back together. See journal/coordinator-knows-lost-commit.md. */
+    @Test
+    void refusesReadsIfTheCoordinatorOfTheLostCommitReturnsAfterEveryNodeHasRestartedAgain() {
+        restartAgainWithoutCoordinator(LOST_INDEXES);
+        var status = cluster.readStatus(0);
+
+        KnownIssue.expectFailure("COMPLETE", () -> assertThat(status).isEqualTo(UNAVAILABLE));
+    }
+
+    @Test
+    void refusesReadsOfTwoRolledBackDisksOnlyUntilTheThirdReturnsIntact() {
+        Cancellable isolation = loseLastCommitWithoutCoordinator(3);
+        List.of(0, 1).forEach(index -> cluster.start(index, snapshots.get(index)));
+        cluster.waitUntil(() -> cluster.get(0).isReady() && cluster.get(1).isReady());
+
+        isolation.cancel();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(List.of(0, 1)).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+        assertThat(cluster.get(0).replica.getUnreadyReason()).contains("waiting for the other replicas");
+        cluster.start(2, cluster.get(2).disk);
+        cluster.waitUntil(cluster.get(0)::isReady);
+        assertThat(cluster.readKeys(0)).hasSize(51);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 3", "3, 2", "2, 2"})
+    void takesNoSuccessiveRollbacksForTheLossOfAWriteQuorum(int replicaCount, int writeQuorum) {
+        cluster = new TestCluster(1, replicaCount, writeQuorum);
+        Cancellable isolation = loseLastCommitWithoutCoordinator(0);
+        for (int index = 0; index < writeQuorum; index++) {
+            cluster.waitUntil(cluster.restart(index, snapshots.get(index))::isReady);
+        }
+
+        isolation.cancel();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.readKeys(0)).hasSize(51);
+    }
+
     /** A second recovery of the first disk would overlap the loss of the second. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -396,6 +443,16 @@ class LostDisksTest {
         IntStream.range(0, nodeCount).forEach(index -> cluster.get(index).node.crash());
         cluster.runFor(Duration.ofMillis(20));
         return cluster.network.isolate(TestCluster.COORDINATOR_ID);
+    }
+
+    private void restartAgainWithoutCoordinator(List<Integer> indexes) {
+        Cancellable isolation = loseLastCommitWithoutCoordinator(3);
+        LOST_INDEXES.forEach(index -> cluster.start(index, snapshots.get(index)));
+        cluster.runFor(Duration.ofSeconds(5));
+        indexes.forEach(index -> cluster.restart(index, cluster.get(index).disk));
+        cluster.waitUntilAllReady();
+        isolation.cancel();
+        cluster.runFor(Duration.ofSeconds(5));
     }
 
     private List<MemoryDisk> copyDisks() {
