@@ -12,9 +12,9 @@
 
 It has another length, so the names were still dropped. An independent review (a model) of the journal pointed that out.
 
-**Fix.** The import compares each modified list with the active one. It needs `--allow-mass-delete` if it has the last item that fits into a cell and none after it,
-provided that three or more are lost, or that the first has left a fragment.
+**Fix.** The import compares each modified list with the active one. It needs `--allow-mass-delete` if it has one of the last 100 items that fit into a cell, and none after them,
+provided that three or more are lost, or that the first has left a fragment. The first version required the very last item, which a tester (a model) of it removed to make room.
 
 **Tests.** `RulesCommandIT.refusesAListThatWasEditedAfterASpreadsheetCutIt`, which failed before the fix, and `TruncatedListsTest`. The case was also run on real processes, before and after.
 
-**Cost.** Removing exactly those items on purpose needs the flag. A list whose author also removes the last whole item is taken for an intended edit.
+**Cost.** Removing exactly those items on purpose needs the flag. A list whose author also removes those 100 is taken for an intended edit.

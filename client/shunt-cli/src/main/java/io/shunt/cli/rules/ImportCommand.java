@@ -116,7 +116,7 @@ final class ImportCommand implements Callable<Integer> {
         for (RuleField field : change.findChangedFields()) {
             if (TruncatedLists.isTruncated(field, field.getValues(change.before()), field.getValues(change.after()))) {
                 publisher.requireConfirmation(
-                        "rule %s: %s may be truncated: it lacks exactly the last items, which do not fit into a spreadsheet's cell"
+                        "rule %s: %s may be truncated: it lacks all items that do not fit into a spreadsheet's cell"
                                 .formatted(
                                         TextTable.escapeText(
                                                 RuleField.quote(change.after().id())),

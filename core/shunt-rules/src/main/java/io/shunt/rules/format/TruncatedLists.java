@@ -10,9 +10,12 @@ public final class TruncatedLists {
     /** Fewer items are often removed on purpose, so they count only if the first has left a fragment. */
     private static final int MIN_LOST_ITEM_COUNT = 3;
 
+    /** To add to a full cell, its author first removes text, usually at its end. */
+    private static final int EDITED_END_ITEM_COUNT = 100;
+
     private TruncatedLists() {}
 
-    /** Returns whether {@code imported} has the last item of {@code stored} that fits into a cell, and none after it. */
+    /** Returns whether {@code imported} has one of the last items of {@code stored} that fit into a cell, and none that does not. */
     public static boolean isTruncated(RuleField field, List<String> stored, List<String> imported) {
         // Escapes at most double an item's length.
         if (stored.stream().mapToInt(item -> 2 * item.length() + 1).sum()
@@ -34,7 +37,8 @@ public final class TruncatedLists {
 
     private static boolean endsAt(int keptCount, List<String> stored, List<String> imported) {
         List<String> lostItems = stored.subList(keptCount, stored.size());
-        if (lostItems.isEmpty() || !imported.contains(stored.get(keptCount - 1))) {
+        List<String> endItems = stored.subList(Math.max(0, keptCount - EDITED_END_ITEM_COUNT), keptCount);
+        if (lostItems.isEmpty() || endItems.stream().noneMatch(imported::contains)) {
             return false;
         }
         Set<String> furtherItems = new HashSet<>(imported);

@@ -38,10 +38,16 @@ class TruncatedListsTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2_047, 1_949})
+    void findsACutAlthoughItemsBeforeItWereRemoved(int keptCount) {
+        assertThat(isTruncated(NAMES, NAMES.subList(0, keptCount))).isTrue();
+    }
+
     @Test
     void acceptsOtherRemovals() {
         assertThat(isTruncated(NAMES, NAMES.subList(100, 5_000))).isFalse();
-        assertThat(isTruncated(NAMES, NAMES.subList(0, 2_047))).isFalse();
+        assertThat(isTruncated(NAMES, NAMES.subList(0, 1_948))).isFalse();
         assertThat(isTruncated(NAMES, NAMES.subList(0, 2_049))).isFalse();
         assertThat(isTruncated(NAMES.subList(0, 2_050), NAMES.subList(0, 2_048)))
                 .isFalse();
