@@ -172,7 +172,7 @@ public final class QueryEngine implements Component {
             queries.startQuery(new ScreenExecution(request, queries, screens, pins, batcher, flushNanos));
         } else {
             batcher.requestFlush(delayNanos);
-            new StoreExecution(request, loop, screens, pins, batcher).start();
+            new StoreExecution(request, queries, screens, pins, batcher).start();
         }
     }
 

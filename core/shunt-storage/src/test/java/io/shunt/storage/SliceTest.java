@@ -7,6 +7,7 @@ import io.shunt.protocol.RowKeySet;
 import io.shunt.protocol.SliceSource;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanSlice;
+import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -61,6 +62,27 @@ class SliceTest {
         assertThat(indexedCount > 0)
                 .as("whole seconds on disk have a digest in the index")
                 .isEqualTo(!cached && maxRowCount > 100);
+    }
+
+    @Test
+    void readsASecondAboutOnceHoweverManySlicesItHas() {
+        Instant time = cluster.getTime().minusSeconds(30);
+        cluster.store(IntStream.range(0, 3_200)
+                .mapToObj(_ -> cluster.createScan(0, time))
+                .toList());
+        cluster.runFor(Duration.ofSeconds(2).plusNanos(ScanIndex.MAX_CACHE_IDLE_NANOS));
+        ScanReplica replica = cluster.get(0).replica;
+        long startBytes = cluster.get(0).readBytes;
+
+        for (ScanSlice slice : replica.splitSlice(createUnboundedSlice(), 100)) {
+            readSlice(replica, slice, (_, _, _, _, _) -> {});
+        }
+
+        KnownIssue.expectFailure(
+                "bytes read for all slices",
+                () -> assertThat(cluster.get(0).readBytes - startBytes)
+                        .as("bytes read for all slices")
+                        .isLessThan(4 * cluster.get(0).disk.getUsedBytes()));
     }
 
     /** The smaller offset puts only the older row before the replica's retention window. */

@@ -40,13 +40,13 @@ final class BatchTask extends WorkerTask {
         snapshot = head.pipeline.getPlan().getSnapshot();
         stageIndex = head.stageIndex;
         scorerCount = fragment.getScorerCount();
-        dueNanos = head.pipeline.getDueNanos();
+        dueNanos = head.pipeline.getDueNanos(nowNanos);
     }
 
     /** Takes the leading rows of {@code stage} up to a running time of {@code batchNanos}, and returns whether more would fit. */
     boolean takeRows(StageExecution stage, double batchNanos, int maxRowCount) {
         // Urgent rows would wait for the reply, and much less urgent ones can cost far more than estimated.
-        if (stage.pipeline.getDueNanos() - dueNanos > SAME_URGENCY_NANOS) {
+        if (stage.pipeline.getDueNanos(sentNanos) - dueNanos > SAME_URGENCY_NANOS) {
             return false;
         }
         Attempt attempt = null;

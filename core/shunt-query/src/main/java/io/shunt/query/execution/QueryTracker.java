@@ -34,6 +34,7 @@ public final class QueryTracker {
     private final List<QueryObserver> observers;
     private final SchedulerMetrics metrics;
     private final RefusalSender refusals;
+    private final PageScheduler pageScheduler;
     private final Map<ClientRequest.Key, QueryExecution> queryByKey = new LinkedHashMap<>();
     private final TickSchedule ticks = new TickSchedule();
 
@@ -50,6 +51,7 @@ public final class QueryTracker {
         this.observers = observers;
         this.metrics = metrics;
         this.refusals = refusals;
+        this.pageScheduler = new PageScheduler(context.loop());
         context.metrics().registerGauge("running_queries", queryByKey::size);
     }
 
@@ -63,6 +65,10 @@ public final class QueryTracker {
 
     RefusalSender getRefusalSender() {
         return refusals;
+    }
+
+    PageScheduler getPageScheduler() {
+        return pageScheduler;
     }
 
     String getNodeId() {

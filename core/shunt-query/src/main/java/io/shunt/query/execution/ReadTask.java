@@ -44,7 +44,7 @@ final class ReadTask extends WorkerTask {
         if (replica.whereId != 0 && !range.getCursor().isEmpty()) {
             task.clearWhere().setWhereId(replica.whereId);
         }
-        sendTask(task, attempt.pipeline.getDueNanos(), attempt.pipeline.getDeadlineNanos(), 0);
+        sendTask(task, attempt.pipeline.getDueNanos(sentNanos), attempt.pipeline.getDeadlineNanos(), 0);
     }
 
     @Override

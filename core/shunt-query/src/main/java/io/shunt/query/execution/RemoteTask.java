@@ -8,6 +8,9 @@ import io.shunt.query.replan.Trigger;
 
 /** A fragment that runs on another node: a read, a batch of rows, or a part of a sweep. The node replies once. */
 abstract sealed class RemoteTask implements Reoptimizer.Target, NodeModel.RunningTask permits WorkerTask, PartTask {
+    /** The transport parses a frame of over 256 KiB in the background, where a probe overtakes it. */
+    static final int MAX_ORDERED_REQUEST_BYTES = 128 << 10;
+
     final TaskTracker tracker;
     final long id;
     final long sentNanos;
@@ -55,6 +58,10 @@ abstract sealed class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
 
     final void recordReport(long nowNanos) {
         reportedAtNanos = nowNanos;
+    }
+
+    final long getReportedAtNanos() {
+        return reportedAtNanos;
     }
 
     final boolean wasReported() {

@@ -13,7 +13,7 @@ import io.shunt.protocol.wire.ResultPage;
 import io.shunt.protocol.wire.ResultSummary;
 import java.util.List;
 
-/** Sends a complete result, one page in each loop iteration. */
+/** Sends a complete result, page by page. */
 final class ResultSender implements Cancellable {
     private static final long BACKPRESSURE_POLL_NANOS = MILLISECONDS.toNanos(1);
 
@@ -22,6 +22,7 @@ final class ResultSender implements Cancellable {
     private final ResultSummary.Builder summary;
     private final Aggregation aggregation;
     private final QueryExecution query;
+    private Cancellable nextPage = () -> {};
     private boolean cancelled;
 
     ResultSender(
@@ -77,7 +78,7 @@ final class ResultSender implements Cancellable {
                             .addAllFlaggedScans(summary.getFlaggedScansList())));
             summary.setPageCount(summary.getPageCount() + 1).clearFlaggedScans().clearFailedRows();
         }
-        loop.execute(this::sendPages);
+        nextPage = query.tracker.getPageScheduler().schedulePage(request, this::sendPages);
     }
 
     void resume() {
@@ -93,5 +94,6 @@ final class ResultSender implements Cancellable {
     @Override
     public void cancel() {
         cancelled = true;
+        nextPage.cancel();
     }
 }

@@ -482,11 +482,19 @@ final class RowPipeline implements AdmissionController.Candidate {
         return scheduler.getConfig().getMaxBatchNanos(timeoutNanos);
     }
 
-    /** Returns the time by which workers order this query's tasks. Only a sweep that is about to miss overtakes screens. */
-    long getDueNanos() {
-        return getLane() == Lane.SWEEP
-                ? firstDeadlineNanos
-                : firstDeadlineNanos - timeoutNanos + scheduler.getConfig().getStepNanos(timeoutNanos);
+    /** Returns the time by which workers order a task of {@code nowNanos}. Only a sweep that is about to miss overtakes screens. */
+    long getDueNanos(long nowNanos) {
+        if (getLane() == Lane.SWEEP) {
+            return firstDeadlineNanos;
+        }
+        SchedulerConfig config = scheduler.getConfig();
+        long stepNanos = config.getStepNanos(timeoutNanos);
+        // Once a fixed due time had passed, all further batches of such a screen would overtake every newer screen.
+        boolean isLongRunning =
+                stepNanos > BatchTask.SAME_URGENCY_NANOS || ledger.getRows().size() > config.maxBatchRowCount;
+        return isLongRunning
+                ? nowNanos + config.getStepNanos(firstDeadlineNanos - nowNanos)
+                : firstDeadlineNanos - timeoutNanos + stepNanos;
     }
 
     @Override

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Validates the scans of a request and removes repeats, a page in each loop iteration. */
+/** Validates the scans of a request and removes repeats, page by page. */
 final class ScanDecoder {
     private static final int PAGE_SCAN_COUNT = 512;
     private static final int PAGE_BYTES = 128 << 10;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.Pin;
@@ -54,6 +55,7 @@ public final class ScreenExecution extends QueryExecution {
     /** A failure that waits for the pin: without a catalog majority the error must say so, and other scorers may succeed. */
     private @Nullable Failure earlyFailure;
 
+    private Cancellable nextPage = () -> {};
     private boolean decoded;
     private boolean writeStarted;
     /** The write has started, but its scans are held back. */
@@ -94,7 +96,7 @@ public final class ScreenExecution extends QueryExecution {
         decoded = decoder.decodePage(pipelines.getParser());
         Pin newestPin = pins.findNewestPin();
         if (!decoded) {
-            tracker.getLoop().execute(() -> runStep(this::decodeScans));
+            nextPage = tracker.getPageScheduler().schedulePage(request, () -> runStep(this::decodeScans));
         } else if (pin != null) {
             startRows(pin, null);
         } else if (newestPin != null
@@ -315,6 +317,7 @@ public final class ScreenExecution extends QueryExecution {
     @Override
     void onEnded(long nowNanos) {
         sendDeferredWrite();
+        nextPage.cancel();
         memory.release();
         if (group != null) {
             group.removeScreen(this);

@@ -35,7 +35,11 @@ final class SliceTask extends WorkerTask {
     }
 
     void send(SliceRequest.Builder request) {
-        sendTask(getFragment().createTask().setSlice(request), pipeline.getDueNanos(), pipeline.getDeadlineNanos(), 0);
+        sendTask(
+                getFragment().createTask().setSlice(request),
+                pipeline.getDueNanos(sentNanos),
+                pipeline.getDeadlineNanos(),
+                0);
     }
 
     @Override

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoreExecution {
     private final ClientRequest request;
     private final EventLoop loop;
+    private final PageScheduler pageScheduler;
     private final ScanParser parser;
     private final PinRounds pins;
     private final Batcher batcher;
@@ -28,10 +29,11 @@ public final class StoreExecution {
 
     /** Throws {@link ShuntException} if the request is past a limit. */
     public StoreExecution(
-            ClientRequest request, EventLoop loop, PipelineFactory pipelines, PinRounds pins, Batcher batcher) {
+            ClientRequest request, QueryTracker tracker, PipelineFactory pipelines, PinRounds pins, Batcher batcher) {
         StoreRequest store = request.message().getStore();
         this.request = request;
-        this.loop = loop;
+        this.loop = tracker.getLoop();
+        this.pageScheduler = tracker.getPageScheduler();
         this.parser = pipelines.getParser();
         this.pins = pins;
         this.batcher = batcher;
@@ -46,7 +48,7 @@ public final class StoreExecution {
         runStep(() -> {
             Pin newestPin = pins.findNewestPin();
             if (!decoder.decodePage(parser)) {
-                loop.execute(this::continueDecoding);
+                pageScheduler.schedulePage(request, this::continueDecoding);
             } else if (newestPin != null && pins.hasTokenLease() && decoder.hasOnlyStationsOf(newestPin.topology())) {
                 write();
             } else {

@@ -1,5 +1,7 @@
 package io.shunt.query.execution;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.ScanPage;
@@ -12,7 +14,11 @@ import java.util.Locale;
 
 /** A task that a worker answers with one {@link TaskOutput}. */
 abstract sealed class WorkerTask extends RemoteTask permits BatchTask, RowCounter.CountTask, ReadTask, SliceTask {
+    private static final long MAX_PARSE_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
     private TaskOutput.Rejection rejection = TaskOutput.Rejection.UNAVAILABLE;
+    /** For how long a probe may overtake the task, or a probe's reply its output. It is 0 unless either can be a large frame. */
+    private long parseTimeoutNanos;
 
     WorkerTask(TaskTracker tracker, Fragment fragment, Lane lane, NodeModel node, long nowNanos) {
         super(tracker, fragment, lane, node, nowNanos);
@@ -34,14 +40,27 @@ abstract sealed class WorkerTask extends RemoteTask permits BatchTask, RowCounte
     }
 
     final void sendTask(Task.Builder task, long dueNanos, long deadlineNanos, double predictedRunNanos) {
-        task.setId(id)
+        Task request = task.setId(id)
                 .setDueNanos(dueNanos - sentNanos)
                 .setTimeoutNanos(Math.max(1, deadlineNanos - sentNanos))
-                .setSweep(getLane() == Lane.SWEEP);
+                .setSweep(getLane() == Lane.SWEEP)
+                .build();
+        // Most first pages are small, and a false loss repeats only that page instead of a whole list.
+        if (request.getSerializedSize() > MAX_ORDERED_REQUEST_BYTES
+                || !request.getRange().getCursor().isEmpty()
+                || request.getSlice().getListsRows()) {
+            parseTimeoutNanos =
+                    Math.min(MAX_PARSE_TIMEOUT_NANOS, tracker.getConfig().getStepNanos(deadlineNanos - sentNanos));
+        }
         tracker.startTask(
                 this,
-                Envelope.newBuilder().setExecution(ExecutionMessage.newBuilder().setTask(task)),
+                Envelope.newBuilder().setExecution(ExecutionMessage.newBuilder().setTask(request)),
                 predictedRunNanos);
+    }
+
+    @Override
+    final boolean precedesProbe(long probeNanos) {
+        return (parseTimeoutNanos == 0 ? sentNanos : getReportedAtNanos() + parseTimeoutNanos) < probeNanos;
     }
 
     @Override

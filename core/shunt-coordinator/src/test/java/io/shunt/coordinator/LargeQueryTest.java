@@ -1,0 +1,144 @@
+package io.shunt.coordinator;
+
+import static io.shunt.coordinator.TestCluster.assertExactResult;
+import static io.shunt.coordinator.TestCluster.createScans;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.Scan;
+import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.ExecutionMessage;
+import io.shunt.protocol.wire.QueryTrace;
+import io.shunt.protocol.wire.Request;
+import io.shunt.protocol.wire.ResultSummary;
+import io.shunt.protocol.wire.StoreRequest;
+import io.shunt.testkit.KnownIssue;
+import io.shunt.testkit.SimulatedEventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Queries near the limits neither starve small screens nor repeat their own work. */
+class LargeQueryTest {
+    private final TestCluster cluster = TestCluster.createWarm("adaptive", Map.of());
+    private final SimulatedEventLoop loop = cluster.coordinatorNode.getLoop();
+
+    @ParameterizedTest
+    @CsvSource({"30000, 10000, 2000", "8000, 2000, 400"})
+    void answersASmallScreenLateInALargeOne(int scanCount, long deadlineMs, long delayMs) {
+        loop.setAfterEachEvent(() -> {});
+        List<EncodedScan> scans = createScans(scanCount);
+        long largeId = cluster.screen(scans, deadlineMs);
+        cluster.scheduler.runFor(Duration.ofMillis(delayMs));
+
+        for (int index = 0; index < 5; index++) {
+            assertSmallScreenSucceeds();
+        }
+
+        assertThat(cluster.findResponse(largeId)).isEmpty();
+        assertExactResult(cluster.await(largeId), scans, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void answersASmallScreenWhileManyLargeRequestsAreDecoded(boolean isStore) {
+        // Every event takes as long as a page.
+        loop.setAfterEachEvent(() -> loop.consumeCpu(1_000_000));
+        // Repeats are decoded like other scans, but leave the workers idle.
+        List<EncodedScan> scans = Collections.nCopies(3_000, createScans(1).getFirst());
+        Request.Builder store = Request.newBuilder()
+                .setStore(StoreRequest.newBuilder()
+                        .addAllScans(scans.stream().map(EncodedScan::payload).toList()));
+        List<Long> requestIds = new ArrayList<>();
+        for (int index = 0; index < 48; index++) {
+            requestIds.add(isStore ? cluster.submit(store, 60_000) : cluster.screen(scans, 60_000));
+        }
+        cluster.scheduler.runFor(Duration.ofMillis(50));
+
+        assertSmallScreenSucceeds();
+
+        requestIds.forEach(
+                id -> assertThat(cluster.await(id).getFailure().getMessage()).isEmpty());
+    }
+
+    /** The pause of a full collection grows with the live objects. Virtual time has no collections, so this bounds the objects. */
+    @Test
+    void holdsLittleOfTheHeapInABurstOfLargeScreens() {
+        loop.setAfterEachEvent(() -> {});
+        List<EncodedScan> scans = createScans(5_000);
+        for (int index = 0; index < 24; index++) {
+            cluster.screen(scans, 60_000);
+        }
+        cluster.scheduler.runFor(Duration.ofMillis(50));
+        long heldBytes = cluster.coordinatorNode
+                .getContext()
+                .metrics()
+                .takeSnapshot()
+                .get("buffered_row_bytes")
+                .longValue();
+
+        KnownIssue.expectFailure(
+                "heap of queued rows",
+                () -> assertThat(heldBytes).as("heap of queued rows").isLessThan(TestCluster.MAX_HEAP_BYTES / 4));
+    }
+
+    @Test
+    void continuesAListAfterAProbeReplyOvertakesItsPage() {
+        List<EncodedScan> scans = createScans(1_000);
+        cluster.storeEverywhere(scans);
+        long requestId = cluster.sweep(10_000);
+        cluster.runUntilTask(task -> !task.getRange().getCursor().isEmpty());
+
+        delayMessages(message ->
+                message.getOutput().getPage().getNextCursor().toStringUtf8().equals("600"));
+
+        assertNoLostTask(assertExactResult(cluster.await(requestId), scans, 1));
+    }
+
+    @Test
+    void keepsALargeBatchThatAProbeOvertakes() {
+        List<EncodedScan> scans = IntStream.range(0, 200)
+                .mapToObj(
+                        index -> EncodedScan.of(Scan.builder("intake-0", "" + index, TestCluster.NOW, "語".repeat(2_048))
+                                .scanner("語".repeat(2_048))
+                                .description("語".repeat(2_048))
+                                .weightG(0L)
+                                .build()))
+                .toList();
+        long requestId = cluster.screen(scans, 10_000);
+
+        delayMessages(message -> message.getTask().getSerializedSize() > 256 << 10);
+
+        assertNoLostTask(assertExactResult(cluster.await(requestId), scans, 1));
+    }
+
+    /** Lets later messages overtake the matching ones, as the transport does while it parses a large frame. */
+    private void delayMessages(Predicate<ExecutionMessage> predicate) {
+        List<Envelope> heldMessages = new ArrayList<>();
+        Cancellable hold = cluster.network.hold(
+                (_, _, envelope) -> predicate.test(envelope.getExecution()) && heldMessages.add(envelope));
+        cluster.scheduler.runUntil(() -> !heldMessages.isEmpty(), Duration.ofSeconds(1));
+        cluster.scheduler.runFor(Duration.ofMillis(200));
+        hold.cancel();
+    }
+
+    private void assertSmallScreenSucceeds() {
+        List<EncodedScan> scans = createScans(1);
+        assertExactResult(cluster.await(cluster.screen(scans, 100)), scans, 1);
+    }
+
+    private static void assertNoLostTask(ResultSummary result) {
+        assertThat(result.getTrace().getRevisionsList())
+                .extracting(QueryTrace.Revision::getReason)
+                .noneMatch(reason -> reason.contains("no longer has the task"));
+    }
+}
