@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The request for a part of a sweep, to one coordinator. */
 final class PartTask extends RemoteTask {
-    /** The transport parses a frame of over 256 KiB in the background, where a probe overtakes it. */
-    private static final int MAX_ORDERED_REQUEST_BYTES = 128 << 10;
-
     ResultPages result = new ResultPages(ByteBuffer::allocateDirect);
     final PlanHistory.Entry history;
     /** The task was replaced because its coordinator was silent or stalling. */
