@@ -9,7 +9,7 @@ Workers found different subsets, and scored 200 or 400 instead of 800 under one 
 A thread of the common pool returns that scorer's own loader, because the JVM caches one class for each name and loader.
 For the same reason, a scorer's private pool fails to load a class that another scorer has too. `shunt rules test` now runs scorer classes in such a process. Nothing changes under a digest of 0.2.0.
 
-With several scorers, a pool task without any class of a scorer on its stack sees only Shunt's libraries.
+With several scorers, a pool task without any class of a scorer on its stack has no known class path. Its lookup of a class or resource that some scorer has throws a `LinkageError`, since Shunt's libraries alone would give another score.
 
 **Test.** `ScorerSystemClassLoaderTest`, with real scorer processes. The tester's cluster now scores 800 on every worker.
 

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,7 @@ public final class ScorerSystemClassLoader extends ClassLoader {
 
     @Override
     protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-        ClassLoader callerLoader = findCallerLoader();
+        ClassLoader callerLoader = selectLoader(name, loader -> loader.prefersOwnClass(name));
         // Class.forName caches one class for each name and loader, so a scorer could get that of another.
         if (callerLoader instanceof ScorerClassLoader
                 && scorerLoaders.stream().anyMatch(other -> other != callerLoader && other.prefersOwnClass(name))) {
@@ -55,23 +56,37 @@ public final class ScorerSystemClassLoader extends ClassLoader {
 
     @Override
     public @Nullable URL getResource(String name) {
-        return findCallerLoader().getResource(name);
+        return selectLoader(name, loader -> loader.findResource(name) != null).getResource(name);
     }
 
     @Override
     public Enumeration<URL> getResources(String name) throws IOException {
-        return findCallerLoader().getResources(name);
+        return selectLoader(name, loader -> loader.findResource(name) != null).getResources(name);
     }
 
-    /** Returns the loader of the only scorer, or else that of the nearest scorer on the stack, or else the parent. */
-    private ClassLoader findCallerLoader() {
-        if (scorerLoaders.size() <= 1) {
-            return scorerLoaders.isEmpty() ? getParent() : scorerLoaders.getFirst();
+    /** A pool's task may run for any scorer, so the parent's answer would be wrong if one of them has {@code name}. */
+    private ClassLoader selectLoader(String name, Predicate<ScorerClassLoader> hasName) {
+        ClassLoader callerLoader = findCallerLoader();
+        if (callerLoader == null
+                && Thread.currentThread() instanceof ForkJoinWorkerThread
+                && scorerLoaders.stream().anyMatch(hasName)) {
+            throw new LinkageError(
+                    "a pool task that has no class of a scorer cannot use class_path; wrap it in a lambda to load name="
+                            + name);
         }
-        return STACK_WALKER.walk(frames -> frames.map(frame -> findScorerLoader(frame.getDeclaringClass()))
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElseGet(this::getParent));
+        return Objects.requireNonNullElse(callerLoader, getParent());
+    }
+
+    /** Returns the loader of the only scorer, or else that of the nearest scorer on the stack. */
+    private @Nullable ClassLoader findCallerLoader() {
+        if (scorerLoaders.size() <= 1) {
+            return scorerLoaders.isEmpty() ? null : scorerLoaders.getFirst();
+        }
+        return STACK_WALKER
+                .walk(frames -> frames.map(frame -> findScorerLoader(frame.getDeclaringClass()))
+                        .filter(Objects::nonNull)
+                        .findFirst())
+                .orElse(null);
     }
 
     private static @Nullable ClassLoader findScorerLoader(Class<?> type) {
@@ -95,7 +110,7 @@ public final class ScorerSystemClassLoader extends ClassLoader {
                                     && (loader == systemLoader
                                             || Objects.equals(loader, systemLoader.getParent())
                                             || loader instanceof ScorerClassLoader)
-                            ? systemLoader.findCallerLoader()
+                            ? Objects.requireNonNullElse(systemLoader.findCallerLoader(), systemLoader)
                             : loader;
                 }
             };

@@ -13,9 +13,14 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.concurrent.Callable;
+import java.util.function.IntSupplier;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each scorer returns the weight of its provider, which it loads on a thread of the pool that the parcel names. */
 class ScorerSystemClassLoaderTest {
@@ -43,6 +48,34 @@ class ScorerSystemClassLoaderTest {
                     return weight.join();
                 }
             }""";
+
+    /** Its task is a {@link LibraryTask}. */
+    private static final String LIBRARY_TASK_SOURCE = """
+            import java.util.concurrent.*;
+            public class CLASS_NAME implements io.shunt.api.Scorer, java.util.function.IntSupplier {
+                public int getAsInt() { return WEIGHT; }
+
+                public int score(io.shunt.api.Scan scan) {
+                    try {
+                        var task = new FutureTask<>((Callable<?>) Class.forName("%s").getConstructor().newInstance());
+                        (scan.parcel().equals("common") ? ForkJoinPool.commonPool() : new ForkJoinPool(1)).execute(task);
+                        return (Integer) task.get();
+                    } catch (Exception e) {
+                        throw new IllegalStateException(e.getCause());
+                    }
+                }
+            }""".formatted(LibraryTask.class.getName());
+
+    /** Is on the node's class path, like Shunt's libraries. */
+    public static final class LibraryTask implements Callable<Integer> {
+        @Override
+        public Integer call() {
+            return ServiceLoader.load(IntSupplier.class)
+                    .findFirst()
+                    .map(IntSupplier::getAsInt)
+                    .orElse(0);
+        }
+    }
 
     @TempDir
     private Path directory;
@@ -75,6 +108,17 @@ class ScorerSystemClassLoaderTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"common", "private"})
+    void poolTaskOfAnUnknownScorerFailsInsteadOfMissingAProvider(String poolName) throws Exception {
+        try (ProcessSandbox sandbox = openSandbox(
+                describeVersion(compileScorer(LIBRARY_TASK_SOURCE, "First", 1), compileScorer("Second", 2)))) {
+            assertThatThrownBy(() -> computeScores(sandbox, poolName))
+                    .isInstanceOf(ScoreException.class)
+                    .hasMessageContaining("has no class of a scorer");
+        }
+    }
+
     @Test
     void scoresUnderTheLegacyDigestDoNotChange() throws Exception {
         ScorerArchive.Version version = describeVersion(compileScorer("Model", 1));
@@ -86,13 +130,17 @@ class ScorerSystemClassLoaderTest {
     }
 
     private ScorerConfig compileScorer(String className, int weight) throws Exception {
+        return compileScorer(SOURCE, className, weight);
+    }
+
+    private ScorerConfig compileScorer(String template, String className, int weight) throws Exception {
         String name = "scorer" + weight;
         Path classDirectory = directory.resolve(name);
         Path serviceDirectory = Files.createDirectories(classDirectory.resolve("META-INF/services"));
         Files.writeString(serviceDirectory.resolve("java.util.function.IntSupplier"), className);
         Path source = Files.writeString(
                 directory.resolve(className + ".java"),
-                SOURCE.replace("CLASS_NAME", className).replace("WEIGHT", String.valueOf(weight)));
+                template.replace("CLASS_NAME", className).replace("WEIGHT", String.valueOf(weight)));
         Path apiPath = Path.of(
                 Scan.class.getProtectionDomain().getCodeSource().getLocation().toURI());
         String[] arguments = {
