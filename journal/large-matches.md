@@ -25,6 +25,7 @@ Splitting a row across task outputs and pages was not built: every retry and reb
 | A screen of 20 | 2,398 | 79 |
 
 **Tests.** `JoinSliceTest`, `MatchPoolTest.createsNoObjectsForTheIdsOfALargeMatch` and `LargeMatchTest`. The expected failure demanded a split output, so two tests of the worker's behavior replace it.
+`LargeMatchEventTest` bounds the coordinator's side: no event allocates 48 bytes for each match. It measures 24, against 125 if the loop decodes the ids and over 250 if it encodes the row.
 
 **Cost.** `ResultSummary` has a new field. A large row takes two hand-offs between threads, and its first 10,000 matches are found twice. Small screens with many matches count as large ones for the decision log's backlog.
 

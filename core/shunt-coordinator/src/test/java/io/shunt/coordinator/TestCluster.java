@@ -152,6 +152,9 @@ final class TestCluster {
         double cores = 1;
         Consumer<ScanFields> beforeJoining = _ -> {};
 
+        /** Replaces the rule of every version. */
+        RowMatcher fixedMatcher;
+
         int getTaskCount() {
             return node.getContext()
                     .metrics()
@@ -190,6 +193,9 @@ final class TestCluster {
         public RowMatcher findMatcher(long version, ByteString contentHash) {
             if (!versions.contains(version)) {
                 return null;
+            }
+            if (fixedMatcher != null) {
+                return fixedMatcher;
             }
             RowMatcher index = RuleIndex.build(List.of(createRule(version)), List.of("risk"));
             return new RowMatcher() {
