@@ -9,6 +9,7 @@ Up to 461 of 1,000 scans that should block were `clear`, under the same digest.
 move to others, and its restart copies the scorers again. Copying at once was rejected: the cluster file's paths may hold newer scorers by then.
 
 **Left.** A running scorer that first reads a file long after its start still sees later damage. The docs tell it to load models in its constructor.
+`ProcessSandboxTest.runningProcessReadsNoDamagedFile` is the expected failure. A check of each read, or a copy of the class path in each process's memory, was not built.
 
 **Cost.** Each start hashes the class path once more. A scorer that writes to its class path no longer starts.
 

@@ -15,3 +15,6 @@ Seed 5004075 had stopped failing before these fixes, through unrelated changes o
 `JoinLedger` reports a load near 0.8, probably because it omits the rows of the other shed sweeps. The check was left as strict as it is.
 
 **Tried and undone.** After a rebase, the verdicts of hedged tasks are discarded, which idled that seed's queue for up to 600 ms. Keeping them did not make it pass.
+
+A capacity assumed 10% higher, no early refusals, and both together each left its 4 misses. With a capacity assumed 1,000 times higher, so that only expiring sweeps are shed, 6 missed.
+So admitting more does not cure that seed. The 10% did cure seed 9394 under [another timing](partitioned-coordinator-sweeps.md), but was not measured on the workloads, and was not kept.

@@ -22,6 +22,11 @@ With 10 ms under a lock it rose from 135 to 273 ms, and the sweep took 7.1 s ins
 
 **Limits.** Sweeps keep their short batches, and so their speed. Only Linux measures the wait.
 
+## Open: a wait of nearly half the deadline
+
+An independent tester (a model) of this fix got 1 of 400 screens answered with a wait of 70 ms and a deadline of 150 ms. A batch may take only 3/8 of the deadline, but that is not the only cause.
+With the whole deadline as the limit, the expected failure in `BlockingScorerTest` still answered none, and two real runs answered 0 and 241 of 400. The workers had measured the wait, and their speed stayed at 20 to 60 ms a row.
+
 ## What failed
 
 A later overdue threshold, no cap on a run's blocked time, a longer window of runs and a later congestion left `BlockingScorerTest` at 148 to 159 answers of 300.

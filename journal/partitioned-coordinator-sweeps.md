@@ -18,6 +18,14 @@ time has passed. Recalls move in the same way. A coordinator that reaches no joi
 
 **Test.** `PartitionedCoordinatorTest`.
 
+## Open: a moved part fails too late
+
+An independent tester (a model) paused three of four replicas, and 20 of 24 sweeps of 150 ms got a bare 504. A part fails early by a share of its own waiting time, which each move resets.
+`movedPartFailsEarlyEnoughForItsCauseToReachTheCaller` is the expected failure.
+
+**Tried and undone.** `ExchangeSource` shortened a moved part's timeout by an eighth of the time since the first task. That test passed, and the tester's script named the stations in 48 of 48 sweeps.
+But random-fault seed 9394 then [shed a feasible sweep](feasible-sweeps-shed.md), also when only late moves were shortened.
+
 ## Superseded results (L15)
 
 Suspected by a tester (a model) from reading. A root's history retained, and counted, the pages of every part from before each rebase, so eight rebases with 16 MiB each gave a false 413.

@@ -3,10 +3,12 @@ package io.shunt.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,6 +21,27 @@ class BlockingScorerTest {
     @CsvSource({"6, 1", "10, 5", "30, 5"})
     void answersEveryScreenWhileTheScorerWaits(int waitMs, int rowInterval) {
         assertThat(countAnswers(waitMs, rowInterval)).isEqualTo(SCREEN_COUNT);
+    }
+
+    /** Known issue. See journal/long-scorer-waits.md. */
+    @Test
+    void answersEveryScreenWhileTheScorerWaitsForNearlyHalfOfTheDeadline() {
+        TestCluster cluster = TestCluster.createWarm("adaptive", Map.of());
+        cluster.workers.values().forEach(worker -> worker.processor.enableBlockedTime());
+        cluster.beforeScoring = (_, processor) -> processor.sleep(MILLISECONDS.toNanos(70));
+        List<Long> requestIds = new ArrayList<>();
+        var scans = TestCluster.createScans(SCANS_PER_SCREEN * (WARM_UP_SCREEN_COUNT + SCREEN_COUNT));
+        for (int start = 0; start < scans.size(); start += SCANS_PER_SCREEN) {
+            requestIds.add(cluster.screen(scans.subList(start, start + SCANS_PER_SCREEN), 150));
+            cluster.scheduler.runFor(Duration.ofMillis(20));
+        }
+
+        long answerCount = requestIds.stream()
+                .skip(WARM_UP_SCREEN_COUNT)
+                .filter(requestId -> cluster.await(requestId).hasResult())
+                .count();
+        KnownIssue.expectFailure(
+                "answers", () -> assertThat(answerCount).as("answers").isEqualTo(SCREEN_COUNT));
     }
 
     /** The scorer waits on one of each {@code rowInterval} rows. */

@@ -229,10 +229,11 @@ class ScorerSandboxTest {
     }
 
     /** Known issue. See journal/standby-scorer-process.md. */
-    @Test
-    void answersOtherQueriesWhileTwoQueriesCrashEverySharedProcess() {
+    @ParameterizedTest
+    @ValueSource(strings = {SimulatedSandbox.CRASHES, SimulatedSandbox.HOLDS_LOCK})
+    void answersOtherQueriesWhileTwoQueriesHarmEverySharedProcess(String description) {
         enableStandbys(SECONDS.toNanos(2));
-        List<EncodedScan> scans = createScans(SimulatedSandbox.CRASHES, 4_000);
+        List<EncodedScan> scans = createScans(description, 4_000);
         for (List<EncodedScan> half : List.of(scans.subList(0, 2_000), scans.subList(2_000, 4_000))) {
             screenListingFailures(half, 3_000);
             cluster.scheduler.runFor(Duration.ofMillis(200));
@@ -257,11 +258,12 @@ class ScorerSandboxTest {
         }
     }
 
-    @Test
-    void listsMoreCrashingRowsThanProcessesCanStartByTheDeadline() {
+    @ParameterizedTest
+    @ValueSource(strings = {SimulatedSandbox.CRASHES, SimulatedSandbox.HOLDS_LOCK})
+    void listsMoreHarmfulRowsThanProcessesCanStartByTheDeadline(String description) {
         sandboxById.values().forEach(sandbox -> sandbox.startDurationNanos = SECONDS.toNanos(1));
 
-        expectTimeout(cluster.await(screenListingFailures(createScans(SimulatedSandbox.CRASHES, 300), 10_000)));
+        expectTimeout(cluster.await(screenListingFailures(createScans(description, 300), 10_000)));
     }
 
     private static void expectTimeout(Response response) {

@@ -10,6 +10,7 @@ import io.shunt.api.Scorer;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.node.sandbox.ProcessSandbox;
 import io.shunt.node.sandbox.SandboxProcessor;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.TimerProcessor;
 import io.shunt.testkit.VirtualScheduler;
@@ -57,6 +58,18 @@ class ProcessSandboxTest {
         @Override
         public int score(Scan scan) {
             return score;
+        }
+    }
+
+    /** Returns the first byte that its model has at the call. */
+    public static final class LazyModelScorer implements Scorer {
+        @Override
+        public int score(Scan scan) {
+            try (var input = Thread.currentThread().getContextClassLoader().getResourceAsStream("model.bin")) {
+                return input.read();
+            } catch (IOException _) {
+                return 1_000;
+            }
         }
     }
 
@@ -118,6 +131,23 @@ class ProcessSandboxTest {
 
             Files.write(model, new byte[] {100});
             assertThat(waitUntil(sandbox::prepareIsolatedProcess, TIMEOUT)).isTrue();
+        }
+    }
+
+    /** Known issue. See journal/damaged-scorer-copy.md. */
+    @Test
+    void runningProcessReadsNoDamagedFile() throws IOException {
+        Path model = Files.write(directory.resolve("model.bin"), new byte[] {100});
+        try (ProcessSandbox sandbox = openSandbox(
+                ScorerConfig.createForClass("risk", LazyModelScorer.class.getName(), List.of("model.bin"), Map.of()))) {
+            assertThat(computeScore(sandbox, "parcel")).isEqualTo(100);
+            Files.write(model, new byte[] {0});
+
+            KnownIssue.expectFailure(
+                    "score",
+                    () -> assertThat(computeScore(sandbox, "parcel"))
+                            .as("score")
+                            .isNotZero());
         }
     }
 

@@ -84,6 +84,27 @@ class LongSweepTest {
                 .isLessThan(40e6);
     }
 
+    /** Known issue. See journal/version-rebase.md. */
+    @Test
+    void finishesWhileEachChangeReplacesATenthOfTheRules() {
+        CompletableFuture<QueryResult> sweep = startSweep();
+        for (long weightG = 1; !sweep.isDone(); weightG++) {
+            Conditions conditions =
+                    Conditions.builder().minWeightG(1_000_000 + weightG).build();
+            List<Rule> rules = IntStream.range(0, 100)
+                    .mapToObj(index -> new Rule("heavy-" + index, Action.INSPECT, "", conditions))
+                    .toList();
+            simulation.await(client.api().changeRules(RuleChange.of(rules, List.of()), Duration.ofSeconds(5)));
+            simulation.getScheduler().runFor(Duration.ofMillis(500));
+        }
+
+        KnownIssue.expectFailure(
+                "DEADLINE_EXCEEDED",
+                () -> assertThat(sweep.handle((_, cause) -> cause == null ? null : ((ShuntException) cause).getCode())
+                                .join())
+                        .isNull());
+    }
+
     @Test
     void recallFinishesThroughAClientThatAlsoScreens() {
         RecallRequest request = prepareRecallOfAllRows();

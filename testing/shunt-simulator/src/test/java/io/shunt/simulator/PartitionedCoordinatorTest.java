@@ -15,6 +15,7 @@ import io.shunt.api.SweepRequest;
 import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.SetDraining;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.VirtualScheduler;
 import io.shunt.workload.Workload;
 import io.shunt.workload.WorkloadParser;
@@ -137,6 +138,29 @@ class PartitionedCoordinatorTest {
         assertThat(sweep.exceptionNow())
                 .hasFieldOrPropertyWithValue("code", ErrorCode.INPUT_UNAVAILABLE)
                 .hasMessageContaining("intake-0");
+    }
+
+    /** Known issue. See journal/partitioned-coordinator-sweeps.md. */
+    @ParameterizedTest
+    @ValueSource(ints = {150, 300, 2_000})
+    void movedPartFailsEarlyEnoughForItsCauseToReachTheCaller(int timeoutMs) {
+        partition(List.of("coordinator-0", "coordinator-1", "coordinator-2"), INTAKE_IDS);
+        simulation.await(startSweep(TIMEOUT).exceptionally(_ -> null));
+        partRequestCount = 0;
+        List<String> failureCodes = new ArrayList<>();
+        simulation.getCluster().getNetwork().observe((_, receiverId, envelope) -> {
+            if (receiverId.startsWith("client")
+                    && envelope.getClient().getResponse().hasFailure()) {
+                failureCodes.add(envelope.getClient().getResponse().getFailure().getCode());
+            }
+        });
+
+        var _ = startSweep(Duration.ofMillis(timeoutMs));
+        simulation.getScheduler().runFor(Duration.ofMillis(timeoutMs * 95L / 100));
+
+        assertThat(partRequestCount).isGreaterThan(1);
+        KnownIssue.expectFailure(
+                "INPUT_UNAVAILABLE", () -> assertThat(failureCodes).contains("INPUT_UNAVAILABLE"));
     }
 
     private void partition(List<String> coordinatorIds, List<String> workerIds) {
