@@ -96,6 +96,10 @@ public final class Backups {
             command.setTopology(restoreTopology(state.topology(), page.getTopology(), head.getVersion(), options))
                     .setActivatedVersion(head.getVersion());
             Lineages.republishIfSuperseded(command, backupHead, wallTimeMillis);
+        } else if (command.getVersionsCount() > 0
+                && !options.hasVersionFloor()
+                && !hasSurvivors(state.topology(), page.getTopology(), head.getVersion())) {
+            throw createMissingFloorError();
         }
         return command;
     }
@@ -177,20 +181,27 @@ public final class Backups {
         }
     }
 
+    private static boolean hasSurvivors(ClusterState current, ClusterState backup, long backupVersion) {
+        CatalogLineage lineage = current.getLineage();
+        return backupVersion <= lineage.getHighestVersion() && backup.getEpoch() <= lineage.getHighestEpoch();
+    }
+
+    private static ShuntException createMissingFloorError() {
+        return new ShuntException(
+                ErrorCode.CONFIRMATION_REQUIRED,
+                "no surviving node knows which versions and revocations followed the backup; pass --version-floor with at least the highest version that its cluster ever published, which also replaces every token");
+    }
+
     /** The backup's tokens are never restored, because any of them may have been revoked since. */
     private static ClusterState restoreTopology(
             ClusterState current, ClusterState backup, long backupVersion, RestoreOptions options) {
         CatalogLineage lineage = current.getLineage();
-        boolean hasSurvivors =
-                backupVersion <= lineage.getHighestVersion() && backup.getEpoch() <= lineage.getHighestEpoch();
-        if (hasSurvivors && options.equals(RestoreOptions.getDefaultInstance())) {
+        if (hasSurvivors(current, backup, backupVersion) && options.equals(RestoreOptions.getDefaultInstance())) {
             // A new epoch makes the replicas announce the version at once.
             return current.toBuilder().setEpoch(current.getEpoch() + 1).build();
         }
         if (!options.hasVersionFloor() || !options.getNewToken().getRolesList().contains(TokenRole.OPERATOR)) {
-            throw new ShuntException(
-                    ErrorCode.CONFIRMATION_REQUIRED,
-                    "no surviving node knows which versions and revocations followed the backup; pass --version-floor with at least the highest version that its cluster ever published, which also replaces every token");
+            throw createMissingFloorError();
         }
         long floor = options.getVersionFloor();
         if (floor < backupVersion || floor > backupVersion + MAX_SKIPPED_VERSION_COUNT) {

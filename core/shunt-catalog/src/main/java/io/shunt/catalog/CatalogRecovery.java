@@ -247,7 +247,9 @@ final class CatalogRecovery {
                                 .filter(id -> state.hasVersion(id.getVersion()) && !state.hasVersion(id))
                                 .mapToLong(VersionId::getVersion),
                         VersionRanges.findConflicts(logRanges, summary.getVersionRangesList()).stream()
-                                .mapToLong(VersionRange::getFirstVersion))
+                                .flatMapToLong(range ->
+                                        LongStream.rangeClosed(range.getFirstVersion(), range.getLastVersion())))
+                .filter(version -> !state.isAmbiguous(version))
                 .min()
                 .orElse(isHeadProven ? 0 : state.headVersion());
     }
@@ -280,6 +282,7 @@ final class CatalogRecovery {
                     topology, Set.copyOf(state.topology().getRevokedTokenIdsList()), state.topology());
         }
         RevokedTokens.applyRevocations(topology, summary, state.topology());
+        VersionRanges.addAmbiguousVersions(topology, state.topology().getAmbiguousVersionsList());
         TopologyMerger.keepUsedScorers(topology, state);
         List<Member> members =
                 topology.getMembersList().stream().map(this::resolveMember).toList();

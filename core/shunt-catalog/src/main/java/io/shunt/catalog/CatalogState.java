@@ -161,8 +161,12 @@ record CatalogState(
         return version == 0 || (version <= headVersion && history.get(version) != null);
     }
 
+    boolean isAmbiguous(long version) {
+        return VersionRanges.containsVersion(topology.getAmbiguousVersionsList(), version);
+    }
+
     void checkNotSkipped(long version) {
-        if (!hasVersion(version) || VersionRanges.containsVersion(topology.getAmbiguousVersionsList(), version)) {
+        if (!hasVersion(version) || isAmbiguous(version)) {
             throw ShuntException.invalidArgument(
                     "version=%d was lost or skipped in a recovery of the catalog".formatted(version));
         }

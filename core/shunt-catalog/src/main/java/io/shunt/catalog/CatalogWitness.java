@@ -90,8 +90,15 @@ public final class CatalogWitness implements Component {
             reportConflict(CatalogMessages.getReplicaIds(topology));
         } else if (state.getEpoch() > 0
                 && state.getCatalogId() != record.getTopology().getCatalogId()) {
+            boolean isSuccessor =
+                    Lineages.getOriginalCatalogId(state) == Lineages.getOriginalCatalogId(record.getTopology());
             record = WitnessRecord.newBuilder()
                     .setTopology(state)
+                    .addAllVersionRanges(record.getVersionRangesList().stream()
+                            .filter(range -> isSuccessor
+                                    && range.getLastVersion()
+                                            <= state.getLineage().getVersionFloor())
+                            .toList())
                     .setHighestVersion(record.getHighestVersion())
                     .build();
         } else if (state.getEpoch() > record.getTopology().getEpoch()
@@ -256,9 +263,9 @@ public final class CatalogWitness implements Component {
                     .setEpoch(record.getTopology().getEpoch());
             record.getActiveVersionsList().stream().findFirst().ifPresent(reply::setActiveVersion);
             reply.addAllRevokedTokenIds(record.getRevokedTokenIdsList());
-            record.getTopology().getRevokedTokenIdsList().stream()
-                    .takeWhile(id -> id != request.getLastRevocationId())
-                    .forEach(reply::addRevokedTokenIds);
+            if (request.getRevocationDigest() != RevokedTokens.computeDigest(record.getTopology())) {
+                reply.addAllRevokedTokenIds(record.getTopology().getRevokedTokenIdsList());
+            }
         } else if (record.getTopology()
                 .getLineage()
                 .getSupersededCatalogIdsList()

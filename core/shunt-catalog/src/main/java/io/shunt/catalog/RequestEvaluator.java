@@ -202,6 +202,7 @@ final class RequestEvaluator {
         VersionList.Builder history = VersionList.newBuilder().setCaller(caller);
         long version = before > 0 ? Math.min(before - 1, pinnedVersion) : pinnedVersion;
         state.listVersions(0, version).reversed().stream()
+                .filter(stored -> !state.isAmbiguous(stored.getInfo().getVersion()))
                 .limit(limit)
                 .forEach(stored -> history.addVersions(stored.getInfo()));
         return CatalogResponse.newBuilder().setHistory(history);

@@ -190,6 +190,12 @@ final class RevokedTokens {
                 .addRoles(topology.getLineage().getAwaitsRestore() ? TokenRole.MONITOR : TokenRole.OPERATOR));
     }
 
+    static long computeDigest(ClusterState topology) {
+        return topology.getRevokedTokenIdsList().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
     static List<Long> listIds(List<TokenGrant> grants) {
         return grants.stream()
                 .filter(grant -> !grant.getTokenHash().isEmpty())

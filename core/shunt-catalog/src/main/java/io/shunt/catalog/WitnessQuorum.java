@@ -59,6 +59,7 @@ public final class WitnessQuorum implements Component {
     private Map<String, Witness> witnessById = new LinkedHashMap<>();
     private ClusterState topology = ClusterState.getDefaultInstance();
 
+    private long revocationDigest;
     private IntFunction<List<VersionRange>> listVersionRanges = _ -> List.of();
 
     /** Applies while the topology is a cluster file's. */
@@ -163,6 +164,7 @@ public final class WitnessQuorum implements Component {
     @Override
     public void onTopology(Topology newTopology) {
         topology = newTopology.getState();
+        revocationDigest = RevokedTokens.computeDigest(topology);
         Map<String, Witness> witnesses = new LinkedHashMap<>();
         for (Member member : topology.getMembersList()) {
             String id = member.getId();
@@ -250,7 +252,7 @@ public final class WitnessQuorum implements Component {
         long catalogId = topology.getCatalogId() == 0 ? fallbackCatalogId : topology.getCatalogId();
         if (catalogId != 0 && witness.peer.isWritable()) {
             witness.isSilent = true;
-            request.setLastRevocationId(topology.getRevokedTokenIdsCount() == 0 ? 0 : topology.getRevokedTokenIds(0));
+            request.setRevocationDigest(revocationDigest);
             request.setCatalogId(catalogId).setHeadVersion(headVersion.getAsLong());
             request.clearVersionRanges().addAllVersionRanges(listUnrecordedRanges(witness));
             witness.peer.send(Envelope.newBuilder()

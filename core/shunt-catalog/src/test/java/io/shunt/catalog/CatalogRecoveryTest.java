@@ -474,6 +474,21 @@ class CatalogRecoveryTest {
     }
 
     @Test
+    void restoreThatLacksAFloorIsRefusedAtItsFirstPage() throws IOException {
+        cluster.witnessStoreById.clear();
+        loseCatalog(List.of());
+        backup = BackupPage.parseFrom(backup).toBuilder()
+                .setIsLast(false)
+                .build()
+                .toByteString();
+
+        cluster.assertRefused(
+                createRestore(RestoreOptions.newBuilder()).build(), ErrorCode.CONFIRMATION_REQUIRED, "--version-floor");
+
+        assertThat(cluster.upsert("ban")).isEqualTo(1);
+    }
+
+    @Test
     void secondRecoverySkipsTheUnrecordedVersionAfterTheFirst() {
         startAllMembers();
         backup = readBackup();

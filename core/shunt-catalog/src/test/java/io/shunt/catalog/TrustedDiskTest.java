@@ -12,6 +12,7 @@ import io.shunt.protocol.Tokens;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.GetBackupPage;
+import io.shunt.protocol.wire.GetHistory;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.GroupReport;
 import io.shunt.protocol.wire.Member;
@@ -493,6 +494,45 @@ class TrustedDiskTest {
     }
 
     @Test
+    void laterOverrideKeepsTheVersionsAfterAnAmbiguousOne() {
+        numberBecomesUnreadableWhenTheOnlyWitnessOfTheOtherHistoryReturns();
+        long version = cluster.upsert("sound");
+
+        restartReplicas(List.copyOf(cluster.log.commands), REPLICA_IDS);
+
+        assertThat(readFailureMessage(version)).isEmpty();
+        assertThat(readFailureMessage(2)).contains("version=2 was lost");
+    }
+
+    /** An import reads the versions that the history lists. */
+    @Test
+    void historyListsOnlyReadableVersions() {
+        numberBecomesUnreadableWhenTheOnlyWitnessOfTheOtherHistoryReturns();
+
+        assertThat(cluster.callSuccessfully(CatalogRequest.newBuilder()
+                                .setGetHistory(GetHistory.getDefaultInstance())
+                                .build())
+                        .getHistory()
+                        .getVersionsList())
+                .isNotEmpty()
+                .allMatch(info -> readFailureMessage(info.getVersion()).isEmpty());
+    }
+
+    @Test
+    void lateNodeStopsOldDisksThatRepeatedOnlyItsNewestRevocation() {
+        enableWitnessRefresh();
+        List.of("jade", "coral").forEach(name -> cluster.callSuccessfully(createTokenRequest(name)));
+        serveFromOldDisks(() -> List.of("jade", "coral").forEach(this::revokeUnconfirmed));
+        cluster.callSuccessfully(createTokenRequest("amber"));
+        revokeUnconfirmed("coral");
+
+        startLateNodes();
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+
+        assertThat(cluster.replicaById.get("catalog-1").getUnreadyReason()).contains("disks are old");
+    }
+
+    @Test
     void numberOfAHistoryThatNoRemainingNodeSawBecomesUnreadable() {
         recoverWithEmptyCoordinator(divergeAcrossRestarts());
         startLateNodes();
@@ -550,8 +590,9 @@ class TrustedDiskTest {
         assertThat(readFailureMessage(2)).isEmpty();
     }
 
-    @Test
-    void restoredNumberThatOldDisksUsedBecomesUnreadable() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoredNumberThatOldDisksUsedBecomesUnreadable(boolean isWitnessLate) {
         enableWitnessRefresh();
         cluster.upsert("ivory");
         CatalogRequest.Builder restore =
@@ -564,11 +605,22 @@ class TrustedDiskTest {
                     .getPayload());
         });
         cluster.upsert("old");
-        startLateNodes();
-        restartReplicas(List.of(), List.of());
+        if (isWitnessLate) {
+            cluster.scheduler.runFor(Duration.ofSeconds(3));
+            cluster.nodeById.get("coordinator-0").crash();
+            restartReplicas(List.of(), List.of());
+            startLateNodes();
+            cluster.scheduler.runFor(Duration.ofSeconds(15));
+        } else {
+            startLateNodes();
+            restartReplicas(List.of(), List.of());
+        }
         List.copyOf(cluster.nodeById.keySet()).forEach(cluster::restart);
 
         cluster.callSuccessfully(restore.build());
+        if (isWitnessLate) {
+            cluster.scheduler.runFor(Duration.ofSeconds(3));
+        }
 
         assertThat(readFailureMessage(2)).contains("version=2 was lost");
         assertThat(readFailureMessage(1)).isEmpty();

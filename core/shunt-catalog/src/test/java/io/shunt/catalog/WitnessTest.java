@@ -10,6 +10,7 @@ import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.WitnessRecord;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
@@ -228,6 +229,21 @@ class WitnessTest {
         assertThat(Files.isSameFile(file.path(), link)).isTrue();
         assertThat(file.path()).hasSize(fileBytes).hasSameBinaryContentAs(directory.resolve("witness.copy"));
         assertThat(file.readRecord().getTopology()).isEqualTo(state);
+    }
+
+    @Test
+    void writesAFileOfFormat1WithoutFurtherSpace(@TempDir Path directory) throws Exception {
+        Path path =
+                Files.copy(Path.of(getClass().getResource("format-1.witness").toURI()), directory.resolve("witness"));
+        Path link = Files.createLink(directory.resolve("link"), path);
+        WitnessFile file = WitnessFile.open(path, List.of());
+
+        file.writeRecord(file.readRecord());
+
+        boolean isSameFile = Files.isSameFile(path, link);
+        KnownIssue.expectFailure(
+                "written in place",
+                () -> assertThat(isSameFile).as("written in place").isTrue());
     }
 
     @Test

@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Peer;
@@ -41,7 +42,12 @@ final class OldLog {
     private final boolean isTrusted;
     private final Runnable openLog;
     private final SessionIds sessionIds;
+    private final Set<String> joinedPeerIds = new HashSet<>();
     private final Set<String> answeredIds = new HashSet<>();
+
+    /** Whether the log may have entries that this process received from a leader. */
+    private boolean hasJoinedLog;
+
     private boolean isWaiting;
     private boolean hasDiverged;
 
@@ -97,21 +103,29 @@ final class OldLog {
     }
 
     OldLogReport.Builder createReport() {
-        return OldLogReport.newBuilder().addAllSessionIds(sessionIds.listJoinedIds());
+        return OldLogReport.newBuilder()
+                .addAllSessionIds(sessionIds.listJoinedIds())
+                .addAllAbsentReplicaIds(channel.getPeerIds().stream()
+                        .filter(id -> !joinedPeerIds.contains(id))
+                        .toList());
     }
 
-    /** Returns whether {@code received} shows that this log, which has no marker, is old. */
-    boolean onReport(OldLogReport received) {
+    /** Returns whether {@code received} shows that this log, which has no marker, is old. {@code diskState} is empty if it is unknown. */
+    boolean onReport(OldLogReport received, ByteString diskState) {
         if (channel.hasOldLog()) {
             return false;
         }
         report = received;
-        return sessionIds.containsLastSession(received.getSessionIdsList());
+        return sessionIds.containsLastSession(received.getSessionIdsList())
+                || (!hasJoinedLog
+                        && received.getAbsentReplicaIdsList().contains(context.nodeId())
+                        && diskState.equals(received.getState()));
     }
 
     /** Called before the request is answered, so that a peer with an old log stops before it can win an election. */
     void onRejoin(Peer peer, long sessionId) {
         sessionIds.onJoined(sessionId);
+        joinedPeerIds.add(peer.getId());
         sendReport(peer);
     }
 
@@ -134,6 +148,7 @@ final class OldLog {
     /** Called when the replica has caught up with a leader. */
     void onCaughtUp(long sessionId) {
         sessionIds.onCaughtUp(sessionId);
+        hasJoinedLog = true;
         report = OldLogReport.getDefaultInstance();
         try {
             if (channel.hasOldLog()) {
@@ -199,6 +214,7 @@ final class OldLog {
             LOG.warn("a peer has another log, so the old one has moved to {}; delete it after the recovery", target);
         }
         sessionIds.deleteLastSession();
+        hasJoinedLog = true;
         deleteMarker();
     }
 

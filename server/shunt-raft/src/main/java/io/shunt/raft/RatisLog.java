@@ -198,7 +198,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     /** The state machine already has the old log's entries, so only the next process can set that log aside. */
     private void onOldLogReport(OldLogReport report) {
-        if (haltReason == null && oldLog != null && oldLog.onReport(report)) {
+        ByteString diskState = session != null && session.hasAppliedCommittedEntries()
+                ? requireNonNull(catalog).summarizeState()
+                : ByteString.EMPTY;
+        if (haltReason == null && oldLog != null && oldLog.onReport(report, diskState)) {
             oldLog.writeMarker(report);
             hasMissedReport = true;
             halt("this disk is old, as the other replicas found while it was down; restart this replica");

@@ -159,6 +159,20 @@ final class RatisSession {
         }
     }
 
+    /** Returns whether every entry that this replica knows to be committed is applied. */
+    boolean hasAppliedCommittedEntries() {
+        if (getRunningServer() == null) {
+            return false;
+        }
+        RaftServer.Division division;
+        try {
+            division = stateMachine.getDivision();
+        } catch (IOException _) {
+            return false;
+        }
+        return division.getInfo().getLastAppliedIndex() >= division.getRaftLog().getLastCommittedIndex();
+    }
+
     long getRejoinId() {
         return rejoinId;
     }

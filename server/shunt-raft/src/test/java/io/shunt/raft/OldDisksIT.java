@@ -70,11 +70,16 @@ class OldDisksIT {
 
     /** With two current disks, only the witnesses know of the report. */
     @ParameterizedTest
-    @CsvSource({"1, true", "2, false"})
-    void oldDiskThatMissedTheReportYieldsToACurrentOne(int currentDiskCount, boolean isTrusted) throws IOException {
+    @CsvSource({"1, true, false", "2, false, false", "1, true, true"})
+    void oldDiskThatMissedTheReportYieldsToACurrentOne(
+            int currentDiskCount, boolean isTrusted, boolean havePeersRestarted) throws IOException {
         int absentIndex = (catalog.findLeader() + 1) % 3;
         int[] otherIndexes = {(absentIndex + 1) % 3, (absentIndex + 2) % 3};
         catalog.stop(absentIndex);
+        if (havePeersRestarted) {
+            catalog.stop(otherIndexes);
+            catalog.start(otherIndexes);
+        }
         catalog.startWitnesses();
         waitUntilReported("put a current disk back", otherIndexes);
         catalog.waitForRecords(WitnessRecord::hasOldLogReport);

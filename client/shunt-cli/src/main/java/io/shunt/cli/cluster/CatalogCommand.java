@@ -161,7 +161,8 @@ public final class CatalogCommand {
             readPages(file, page -> {
                 // Only the last page applies the options, and a request with a new token waits for the token leases.
                 var request = CatalogRequest.newBuilder()
-                        .setRestoreBackupPage(page.getIsLast() ? options : RestoreOptions.newBuilder())
+                        .setRestoreBackupPage(
+                                page.getIsLast() ? options : options.clone().clearNewToken())
                         .setPayload(page.toByteString());
                 activeVersion.set(
                         client.callCatalog(request.build(), PAGE_TIMEOUT).join().getVersion());
