@@ -4,7 +4,9 @@
 
 **Cause.** [The leader's check](unverified-restart.md) of a late node compared epochs only by their number.
 
-**Fix.** A witness's reply lists the revocations that are newer than the asking replica's last one. If the leader grants such a token, the replicas stop as for any other lost change.
+**Fix.** A witness's reply lists its revocations unless they equal the asking replica's. If the leader grants such a token, the replicas stop as for any other lost change.
+
+Comparing only the newest revocation missed an earlier one, as a second tester (a model) saw by reading: `TrustedDiskTest.lateNodeStopsOldDisksThatRepeatedOnlyItsNewestRevocation`.
 
 **Rejected.** Revoking the token again without a report. The disks are old, so they may lack other changes too.
 

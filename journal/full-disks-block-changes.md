@@ -13,6 +13,8 @@
 | Delete a reserve file before the write | Rejected. The scan store would take the space |
 
 **Limits.** A copy-on-write file system may refuse the overwrite too. So does a disk that is already full at the first start of 0.3.0. Such a node counts as down.
+An independent tester (a model) showed the latter. Overwriting its only file was rejected, because a power loss could then erase the votes of most witnesses at once.
+`writesAFileOfFormat1WithoutFurtherSpace` is the expected failure.
 
 **Tests.** In `WitnessTest`: `writesALongerRecordIntoTheSpaceThatItHas` and `readsRecordsThatGrowAndShrinkDespiteOneTornFile`.
 

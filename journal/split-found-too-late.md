@@ -30,3 +30,11 @@ for each change of leader that a rule change follows.
 
 **Cost.** 9 bytes in each version. About 20 bytes for each range: at most 4 in a request to a witness, 1,000 in the first on a connection, and 2,000 in a record, beside 64 version ids.
 A change that was repeated exactly on the old disks counts as another history.
+
+An independent tester (a model) of the second fix found three more bugs on real processes:
+
+| It showed as | Fix | Test |
+| --- | --- | --- |
+| `rules import` failed, because it reads the versions that the history lists | The history omits ambiguous ones | `historyListsOnlyReadableVersions` |
+| The next override renumbered every version after an ambiguous one | It ignores numbers that are already refused | `laterOverrideKeepsTheVersionsAfterAnAmbiguousOne` |
+| A node that returned after a restore dropped its ranges unreported | It keeps them if the catalog succeeds its own | `restoredNumberThatOldDisksUsedBecomesUnreadable` |

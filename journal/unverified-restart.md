@@ -15,8 +15,8 @@ newest active version. If the leader lacks that version or epoch, it commits an 
 | Compare log positions later | Rejected. Old disks use the lost terms again |
 | Recover automatically, as under the override | Rejected. The older rules would be served under a new number, with nobody's consent |
 
-**Limits.** This is beyond the assumption of P2. If the first coordinator missed the change too, the older version is served until a node that recorded it starts. A lost change of members is not noticed if the
-catalog has by then reached its epoch.
+**Limits.** This is beyond the assumption of P2. If the first coordinator missed the change too, the older version is served until a node that recorded it starts. Every running node is then as after a plain restart, which must serve, so no fix is possible.
+`TrustedDiskTest.oldDisksServeNoOlderVersionWhileEveryWitnessOfTheNewerIsDown` is the expected failure. A lost new token or change of workers is not noticed if the catalog has by then reached its epoch.
 
 **Tests.** `RatisLogIT.oldDisksWaitForLateWitnessesWhileNoCoordinatorRuns`. In `UnrecordedChangeTest`: `lateNodeWithAChangeThatEveryDiskLacksStopsEveryReplica`, and `leaderThatIsOnlyBehindKeepsServing` against false alarms.
 
