@@ -12,6 +12,8 @@
 | Alternate between two files | Rejected. Damage to the newer one would silently undo a vote |
 | Delete a reserve file before the write | Rejected. The scan store would take the space |
 
+A tester (a model) of this fix saw two gaps by reading. A start now uses the copy if the file is missing (`opensTheCopyOfAMissingFile`). It also syncs both, because the last process may have ended before its sync. No test shows that sync.
+
 **Limits.** A copy-on-write file system may refuse the overwrite too. So does a disk that is already full at the first start of 0.3.0. Such a node counts as down.
 An independent tester (a model) showed the latter. Overwriting its only file was rejected, because a power loss could then erase the votes of most witnesses at once.
 `writesAFileOfFormat1WithoutFurtherSpace` is the expected failure.

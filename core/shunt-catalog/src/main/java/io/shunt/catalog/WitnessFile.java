@@ -46,6 +46,17 @@ public record WitnessFile(Path path) implements WitnessStore {
             } catch (IOException e) {
                 LOG.warn("cannot create {}", path, e);
             }
+        } else {
+            // The previous process may have ended between a write and its sync.
+            for (Path unsynced : List.of(path, file.getCopyPath(), path.resolveSibling("."))) {
+                try {
+                    DurableFiles.sync(unsynced);
+                } catch (IOException e) {
+                    if (Files.exists(unsynced)) {
+                        LOG.warn("cannot sync {}", unsynced, e);
+                    }
+                }
+            }
         }
         return file;
     }
@@ -61,7 +72,7 @@ public record WitnessFile(Path path) implements WitnessStore {
 
     @Override
     public WitnessRecord readRecord() throws IOException {
-        if (Files.notExists(path)) {
+        if (Files.notExists(path) && Files.notExists(getCopyPath())) {
             return WitnessRecord.getDefaultInstance();
         }
         ByteString encodedRecord = readEncodedRecord(path);

@@ -477,8 +477,8 @@ class TrustedDiskTest {
         assertThat(cluster.replicaById.get("catalog-1").getUnreadyReason()).contains("disks are old");
     }
 
-    @Test
-    void numberBecomesUnreadableWhenTheOnlyWitnessOfTheOtherHistoryReturns() {
+    /** Returns the active version. The only witness of the discarded history starts after the override. */
+    private long overrideBeforeWitnessReturns() {
         List<ByteString> currentDisk = divergeAcrossRestarts();
         cluster.nodeById.get("coordinator-0").crash();
         restartReplicas(currentDisk, REPLICA_IDS);
@@ -487,6 +487,12 @@ class TrustedDiskTest {
 
         cluster.start("coordinator-0");
         cluster.scheduler.runFor(Duration.ofSeconds(3));
+        return version;
+    }
+
+    @Test
+    void numberBecomesUnreadableWhenTheOnlyWitnessOfTheOtherHistoryReturns() {
+        long version = overrideBeforeWitnessReturns();
 
         assertThat(readFailureMessage(2)).contains("version=2 was lost");
         assertThat(readFailureMessage(1)).isEmpty();
@@ -495,7 +501,7 @@ class TrustedDiskTest {
 
     @Test
     void laterOverrideKeepsTheVersionsAfterAnAmbiguousOne() {
-        numberBecomesUnreadableWhenTheOnlyWitnessOfTheOtherHistoryReturns();
+        overrideBeforeWitnessReturns();
         long version = cluster.upsert("sound");
 
         restartReplicas(List.copyOf(cluster.log.commands), REPLICA_IDS);
@@ -507,7 +513,7 @@ class TrustedDiskTest {
     /** An import reads the versions that the history lists. */
     @Test
     void historyListsOnlyReadableVersions() {
-        numberBecomesUnreadableWhenTheOnlyWitnessOfTheOtherHistoryReturns();
+        overrideBeforeWitnessReturns();
 
         assertThat(cluster.callSuccessfully(CatalogRequest.newBuilder()
                                 .setGetHistory(GetHistory.getDefaultInstance())

@@ -247,6 +247,18 @@ class WitnessTest {
     }
 
     @Test
+    void opensTheCopyOfAMissingFile(@TempDir Path directory) throws IOException {
+        Path path = directory.resolve("witness");
+        new WitnessFile(path)
+                .writeRecord(WitnessRecord.newBuilder().setHighestVersion(8).build());
+
+        Files.delete(path);
+
+        assertThat(WitnessFile.open(path, List.of()).readRecord().getHighestVersion())
+                .isEqualTo(8);
+    }
+
+    @Test
     void readsRecordsThatGrowAndShrinkDespiteOneTornFile(@TempDir Path directory) throws IOException {
         WitnessFile file = WitnessFile.open(directory.resolve("witness"), List.of());
         for (String tornName : List.of("witness", "witness.copy")) {
@@ -274,6 +286,7 @@ class WitnessTest {
                 .isFalse();
 
         Files.delete(path);
+        Files.delete(directory.resolve("witness.copy"));
 
         assertThat(WitnessFile.open(path, List.of(scans)).readRecord().getHasUnrecordedHistory())
                 .isTrue();
