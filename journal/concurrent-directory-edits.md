@@ -9,4 +9,7 @@
 
 **The same mistake.** The stale copy also put back a token that `token revoke --dir` had removed. An interrupted `node add` could not be repeated either, and now takes the addresses that the catalog has.
 
+**The first fix was incomplete.** A second tester (a model) interrupted `node add` after its edit of the file, and the repeat was refused as "already a member". It now starts and awaits the node.
+An addition after an interrupted removal took the old process for the new one, and now stops it first (`MembershipIT.restartsTheProcessOfAnInterruptedRemovalWhenItIsAddedAgain`).
+
 **Cost.** Both commands read the topology once more.

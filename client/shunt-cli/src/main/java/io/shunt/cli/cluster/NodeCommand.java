@@ -3,6 +3,7 @@ package io.shunt.cli.cluster;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ReplacementCheck;
 import io.shunt.client.ShuntClient;
+import io.shunt.launcher.ClusterDirectory;
 import io.shunt.launcher.LocalCluster;
 import io.shunt.launcher.NodeCommandLine;
 import io.shunt.node.config.Address;
@@ -113,21 +114,27 @@ public final class NodeCommand {
             return;
         }
         try (LocalCluster cluster = ClusterCommand.openCluster(directory)) {
-            NodeRole role = parseRole(nodeId);
-            if (cluster.getDirectory().getNodeIds().contains(nodeId)) {
-                throw new IllegalArgumentException(nodeId + " is already a member");
-            }
-            List<MemberConfig> siblings = cluster.getDirectory().getConfig().getMembers(role);
-            Double cores = siblings.isEmpty() ? null : siblings.getFirst().cores();
-            // An interrupted command can have added the member to the catalog alone.
             Member added = findMember(options.connection, nodeId);
-            launchMember(
-                    cluster,
-                    added == null
-                            ? cluster.getDirectory().allocateMember(nodeId, role, rack, cores)
-                            : createMemberConfig(added, cores),
-                    addition);
+            launchMember(cluster, findOrAllocateMember(cluster.getDirectory(), nodeId, rack, added), member -> {
+                addition.apply(member);
+                if (added == null) {
+                    // An interrupted removal can have left a process with this id.
+                    cluster.stop(List.of(nodeId));
+                }
+            });
         }
+    }
+
+    /** An interrupted command can have left the member in the cluster file, or in the catalog alone. */
+    private static MemberConfig findOrAllocateMember(
+            ClusterDirectory directory, String nodeId, int rack, @Nullable Member added) throws IOException {
+        NodeRole role = parseRole(nodeId);
+        if (directory.getNodeIds().contains(nodeId)) {
+            return directory.getConfig().getMember(nodeId);
+        }
+        List<MemberConfig> siblings = directory.getConfig().getMembers(role);
+        Double cores = siblings.isEmpty() ? null : siblings.getFirst().cores();
+        return added == null ? directory.allocateMember(nodeId, role, rack, cores) : createMemberConfig(added, cores);
     }
 
     @Command(
@@ -231,7 +238,7 @@ public final class NodeCommand {
 
     @FunctionalInterface
     private interface MemberChange {
-        void apply(Member member) throws IOException;
+        void apply(Member member) throws IOException, InterruptedException;
     }
 
     /** Commits the change first, so that a refusal leaves the directory as it was. */

@@ -156,6 +156,7 @@ class MembershipIT {
                         .toMember(/* hasTls= */ false))
                 .isEqualTo(member);
         run("node", "drain", "coordinator-2");
+        run("node", "add", "coordinator-2");
         CLUSTER.getClient()
                 .callCatalog(
                         CatalogRequest.newBuilder()
@@ -168,6 +169,21 @@ class MembershipIT {
 
         assertThat(ClusterDirectory.open(root).getNodeIds()).doesNotContain("coordinator-2");
         assertThat(CLUSTER.getDirectory().getProcessFile()).content().doesNotContain("coordinator-2");
+    }
+
+    @Test
+    void restartsTheProcessOfAnInterruptedRemovalWhenItIsAddedAgain() throws Exception {
+        run("node", "add", "rule-5");
+        long removedPid = CLUSTER.getProcesses().requireProcess("rule-5").pid();
+        CLUSTER.getClient()
+                .callCatalog(
+                        CatalogRequest.newBuilder().setRemoveMember("rule-5").build(), TestCluster.TIMEOUT)
+                .join();
+
+        run("node", "add", "rule-5");
+
+        assertThat(CLUSTER.getProcesses().requireProcess("rule-5").pid()).isNotEqualTo(removedPid);
+        run("node", "remove", "rule-5");
     }
 
     @Test
