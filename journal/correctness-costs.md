@@ -14,6 +14,16 @@ No run had a miss or a violation.
 
 The machine's CPU time for the whole command doubled. The likely cause is the checker's larger matcher, which kept 26 cores busy in one sample; it was not profiled.
 
+The same comparison with d27eac0c met a busy hypervisor, and is inconclusive: the figures follow the stolen CPU time. No run had a violation, and four reported that they had measured the load generator.
+
+| Figure | 69ad1dd8 | d27eac0c |
+| --- | --- | --- |
+| Stolen CPU seconds | 248, 79, 157 | 219, 100, 0.2 |
+| CPU seconds of all nodes | 91.9, 65.7, 79.8 | 95.4, 79.4, 57.9 |
+| Missed screens, of 598,927 | 6,442, 0, 2 | 22, 0, 0 |
+| Missed sweeps, of 628 | 4, 0, 0 | 0, 0, 0 |
+| Screens' p99, ms | 208, 44, 89 | 108, 62, 28 |
+
 `rack-stampede` ran in the same way on 69ad1dd8 and 4ab32eee, with all 99 nodes on that one machine. No run had a violation, but the checker could require only 20 to 23% of the swept rows.
 
 | Figure | 69ad1dd8 | 4ab32eee |
