@@ -104,7 +104,6 @@ public final class Worker implements Component {
         WorkerLoad.Builder load = estimator
                 .describeLoad(loop.nanoTime())
                 .setDraining(draining)
-                .setScoreWaitNanos(scorerExecutor.getWaitNanos())
                 .setCannotScore(!scorerExecutor.canScore());
         if (ruleVersions != null) {
             load.setNewestRuleVersion(ruleVersions.getNewestVersion())

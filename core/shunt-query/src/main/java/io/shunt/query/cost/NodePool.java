@@ -17,7 +17,6 @@ public final class NodePool {
     private double medianJoinSpeed = 1;
     private double scoreCapacity = 1;
     private double joinCapacity = 1;
-    private long scoreWaitNanos;
     private double utilization;
     private double roundTripNanos;
     private boolean isDrainIgnored;
@@ -73,21 +72,18 @@ public final class NodePool {
             joinCapacity = joinSum;
             scoreSpeed = weightedScoreSpeed / scoreSum;
             joinSpeed = weightedJoinSpeed / joinSum;
-            medianScoreSpeed = computeMedian(WorkerLoad::getScoreSpeed, _ -> true);
-            medianJoinSpeed = computeMedian(WorkerLoad::getSpeed, _ -> true);
-            // The lower median, so that one slow worker of two is not typical. One that cannot score has no samples.
-            scoreWaitNanos = (long) -computeMedian(load -> -load.getScoreWaitNanos(), load -> !load.getCannotScore());
+            medianScoreSpeed = computeMedian(WorkerLoad::getScoreSpeed);
+            medianJoinSpeed = computeMedian(WorkerLoad::getSpeed);
             utilization = weightedUtilization / joinSum;
             roundTripNanos = countUsable(nodes) / roundTripRate;
         }
     }
 
-    /** Returns 0 if no usable node meets {@code condition}. */
-    private double computeMedian(ToDoubleFunction<WorkerLoad> getValue, Predicate<WorkerLoad> condition) {
+    private double computeMedian(ToDoubleFunction<WorkerLoad> getValue) {
         double[] values = new double[nodes.size()];
         int count = 0;
         for (NodeModel node : nodes) {
-            if (node.isUsable() && condition.test(node.getLoad())) {
+            if (node.isUsable()) {
                 values[count++] = getValue.applyAsDouble(node.getLoad());
             }
         }
@@ -127,11 +123,6 @@ public final class NodePool {
 
     public double getUtilization() {
         return utilization;
-    }
-
-    /** Returns for how long the scorers of a typical node block a batch. */
-    public long getScoreWaitNanos() {
-        return scoreWaitNanos;
     }
 
     public double getRoundTripNanos() {

@@ -84,12 +84,4 @@ public final class SchedulerConfig {
     public long getMaxBatchNanos(long timeoutNanos) {
         return Math.min(maxBatchNanos, getStepNanos(timeoutNanos));
     }
-
-    /**
-     * Like {@link #getMaxBatchNanos}, for scorers that block for {@code waitNanos}. The rows of a batch wait concurrently, so
-     * no size meets a limit below that time, and batches would shrink to one row.
-     */
-    public long getMaxScoringBatchNanos(long timeoutNanos, long waitNanos) {
-        return Math.max(getMaxBatchNanos(timeoutNanos), Math.min(2 * waitNanos, 3 * getStepNanos(timeoutNanos)));
-    }
 }

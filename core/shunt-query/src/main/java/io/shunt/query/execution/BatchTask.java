@@ -32,7 +32,6 @@ final class BatchTask extends WorkerTask {
     private double scoreWorkNanos;
     private double joinWorkNanos;
     private double filledNanos;
-    private double windowWeight = 1;
     private boolean hadCostlyRows;
 
     BatchTask(TaskTracker tracker, Fragment fragment, NodeModel node, StageExecution head, long nowNanos) {
@@ -71,11 +70,6 @@ final class BatchTask extends WorkerTask {
             joinWorkNanos += work.joinNanos();
         }
         return true;
-    }
-
-    /** Sets the share of the running time that counts against the worker's window. */
-    void setWindowWeight(double weight) {
-        windowWeight = weight;
     }
 
     /** The worker returns the unfinished rows once it has run for {@code overrunNanos} more than predicted. */
@@ -199,6 +193,6 @@ final class BatchTask extends WorkerTask {
         boolean precedes = otherLane == getLane();
         return isReplaced() || (precedes && isOverdue(nowNanos))
                 ? Double.POSITIVE_INFINITY
-                : precedes ? windowWeight * getRunNanos() : 0;
+                : precedes ? getRunNanos() : 0;
     }
 }

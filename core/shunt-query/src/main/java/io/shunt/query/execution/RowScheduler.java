@@ -147,12 +147,7 @@ public final class RowScheduler {
             NodePool pool, RowQueue queue, StageExecution head, Work allWork, double backlogNanos, long nowNanos) {
         Fragment fragment = createFragment(pool, head);
         Work work = fragment.hasJoin() ? allWork : allWork.withoutJoin();
-        // A sweep fills any window, so its longer batches would queue ahead of screens for a scorer's locks or
-        // connections.
-        long maxBatchNanos = fragment.getScorerCount() == 0 || lane == Lane.SWEEP
-                ? head.pipeline.getMaxBatchNanos()
-                : config.getMaxScoringBatchNanos(head.pipeline.getTimeoutNanos(), pool.getScoreWaitNanos());
-        double batchNanos = model.computeBatchNanos(pool, work, maxBatchNanos);
+        double batchNanos = model.computeBatchNanos(pool, work, head.pipeline.getMaxBatchNanos());
         double queuedNanos = pool.predictRunNanos(
                 fragment.hasJoin() ? queue.getWork() : queue.getWork().withoutJoin());
         if (queuedNanos < batchNanos && queue.awaitsMoreRows(nowNanos)) {
@@ -167,8 +162,6 @@ public final class RowScheduler {
             return selection.hasFreeNode() ? Outcome.NO_SUITABLE_NODE : Outcome.NO_FREE_NODE;
         }
         var task = new BatchTask(tasks, fragment, node, head, nowNanos);
-        // A window holds as many of the longer batches of scorers that block as of others.
-        task.setWindowWeight((double) head.pipeline.getMaxBatchNanos() / Math.max(1, maxBatchNanos));
         StageExecution stage = head;
         while (stage != null
                 && (!stage.canShareTaskWith(head)

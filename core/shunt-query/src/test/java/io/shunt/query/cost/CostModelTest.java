@@ -48,29 +48,6 @@ class CostModelTest {
         assertThat(model.prefersScoringAtReplica(SLACK_NANOS)).isEqualTo(expected);
     }
 
-    @ParameterizedTest
-    @CsvSource({"0, false, 0", "30, false, 30", "0, true, 200"})
-    void typicalScorerWaitIgnoresOneSlowWorkerUnlessNoOtherCanScore(
-            long otherWaitMs, boolean otherCannotScore, long expectedMs) {
-        NodePool pool = model.getJoinPool();
-        fillPool(pool, 2, 1, 0);
-        NodeModel slow = pool.getNodes().getFirst();
-        NodeModel other = pool.getNodes().getLast();
-        slow.recordLoad(
-                slow.getLoad().toBuilder().setScoreWaitNanos(200 * MILLISECOND).build(), 1, 0);
-        other.recordLoad(
-                other.getLoad().toBuilder()
-                        .setScoreWaitNanos(otherWaitMs * MILLISECOND)
-                        .setCannotScore(otherCannotScore)
-                        .build(),
-                1,
-                0);
-
-        model.refresh();
-
-        assertThat(pool.getScoreWaitNanos()).isEqualTo(expectedMs * MILLISECOND);
-    }
-
     @Test
     void batchesGrowWithWorkAndUtilizationUpToTheLimit() {
         double idleNanos = computeBatchNanos(4);

@@ -98,7 +98,6 @@ public final class ScorerExecutor {
     private final Map<Long, IsolatedExecutor> isolatedExecutorByDigest = new HashMap<>();
     private final SuspectedPayloads suspectedPayloads = new SuspectedPayloads();
     private final PausedQueries pausedQueries = new PausedQueries();
-    private final ScorerWaitMeter waitMeter = new ScorerWaitMeter();
     private long activeDigest;
 
     public ScorerExecutor(NodeContext context, Processor processor, ScorerSource source, double cpuCores) {
@@ -120,11 +119,6 @@ public final class ScorerExecutor {
 
     private boolean isBroken() {
         return health.isBroken() || overdueCallCount >= MAX_OVERDUE_CALL_COUNT;
-    }
-
-    /** Returns for how long the scorers usually block a batch. */
-    public long getWaitNanos() {
-        return waitMeter.getWaitNanos();
     }
 
     public void setRunObserver(RunObserver newObserver) {
@@ -197,7 +191,7 @@ public final class ScorerExecutor {
         // A listener may cancel its job, which then starts no further rows.
         flushListeners();
         startControlRuns();
-        while (!queue.isEmpty() && hasSpareCpu() && (assignments.isEmpty() || !waitMeter.isProbing(loop.nanoTime()))) {
+        while (!queue.isEmpty() && hasSpareCpu()) {
             ScoreStage stage = queue.first().stage;
             StageProfile profile = findProfile(stage);
             if (profile == null) {
@@ -531,7 +525,6 @@ public final class ScorerExecutor {
 
     /** Scores rows of jobs. */
     private final class RowAssignment extends Assignment {
-        private final boolean startedAlone = assignments.isEmpty();
         private List<ScoreJob.Row> rows;
         private @Nullable OverdueCall overdueCall;
         private int overdueRowIndex;
@@ -586,12 +579,6 @@ public final class ScorerExecutor {
             int rowCount = run.getFinishedRowCount();
             // A scorer that throws at once does not show its cost.
             if (rowCount > 0 && run.findFailure(rowCount - 1) == null) {
-                waitMeter.recordRun(
-                        run.getWallNanos(),
-                        run.getBlockedNanos(),
-                        profile.getOverdueNanos(),
-                        startedAlone,
-                        loop.nanoTime());
                 profile.recordRun(rowCount, run.getCpuNanos(), run.getWallNanos(), run.getBlockedNanos());
             }
             if (!detached) {

@@ -20,7 +20,7 @@ public final class SandboxProcessor extends ForwardingProcessor {
         /** The CPU time in scorer processes. Only the calling thread uses it. */
         long cpuNanos;
 
-        /** The time for which those calls and stand-ins have blocked. */
+        /** The time for which those calls have blocked. */
         long blockedNanos;
 
         /** The process of the first call. The further rows of the run may be what made it fail, so they stay there. */
@@ -57,12 +57,6 @@ public final class SandboxProcessor extends ForwardingProcessor {
             caller.isThrottled = throttled;
             thread.setThrottled(throttled && !caller.usesSandbox);
         };
-    }
-
-    @Override
-    public void sleep(long durationNanos) {
-        super.sleep(durationNanos);
-        CURRENT_CALLER.get().blockedNanos += durationNanos;
     }
 
     @Override
