@@ -12,6 +12,7 @@ import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.TokenLease;
 import io.shunt.protocol.Tokens;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.CatalogMessage;
@@ -488,6 +489,39 @@ class CatalogRecoveryTest {
         assertThat(cluster.upsert("ban")).isEqualTo(1);
     }
 
+    /** The only survivor knows the backup's epoch and the versions of its first page, but not its last version. */
+    @Test
+    void restoreThatIsRefusedAtALaterPageDoesNotBlockRuleChanges() throws IOException {
+        startAllMembers();
+        cluster.nodeById.get("intake-0").crash();
+        cluster.upsert("unrecorded");
+        BackupPage fullBackup = BackupPage.parseFrom(readBackup());
+        cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
+        loseCatalog(List.of());
+        backup = fullBackup.toBuilder()
+                .removeVersions(2)
+                .setIsLast(false)
+                .build()
+                .toByteString();
+        call(createRestore(RestoreOptions.newBuilder()));
+        backup = fullBackup.toBuilder()
+                .clearVersions()
+                .addVersions(fullBackup.getVersions(2))
+                .build()
+                .toByteString();
+        assertThat(cluster.call(createRestore(RestoreOptions.newBuilder()).build())
+                        .getFailure()
+                        .getMessage())
+                .contains("--version-floor");
+
+        CatalogResponse response = cluster.call(
+                TestCluster.editOptions(TestCluster.createUpsert("ban"), options -> options.setBaseVersion(0)));
+
+        KnownIssue.expectFailure(
+                "a restore is incomplete",
+                () -> assertThat(response.getFailure().getMessage()).isEmpty());
+    }
+
     @Test
     void secondRecoverySkipsTheUnrecordedVersionAfterTheFirst() {
         startAllMembers();
@@ -660,6 +694,28 @@ class CatalogRecoveryTest {
         assertThat(pinTopology().getGroupsList()).isEqualTo(changed.getGroupsList());
         assertThat(pinTopology().getScorerDigest()).isEqualTo(7);
         assertThat(pinTopology().getTokensList()).containsExactly(TestCluster.ADMIN, BELT_GRANT);
+    }
+
+    /** An intake node refuses sweeps while it stores a station's scans under the id of another station's group. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedRecoveryKeepsTheGroupIdOfEachHistorysAddedStation(boolean isOverridden) throws IOException {
+        Member station = TestCluster.createMember("intake-6", NodeRole.INTAKE, 2);
+        recoverWithoutChanges(isOverridden, CatalogRequest.newBuilder().setAddMember(station));
+        Topology missed = new Topology(
+                cluster.witnessStoreById.get("intake-0").readRecord().getTopology());
+        cluster.addStation("intake-7");
+        int expectedGroupId = new Topology(pinTopology()).findGroup("intake-7").getId();
+        cluster.clusterFile.addMembers(station);
+
+        repeatRecovery(isOverridden);
+
+        Topology merged = new Topology(pinTopology());
+        assertThat(merged.findGroup("intake-6")).isNotNull().isEqualTo(missed.findGroup("intake-6"));
+        int groupId = merged.findGroup("intake-7").getId();
+        KnownIssue.expectFailure(
+                "group id of intake-7",
+                () -> assertThat(groupId).as("group id of intake-7").isEqualTo(expectedGroupId));
     }
 
     @ParameterizedTest

@@ -565,6 +565,42 @@ class TrustedDiskTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lateNodeStopsOldDisksThatLackAWorkerOrToken(boolean isWorkerLost) {
+        loseWorkerOrToken(isWorkerLost);
+
+        startLateNodes();
+        cluster.scheduler.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.replicaById.get("catalog-1").getUnreadyReason()).contains("disks are old");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lateNodeStopsOldDisksThatReusedTheEpochOfAWorkerOrToken(boolean isWorkerLost) {
+        loseWorkerOrToken(isWorkerLost);
+        cluster.callSuccessfully(createTokenRequest("amber"));
+
+        startLateNodes();
+        cluster.scheduler.runFor(Duration.ofSeconds(30));
+
+        String reason = cluster.replicaById.get("catalog-1").getUnreadyReason();
+        KnownIssue.expectFailure(
+                "report of old disks",
+                () -> assertThat(reason).as("report of old disks").isNotNull());
+    }
+
+    private void loseWorkerOrToken(boolean isWorkerLost) {
+        enableWitnessRefresh();
+        CatalogRequest request = isWorkerLost
+                ? CatalogRequest.newBuilder()
+                        .setAddMember(TestCluster.createMember("rule-1", NodeRole.RULE, 0))
+                        .build()
+                : createTokenRequest("jade");
+        serveFromOldDisks(() -> cluster.callSuccessfully(request));
+    }
+
+    @ParameterizedTest
     @CsvSource({"current, 1", "current, 2", "old, 1", "old, 2", "empty, 2"})
     void addedStationSurvivesOldDisksThatHaveReachedItsEpoch(String recoveredDisk, int oldChangeCount) {
         Member station = TestCluster.createMember("intake-4", NodeRole.INTAKE, 0);
