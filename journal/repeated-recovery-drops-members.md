@@ -14,6 +14,7 @@ does not wait for a node that was removed meanwhile.
 | Read the changes from the log's recent requests | Rejected. A recovery on empty disks has no log |
 
 **Limit.** If each history added a different station, both groups have the same id. The later station is placed again, and the nodes with its scans refuse sweeps until those expire or their loss is accepted.
+`CatalogRecoveryTest.repeatedRecoveryKeepsTheGroupIdOfEachHistorysAddedStation` is the expected failure. It shows the changed id, and runs no sweep.
 
 **Test.** `CatalogRecoveryTest.repeatedRecoveryKeepsTheMembersAndScorersThatChangedMeanwhile`.
 

@@ -17,6 +17,7 @@ newest active version. If the leader lacks that version or epoch, it commits an 
 
 **Limits.** This is beyond the assumption of P2. If the first coordinator missed the change too, the older version is served until a node that recorded it starts. Every running node is then as after a plain restart, which must serve, so no fix is possible.
 `TrustedDiskTest.oldDisksServeNoOlderVersionWhileEveryWitnessOfTheNewerIsDown` is the expected failure. A lost new token or change of workers is not noticed if the catalog has by then reached its epoch.
+`lateNodeStopsOldDisksThatReusedTheEpochOfAWorkerOrToken` is the expected failure for that.
 
 **Tests.** `RatisLogIT.oldDisksWaitForLateWitnessesWhileNoCoordinatorRuns`. In `UnrecordedChangeTest`: `lateNodeWithAChangeThatEveryDiskLacksStopsEveryReplica`, and `leaderThatIsOnlyBehindKeepsServing` against false alarms.
 
