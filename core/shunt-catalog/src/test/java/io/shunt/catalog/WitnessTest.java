@@ -31,6 +31,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The gates of two of five replicas, with three witnesses. The other replicas' answers are scripted. */
 class WitnessTest {
@@ -202,14 +204,16 @@ class WitnessTest {
         }
     }
 
-    @Test
-    void readsACorruptFileAsEmpty(@TempDir Path directory) throws IOException {
+    /** The offsets are in the hash, the length and the record. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 35, 37})
+    void readsACorruptFileAsEmpty(int offset, @TempDir Path directory) throws IOException {
         WitnessFile file = new WitnessFile(directory.resolve("witness"));
         file.writeRecord(WitnessRecord.newBuilder().setHighestVersion(8).build());
         assertThat(file.readRecord().getHighestVersion()).isEqualTo(8);
 
         byte[] content = Files.readAllBytes(file.path());
-        content[0]--;
+        content[offset]--;
         Files.write(file.path(), content);
         Files.write(directory.resolve("witness.copy"), content);
 

@@ -33,7 +33,13 @@ class DiskFaultTest {
     /** After this time, a commit starts another segment. */
     private static final Duration SEGMENT_AGE = Duration.ofSeconds(8);
 
-    private final TestCluster cluster = TestCluster.startDefault();
+    enum PeerState {
+        DOWN,
+        FULL,
+        HEALTHY
+    }
+
+    private TestCluster cluster = TestCluster.startDefault();
 
     @Test
     void ignoresATornLastCommit() throws IOException {
@@ -335,6 +341,7 @@ class DiskFaultTest {
         Set<RowKey> keys = restartOnFullDiskWithout(100_000);
 
         assertThat(cluster.readStatus(0)).isEqualTo(COMPLETE);
+        assertThat(List.of(1, 2, 3)).allMatch(index -> cluster.readKeys(index).equals(keys));
         cluster.get(0).disk.setCapacity(Long.MAX_VALUE);
         cluster.runFor(Duration.ofSeconds(30));
         assertThat(cluster.get(0).isReady()).isTrue();
@@ -384,11 +391,19 @@ class DiskFaultTest {
         assertThat(cluster.readKeys(3)).isEqualTo(keys);
     }
 
-    /** Known issue: the stopped peer may have missed the rows, so the node must not answer without them. */
+    /** Known issue: a stopped or full peer may have missed the rows, so the node must not answer without them. */
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void answersReadsAfterStartingOnAFullDiskThatLacksRowsWhileAPeerIsDown(boolean isDamaged) throws IOException {
-        cluster.get(3).node.crash();
+    @CsvSource({"4, 3, DOWN, true", "4, 3, DOWN, false", "4, 3, FULL, false", "2, 2, HEALTHY, false"})
+    void answersReadsAfterStartingOnAFullDiskThatLacksRowsWhileAPeerIsDown(
+            int replicaCount, int writeQuorum, PeerState peerState, boolean isDamaged) throws IOException {
+        cluster = new TestCluster(1, replicaCount, writeQuorum);
+        cluster.waitUntilAllReady();
+        Intake peer = cluster.get(replicaCount - 1);
+        switch (peerState) {
+            case DOWN -> peer.node.crash();
+            case FULL -> peer.disk.setCapacity(peer.disk.getUsedBytes());
+            case HEALTHY -> {}
+        }
         if (isDamaged) {
             restartOnFullDamagedDisk(/* deleted= */ false);
         } else {

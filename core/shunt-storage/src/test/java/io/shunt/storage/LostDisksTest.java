@@ -237,6 +237,24 @@ class LostDisksTest {
         KnownIssue.expectFailure("COMPLETE", () -> assertThat(status).isEqualTo(UNAVAILABLE));
     }
 
+    /** Known issue: an unresolved rollback is recorded only in memory. See journal/coordinator-knows-lost-commit.md. */
+    @Test
+    void keepsRefusingReadsOfTwoRolledBackDisksAfterARestartWhileTheThirdIsDown() {
+        List<Integer> indexes = List.of(0, 1);
+        Cancellable isolation = loseLastCommitWithoutCoordinator(3);
+        indexes.forEach(index -> cluster.start(index, snapshots.get(index)));
+        cluster.waitUntil(() -> cluster.get(0).isReady() && cluster.get(1).isReady());
+        isolation.cancel();
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(indexes).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+
+        indexes.forEach(index -> cluster.restart(index, cluster.get(index).disk));
+        cluster.runFor(Duration.ofSeconds(10));
+        var status = cluster.readStatus(0);
+
+        KnownIssue.expectFailure("COMPLETE", () -> assertThat(status).isEqualTo(UNAVAILABLE));
+    }
+
     @Test
     void refusesReadsOfTwoRolledBackDisksOnlyUntilTheThirdReturnsIntact() {
         Cancellable isolation = loseLastCommitWithoutCoordinator(3);
