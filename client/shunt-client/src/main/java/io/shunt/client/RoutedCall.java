@@ -379,22 +379,23 @@ abstract class RoutedCall<T> extends Call<T> {
 
     final void scheduleHedge() {
         quietSinceNanos = nanoTime();
-        awaitHedge(quietSinceNanos + hedgeDelayNanos);
+        awaitHedge(quietSinceNanos + hedgeDelayNanos, /* canPostpone= */ true);
     }
 
-    private void awaitHedge(long hedgeNanos) {
+    private void awaitHedge(long hedgeNanos, boolean canPostpone) {
         long checkNanos = nanoTime() + getPingIntervalNanos();
         setTimer(Math.min(hedgeNanos, checkNanos), () -> {
             CoordinatorLink link = attempts.getLast().getLink();
             long heardAtNanos = Math.max(quietSinceNanos, link.getHeardAtNanos());
             if (hedgeNanos > checkNanos && !isPastTwoIntervals(heardAtNanos, getPingIntervalNanos())) {
                 link.refreshStatus(getPingIntervalNanos() / 2, nanoTime());
-                awaitHedge(hedgeNanos);
+                awaitHedge(hedgeNanos, canPostpone);
                 return;
             }
-            if (nanoTime() > hedgeNanos + MAX_JITTER_NANOS) {
+            if (canPostpone && nanoTime() > hedgeNanos + MAX_JITTER_NANOS) {
                 // This client has paused, perhaps before it sent the request.
-                awaitHedge(nanoTime() + MAX_JITTER_NANOS);
+                // The timers of many stores keep each other late, and a resend may have no deadline.
+                awaitHedge(nanoTime() + MAX_JITTER_NANOS, /* canPostpone= */ !request.hasStore());
                 return;
             }
             markSilentLinks();

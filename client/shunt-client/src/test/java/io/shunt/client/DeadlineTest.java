@@ -108,6 +108,21 @@ class DeadlineTest {
     }
 
     @Test
+    void resendsUnconfirmedScansAlthoughEveryTimerIsLate() {
+        cluster.setHandler(ScriptedCoordinator.Exchange::answerUnstored);
+        var screen = cluster.screen(0);
+        cluster.waitFor(screen);
+        var storeOutcome = screen.resultNow().storeOutcome();
+        loop.execute(() -> loop.consumeCpu(MILLISECONDS.toNanos(2_000)));
+        loop.setAfterEachEvent(() -> loop.consumeCpu(MILLISECONDS.toNanos(ITERATION_MILLIS)));
+
+        cluster.setHandler(ScriptedCoordinator.Exchange::answer);
+        cluster.runFor(10_000);
+
+        assertThat(storeOutcome).isCompleted();
+    }
+
+    @Test
     void withholdsLateReadsButReportsLateConfirmationOfAWrite() {
         var discovery = cluster.client.discover(TIMEOUT);
         var history = cluster.client.getRuleHistory(0, 1, TIMEOUT);
