@@ -15,7 +15,7 @@ public final class TruncatedLists {
 
     private TruncatedLists() {}
 
-    /** Returns whether {@code imported} has one of the last items of {@code stored} that fit into a cell, and none that does not. */
+    /** Returns whether {@code imported} has one of the last items of {@code stored} that fit into a cell, and at most a tenth of the others. */
     public static boolean isTruncated(RuleField field, List<String> stored, List<String> imported) {
         // Escapes at most double an item's length.
         if (stored.stream().mapToInt(item -> 2 * item.length() + 1).sum()
@@ -42,8 +42,13 @@ public final class TruncatedLists {
             return false;
         }
         Set<String> furtherItems = new HashSet<>(imported);
+        if (furtherItems.containsAll(stored.subList(0, keptCount + 1))) {
+            // These items do not fit into a cell.
+            return false;
+        }
         stored.subList(0, keptCount).forEach(furtherItems::remove);
-        return lostItems.stream().noneMatch(furtherItems::contains)
+        // An author who misses a few of the lost items adds them again.
+        return lostItems.stream().filter(furtherItems::contains).count() <= lostItems.size() / 10
                 && !imported.containsAll(lostItems)
                 && (lostItems.size() >= MIN_LOST_ITEM_COUNT
                         || furtherItems.stream().anyMatch(lostItems.getFirst()::startsWith));

@@ -3,6 +3,7 @@ package io.shunt.rules.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.rules.RuleField;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,14 @@ class TruncatedListsTest {
     @ValueSource(ints = {2_047, 1_949})
     void findsACutAlthoughItemsBeforeItWereRemoved(int keptCount) {
         assertThat(isTruncated(NAMES, NAMES.subList(0, keptCount))).isTrue();
+    }
+
+    @Test
+    void findsACutAlthoughALostItemWasAddedAgain() {
+        List<String> imported = new ArrayList<>(NAMES.subList(0, 2_047));
+        imported.add(NAMES.getLast());
+
+        assertThat(isTruncated(NAMES, imported)).isTrue();
     }
 
     @Test
