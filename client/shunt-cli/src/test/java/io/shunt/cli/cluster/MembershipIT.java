@@ -157,6 +157,8 @@ class MembershipIT {
                 .isEqualTo(member);
         run("node", "drain", "coordinator-2");
         run("node", "add", "coordinator-2");
+        assertThat(new Topology(readTopology()).findMember("coordinator-2").getDraining())
+                .isTrue();
         CLUSTER.getClient()
                 .callCatalog(
                         CatalogRequest.newBuilder()
