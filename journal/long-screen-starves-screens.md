@@ -12,4 +12,7 @@ One screen is enough, if it keeps the workers busy for that long.
 
 **Test.** `LargeQueryTest.answersASmallScreenLateInALargeOne`.
 
-**Cost.** Such a screen yields to more urgent screens and sweeps for its whole run.
+**A regression.** Sweeps are due at their deadline, so short ones then overtook every such batch. A second tester (a model) kept one worker busy with sweeps of 400 ms, and a screen of 10,000 scans timed out at 30 s instead of taking 9.7 s.
+A batch is now due after at most 125 ms, and that screen takes 7.6 s while the sweeps get 429, as before (`LargeQueryTest.answersALongScreenEarlyBesideContinuousSweeps`).
+
+**Cost.** Such a screen yields to more urgent screens for its whole run.

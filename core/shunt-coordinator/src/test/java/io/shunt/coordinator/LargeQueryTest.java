@@ -48,6 +48,30 @@ class LargeQueryTest {
         assertExactResult(cluster.await(largeId), scans, 1);
     }
 
+    @Test
+    void answersALongScreenEarlyBesideContinuousSweeps() {
+        loop.setAfterEachEvent(() -> {});
+        cluster.storeEverywhere(createScans(300));
+        List<Long> sweepIds = new ArrayList<>();
+        for (int index = 0; index < 4; index++) {
+            sweepIds.add(cluster.sweep(400));
+        }
+        List<EncodedScan> scans = createScans(20_000);
+        long screenId = cluster.screen(scans, 30_000);
+
+        for (int elapsedMs = 0;
+                elapsedMs < 20_000 && cluster.findResponse(screenId).isEmpty();
+                elapsedMs += 10) {
+            cluster.scheduler.runFor(Duration.ofMillis(10));
+            sweepIds.replaceAll(id -> cluster.findResponse(id).isPresent() ? cluster.sweep(400) : id);
+        }
+
+        assertThat(cluster.findResponse(screenId).isPresent())
+                .as("the screen ended within 20 s")
+                .isTrue();
+        assertExactResult(cluster.await(screenId), scans, 1);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void answersASmallScreenWhileManyLargeRequestsAreDecoded(boolean isStore) {

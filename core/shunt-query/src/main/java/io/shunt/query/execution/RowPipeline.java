@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the rows of one {@link ScreenGroup}, or of one part of a sweep, through the stages of its plan. */
 final class RowPipeline implements AdmissionController.Candidate {
+    /** A long screen's batch is due after those of screens with deadlines of up to 500 ms, and before most sweeps' tasks. */
+    private static final long MAX_SCREEN_BATCH_DELAY_NANOS = 125_000_000;
+
     private static final int MAX_MOVE_COUNT = 24;
 
     /** The deadline of the first query, which orders the pipelines. No later query has an earlier one. */
@@ -493,7 +496,7 @@ final class RowPipeline implements AdmissionController.Candidate {
         boolean isLongRunning =
                 stepNanos > BatchTask.SAME_URGENCY_NANOS || ledger.getRows().size() > config.maxBatchRowCount;
         return isLongRunning
-                ? nowNanos + config.getStepNanos(firstDeadlineNanos - nowNanos)
+                ? nowNanos + Math.min(MAX_SCREEN_BATCH_DELAY_NANOS, config.getStepNanos(firstDeadlineNanos - nowNanos))
                 : firstDeadlineNanos - timeoutNanos + stepNanos;
     }
 
