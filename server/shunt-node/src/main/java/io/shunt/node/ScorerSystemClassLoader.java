@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,20 @@ public final class ScorerSystemClassLoader extends ClassLoader {
     static void registerLoaders(List<ScorerClassLoader> loaders) {
         if (getSystemClassLoader() instanceof ScorerSystemClassLoader systemLoader) {
             systemLoader.scorerLoaders.addAll(loaders);
+            if (loaders.size() > 1) {
+                systemLoader.startDelayScheduler();
+            }
+        }
+    }
+
+    /** The common pool's one thread for delays would otherwise inherit the loader of the first scorer that uses it. */
+    private void startDelayScheduler() {
+        ClassLoader previousLoader = Thread.currentThread().getContextClassLoader();
+        Thread.currentThread().setContextClassLoader(this);
+        try {
+            var _ = ForkJoinPool.commonPool().schedule(() -> {}, 0, TimeUnit.NANOSECONDS);
+        } finally {
+            Thread.currentThread().setContextClassLoader(previousLoader);
         }
     }
 

@@ -35,7 +35,12 @@ class ScorerSystemClassLoaderTest {
                     var weight = new CompletableFuture<Integer>();
                     // Unlike a join, acquiring the semaphore never runs the task on this thread.
                     var completion = new Semaphore(0);
-                    (scan.parcel().equals("common") ? ForkJoinPool.commonPool() : new ForkJoinPool(1)).execute(() -> {
+                    Executor executor = switch (scan.parcel()) {
+                        case "common" -> ForkJoinPool.commonPool();
+                        case "delayed" -> CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run);
+                        default -> new ForkJoinPool(1);
+                    };
+                    executor.execute(() -> {
                         try {
                             Thread.currentThread().setContextClassLoader(Thread.currentThread().getContextClassLoader());
                             weight.complete(ServiceLoader.load(IntSupplier.class).findFirst().map(IntSupplier::getAsInt).orElse(0));
@@ -94,6 +99,7 @@ class ScorerSystemClassLoaderTest {
                 openSandbox(describeVersion(compileScorer("First", 1), compileScorer("Second", 2)))) {
             assertThat(computeScores(sandbox, "common")).containsExactly(1, 2);
             assertThat(computeScores(sandbox, "private")).containsExactly(1, 2);
+            assertThat(computeScores(sandbox, "delayed")).containsExactly(1, 2);
         }
     }
 
