@@ -66,8 +66,13 @@ record ImportConflict(List<String> ruleIds, String source, boolean isOwn) {
                 .filter(info -> info.getVersion() > baseVersion)
                 .toList();
         long lastOwnVersion = file.version() == null ? findLastOwnVersion(history, readRules, file) : 0;
-        Predicate<VersionInfo> isByCaller =
-                info -> info.getVersion() <= lastOwnVersion && info.getAuthor().equals(history.getCaller());
+        Set<Long> listedVersions =
+                versions.stream().map(VersionInfo::getVersion).collect(Collectors.toSet());
+        // The history omits an ambiguous version, whose changes would count as those of its successor.
+        Predicate<VersionInfo> isByCaller = info -> info.getVersion() <= lastOwnVersion
+                && info.getAuthor().equals(history.getCaller())
+                && (CatalogCodec.getPreviousVersion(info) == 0
+                        || listedVersions.contains(CatalogCodec.getPreviousVersion(info)));
         List<ImportConflict> conflicts = new ArrayList<>();
         List<Rule> after = active.rules();
         int end = 0;

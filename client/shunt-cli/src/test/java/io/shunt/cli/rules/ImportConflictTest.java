@@ -44,6 +44,15 @@ class ImportConflictTest {
     }
 
     @Test
+    void attributesNoChangeOfAnUnlistedVersionToTheCaller() {
+        publishVersion(1, "script", "A");
+        // The history omits version 2, which a recovery has made ambiguous.
+        publishVersion(3, "script", "A", "B");
+
+        assertThat(listRefusals(null, "A")).hasSize(1);
+    }
+
+    @Test
     void checksTheFirstVersionOfAnotherAuthor() {
         publishVersion(1, "alice", "A", "B");
 
