@@ -38,3 +38,6 @@ An independent tester (a model) of the second fix found three more bugs on real 
 | `rules import` failed, because it reads the versions that the history lists | The history omits ambiguous ones | `historyListsOnlyReadableVersions` |
 | The next override renumbered every version after an ambiguous one | It ignores numbers that are already refused | `laterOverrideKeepsTheVersionsAfterAnAmbiguousOne` |
 | A node that returned after a restore dropped its ranges unreported | It keeps them if the catalog succeeds its own | `restoredNumberThatOldDisksUsedBecomesUnreadable` |
+
+**Open.** A tester (a model) found that a current disk is itself called old if the other replicas restarted on their old disks before the report. The override then recovers without loss.
+The likely cause is that `CatalogWitness.retractPosition` goes back only to the start of the reporting process. It has no test yet.
