@@ -13,3 +13,5 @@ The last equals `HS 8471 3010 (2022)`, one code and its edition, which 0.2.0 wro
 **Tests.** `SpellingsTest.findsAUnNumberWithAnInnerMarkInAList` and two cases of `matchesParty` failed before the fix. The tester's cases were rerun on real processes. One author changed the engine and the checker.
 
 **Cost.** Text with a dash after kana has up to twice the readings. The compiled format is 6.
+
+The first fix for kana used the category Pd, and a second tester (a model) found that it missed the minus sign U+2212. It now uses the property Dash, as the visual reading does.

@@ -89,6 +89,7 @@ class SpellingsTest {
             Quorvane Ltd/Chi-Le | Chi Le | true
             Quorvane Ltd / Jordan | Jordan | true
             ベルマ-テック&サンズ | ベルマ テック and サンズ | true
+            ベルマ−テック&サンズ | ベルマ テック and サンズ | true
             ベルマ テック and サンズ | ベルマ－テック&サンズ | true
             Daniel Teo | Daniel Smith | false
             Ou Li | Li Wang | false

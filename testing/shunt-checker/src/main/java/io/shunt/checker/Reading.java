@@ -35,7 +35,7 @@ final class Reading {
     private static final UnicodeSet ALPHANUMERIC = new UnicodeSet("[[:L:][:Nd:][:Nl:]]").freeze();
     private static final UnicodeSet COMMAS = new UnicodeSet("[,\\u055D\\u060C\\u07F8\\u1363\\u1802\\u3001]").freeze();
     private static final UnicodeSet DELIMITERS = new UnicodeSet("[[:P:]-[.\\&]]").freeze();
-    private static final UnicodeSet DASHES = new UnicodeSet("[:Dash:]").freeze();
+    static final UnicodeSet DASHES = new UnicodeSet("[:Dash:]").freeze();
     private static final UnicodeSet CASELESS_LETTERS = new UnicodeSet("[[:Lo:]-[:sc=Latin:]]").freeze();
     private static final UnicodeSet KANA = new UnicodeSet("[[:Lo:]&[[:sc=Hiragana:][:sc=Katakana:]]]").freeze();
     private static final Pattern KOREAN_FORM_EDGE =

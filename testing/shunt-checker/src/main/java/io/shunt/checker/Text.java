@@ -37,7 +37,7 @@ record Text(
         int previous = 0;
         int beforePrevious = 0;
         for (int codePoint : source.codePoints().toArray()) {
-            boolean isKanaDash = Character.getType(codePoint) == Character.DASH_PUNCTUATION
+            boolean isKanaDash = Reading.DASHES.contains(codePoint)
                     && KANA.contains(SOUND_MARKS.contains(previous) ? beforePrevious : previous);
             replaced.appendCodePoint(isKanaDash ? '.' : codePoint);
             beforePrevious = previous;

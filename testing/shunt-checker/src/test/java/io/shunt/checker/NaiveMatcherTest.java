@@ -67,6 +67,7 @@ class NaiveMatcherTest {
             Quorvane Ltd/U.K.      | Norte UK Ltd       | false
             Quorvane SA/TÜRKIYE    | Norte Turkiye      | false
             ベルマ-テック&サンズ   | ベルマ テック and サンズ | true
+            ベルマ−テック&サンズ   | ベルマ テック and サンズ | true
             ベルマ テック and サンズ | ベルマ-テック&サンズ | true
             Quorvane Ltd/Ma Li     | Ma Li              | true
             Quorvane Ltd/Chad Ltd  | Chad               | true
