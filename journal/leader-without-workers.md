@@ -11,3 +11,6 @@ Stepping down would rotate leaders for as long as the workers are down. A fetch 
 **Test.** `RuleDistributionTest.workersThatAreCutOffFromTheLeaderHoldEachVersionAtItsActivation`, which failed before the fix. The tester's script, in which 60 to 110 of 320 screens had failed, now passes.
 
 **Cost.** Each change takes 3 s during such a partition, and while all join workers are down.
+
+**Open.** A second tester (a model) left the leader one drained worker, or one of four loaded ones. It activated once that worker held the version, and up to half of the screens failed.
+Applying the timeout whenever most undrained workers are silent is untried, and the case has no test yet.
