@@ -37,6 +37,15 @@ class RandomFaultRunTest {
         assertThat(run.report().checked().queries()).isPositive();
     }
 
+    /** Known issue, whose cause is not traced. */
+    @Test
+    void stopsAllWorkWithin100MillisecondsOfTheLastQuery() {
+        List<String> failures = RandomFaultRun.run(9104305).failures();
+        assertThat(failures).allMatch(failure -> failure.contains("still has work"));
+
+        KnownIssue.expectFailure("still has work", () -> assertThat(failures).isEmpty());
+    }
+
     /** Known issue under the {@code hedge} baseline. See journal/feasible-sweeps-shed.md. */
     @Test
     void answersFeasibleSweepsThatFillALoneWorker() {
