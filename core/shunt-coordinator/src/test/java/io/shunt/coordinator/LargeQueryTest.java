@@ -63,7 +63,11 @@ class LargeQueryTest {
                 elapsedMs < 20_000 && cluster.findResponse(screenId).isEmpty();
                 elapsedMs += 10) {
             cluster.scheduler.runFor(Duration.ofMillis(10));
-            sweepIds.replaceAll(id -> cluster.findResponse(id).isPresent() ? cluster.sweep(400) : id);
+            for (int index = 0; index < sweepIds.size(); index++) {
+                if (cluster.findResponse(sweepIds.get(index)).isPresent()) {
+                    sweepIds.set(index, cluster.sweep(400));
+                }
+            }
         }
 
         assertThat(cluster.findResponse(screenId).isPresent())
