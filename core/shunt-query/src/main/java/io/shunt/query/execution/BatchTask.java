@@ -27,6 +27,7 @@ final class BatchTask extends WorkerTask {
     private final int stageIndex;
     private final int scorerCount;
     private final long dueNanos;
+    private final long unboundedDueNanos;
     private final List<Attempt> attempts = new ArrayList<>();
     private int rowCount;
     private double scoreWorkNanos;
@@ -40,12 +41,13 @@ final class BatchTask extends WorkerTask {
         stageIndex = head.stageIndex;
         scorerCount = fragment.getScorerCount();
         dueNanos = head.pipeline.getDueNanos(nowNanos);
+        unboundedDueNanos = head.pipeline.getUnboundedDueNanos(nowNanos);
     }
 
     /** Takes the leading rows of {@code stage} up to a running time of {@code batchNanos}, and returns whether more would fit. */
     boolean takeRows(StageExecution stage, double batchNanos, int maxRowCount) {
         // Urgent rows would wait for the reply, and much less urgent ones can cost far more than estimated.
-        if (stage.pipeline.getDueNanos(sentNanos) - dueNanos > SAME_URGENCY_NANOS) {
+        if (stage.pipeline.getUnboundedDueNanos(sentNanos) - unboundedDueNanos > SAME_URGENCY_NANOS) {
             return false;
         }
         Attempt attempt = null;

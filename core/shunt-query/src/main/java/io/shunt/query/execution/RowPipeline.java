@@ -487,6 +487,15 @@ final class RowPipeline implements AdmissionController.Candidate {
 
     /** Returns the time by which workers order a task of {@code nowNanos}. Only a sweep that is about to miss overtakes screens. */
     long getDueNanos(long nowNanos) {
+        return computeDueNanos(nowNanos, MAX_SCREEN_BATCH_DELAY_NANOS);
+    }
+
+    /** Returns the due time without the bound for long screens. It decides which rows may share a task. */
+    long getUnboundedDueNanos(long nowNanos) {
+        return computeDueNanos(nowNanos, Long.MAX_VALUE);
+    }
+
+    private long computeDueNanos(long nowNanos, long maxDelayNanos) {
         if (getLane() == Lane.SWEEP) {
             return firstDeadlineNanos;
         }
@@ -496,7 +505,7 @@ final class RowPipeline implements AdmissionController.Candidate {
         boolean isLongRunning =
                 stepNanos > BatchTask.SAME_URGENCY_NANOS || ledger.getRows().size() > config.maxBatchRowCount;
         return isLongRunning
-                ? nowNanos + Math.min(MAX_SCREEN_BATCH_DELAY_NANOS, config.getStepNanos(firstDeadlineNanos - nowNanos))
+                ? nowNanos + Math.min(maxDelayNanos, config.getStepNanos(firstDeadlineNanos - nowNanos))
                 : firstDeadlineNanos - timeoutNanos + stepNanos;
     }
 
