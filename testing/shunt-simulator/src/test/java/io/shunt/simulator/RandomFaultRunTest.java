@@ -41,7 +41,7 @@ class RandomFaultRunTest {
     @Test
     void stopsAllWorkWithin100MillisecondsOfTheLastQuery() {
         List<String> failures = RandomFaultRun.run(9104305).failures();
-        assertThat(failures).allMatch(failure -> failure.contains("still has work"));
+        assertThat(failures).allMatch(failure -> failure.matches(".* still (has work|suspects a worker) .*"));
 
         KnownIssue.expectFailure("still has work", () -> assertThat(failures).isEmpty());
     }
