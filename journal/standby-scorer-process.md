@@ -31,6 +31,7 @@ About 40 ordinary screens a second had a deadline of 500 ms. Each figure is one 
 **What remains.** `ScorerSandboxTest` has each as an expected failure.
 
 - The harmful query itself still times out. A row is blamed only after it has run alone on two workers, so 300 rows need 600 process starts. Fewer would blame sound rows.
+  On the virtual clock, with starts of 1 s and a deadline of 10 s, 300 rows that spin or hang without a lock are listed, and 1,000 time out.
 - A second such query within one start ends the process that took over.
 - A sound row that is running in the same process at a crash is suspected too, and waits for an isolated process. That needs a worker with several scorer threads, or a crash that takes a while.
 

@@ -259,11 +259,11 @@ class ScorerSandboxTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {SimulatedSandbox.CRASHES, SimulatedSandbox.HOLDS_LOCK})
-    void listsMoreHarmfulRowsThanProcessesCanStartByTheDeadline(String description) {
+    @CsvSource({"crashes, 300", "holds lock, 300", "spins, 1000", "hangs, 1000"})
+    void listsMoreHarmfulRowsThanProcessesCanStartByTheDeadline(String description, int rowCount) {
         sandboxById.values().forEach(sandbox -> sandbox.startDurationNanos = SECONDS.toNanos(1));
 
-        expectTimeout(cluster.await(screenListingFailures(createScans(description, 300), 10_000)));
+        expectTimeout(cluster.await(screenListingFailures(createScans(description, rowCount), 10_000)));
     }
 
     private static void expectTimeout(Response response) {

@@ -16,6 +16,7 @@ import java.util.Objects;
 final class SimulatedSandbox implements ScorerSandbox {
     static final String CRASHES = "crashes";
     static final String HANGS = "hangs";
+    static final String SPINS = "spins";
 
     /** A sound row, whose shared process crashes for another reason during its call. */
     static final String RUNS_AT_CRASH = "runs at crash";
@@ -125,6 +126,7 @@ final class SimulatedSandbox implements ScorerSandbox {
                     }
                 }
                 case HANGS -> worker.processor.sleep(SECONDS.toNanos(1_000));
+                case SPINS -> worker.processor.spin(SECONDS.toNanos(1_000));
                 case HOLDS_LOCK -> {
                     harmfulCallCount++;
                     lockedUntilNanos = nowNanos + LOCK_NANOS;
