@@ -29,6 +29,8 @@ final class ScorerClassLoader extends URLClassLoader {
     private final Map<String, List<URL>> resourcesByDataFileName = new HashMap<>();
 
     private final boolean isParentFirst;
+    private final List<Path> paths;
+    private volatile @Nullable ClassPathVerifier verifier;
 
     ScorerClassLoader(List<String> classPath, Path baseDirectory) throws IOException {
         this(classPath, baseDirectory, /* isParentFirst= */ false);
@@ -38,7 +40,7 @@ final class ScorerClassLoader extends URLClassLoader {
     ScorerClassLoader(List<String> classPath, Path baseDirectory, boolean isParentFirst) throws IOException {
         super(new URL[0], Scorer.class.getClassLoader());
         this.isParentFirst = isParentFirst;
-        List<Path> paths = classPath.stream().map(baseDirectory::resolve).toList();
+        paths = classPath.stream().map(baseDirectory::resolve).toList();
         for (Path path : paths) {
             addURL(resolveUrl(path));
         }
@@ -73,6 +75,33 @@ final class ScorerClassLoader extends URLClassLoader {
             }
         }
         return urls;
+    }
+
+    /**
+     * From now on, the lookup of a class or resource that has changed halts the JVM, since a scorer could catch an exception.
+     * The digest must be checked after this call, which records the checksums.
+     */
+    void enableVerification() throws IOException {
+        verifier = new ClassPathVerifier(paths);
+    }
+
+    private void verifyResource(String name) {
+        ClassPathVerifier currentVerifier = verifier;
+        if (currentVerifier == null) {
+            return;
+        }
+        try {
+            currentVerifier.verifyResource(name);
+        } catch (IOException e) {
+            System.err.println("shunt: the scorer process halts, because resource=" + name + " is damaged: " + e);
+            Runtime.getRuntime().halt(1);
+        }
+    }
+
+    @Override
+    protected Class<?> findClass(String name) throws ClassNotFoundException {
+        verifyResource(name.replace('.', '/') + ".class");
+        return super.findClass(name);
     }
 
     @Override
@@ -113,12 +142,14 @@ final class ScorerClassLoader extends URLClassLoader {
 
     @Override
     public @Nullable URL findResource(String name) {
+        verifyResource(name);
         List<URL> urls = resourcesByDataFileName.get(name);
         return urls != null ? urls.getFirst() : super.findResource(name);
     }
 
     @Override
     public Enumeration<URL> findResources(String name) throws IOException {
+        verifyResource(name);
         List<URL> urls = resourcesByDataFileName.get(name);
         return urls != null ? Collections.enumeration(urls) : super.findResources(name);
     }

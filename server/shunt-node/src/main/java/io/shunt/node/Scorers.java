@@ -53,6 +53,10 @@ public final class Scorers {
         for (int index = 0; index < configs.size(); index++) {
             scorers.add(loadScorer(configs.get(index), loaders.get(index), isParentFirst));
         }
+        // The worker checks the digest next, which covers all earlier reads.
+        for (ScorerClassLoader loader : loaders) {
+            loader.enableVerification();
+        }
         return scorers;
     }
 

@@ -15,6 +15,7 @@ import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.TimerProcessor;
 import io.shunt.testkit.VirtualScheduler;
 import java.io.IOException;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -66,6 +67,21 @@ class ProcessSandboxTest {
         @Override
         public int score(Scan scan) {
             try (var input = Thread.currentThread().getContextClassLoader().getResourceAsStream("model.bin")) {
+                return input.read();
+            } catch (IOException _) {
+                return 1_000;
+            }
+        }
+    }
+
+    /** Looks up its model once, and returns the first byte that it has at the call. */
+    public static final class RetainedUrlScorer implements Scorer {
+        private final URL modelUrl =
+                Thread.currentThread().getContextClassLoader().getResource("model.bin");
+
+        @Override
+        public int score(Scan scan) {
+            try (var input = modelUrl.openStream()) {
                 return input.read();
             } catch (IOException _) {
                 return 1_000;
@@ -134,12 +150,24 @@ class ProcessSandboxTest {
         }
     }
 
-    /** Known issue. See journal/damaged-scorer-copy.md. */
     @Test
-    void runningProcessReadsNoDamagedFile() throws IOException {
+    void runningProcessHaltsAtTheLookupOfADamagedFile() throws IOException {
         Path model = Files.write(directory.resolve("model.bin"), new byte[] {100});
         try (ProcessSandbox sandbox = openSandbox(
                 ScorerConfig.createForClass("risk", LazyModelScorer.class.getName(), List.of("model.bin"), Map.of()))) {
+            assertThat(computeScore(sandbox, "parcel")).isEqualTo(100);
+            Files.write(model, new byte[] {0});
+
+            assertThatThrownBy(() -> computeScore(sandbox, "parcel")).hasMessageContaining("ended its process");
+        }
+    }
+
+    /** Known issue. See journal/damaged-scorer-copy.md. */
+    @Test
+    void runningProcessReadsNoDamagedFileThroughARetainedUrl() throws IOException {
+        Path model = Files.write(directory.resolve("model.bin"), new byte[] {100});
+        try (ProcessSandbox sandbox = openSandbox(ScorerConfig.createForClass(
+                "risk", RetainedUrlScorer.class.getName(), List.of("model.bin"), Map.of()))) {
             assertThat(computeScore(sandbox, "parcel")).isEqualTo(100);
             Files.write(model, new byte[] {0});
 

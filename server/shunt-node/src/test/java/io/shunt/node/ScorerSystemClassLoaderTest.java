@@ -25,6 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each scorer returns the weight of its provider, which it loads on a thread of the pool that the parcel names. */
 class ScorerSystemClassLoaderTest {
     private static final String SOURCE = """
+            import java.net.*;
+            import java.nio.channels.*;
             import java.util.ServiceLoader;
             import java.util.concurrent.*;
             import java.util.function.IntSupplier;
@@ -38,11 +40,14 @@ class ScorerSystemClassLoaderTest {
                     Executor executor = switch (scan.parcel()) {
                         case "common" -> ForkJoinPool.commonPool();
                         case "delayed" -> CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run);
+                        case "channel" -> task -> runInCompletionHandler(task);
                         default -> new ForkJoinPool(1);
                     };
                     executor.execute(() -> {
                         try {
-                            Thread.currentThread().setContextClassLoader(Thread.currentThread().getContextClassLoader());
+                            if (Thread.currentThread() instanceof ForkJoinWorkerThread thread) {
+                                thread.setContextClassLoader(thread.getContextClassLoader());
+                            }
                             weight.complete(ServiceLoader.load(IntSupplier.class).findFirst().map(IntSupplier::getAsInt).orElse(0));
                         } catch (Throwable e) {
                             weight.completeExceptionally(e);
@@ -51,6 +56,18 @@ class ScorerSystemClassLoaderTest {
                     });
                     completion.acquireUninterruptibly();
                     return weight.join();
+                }
+
+                private static void runInCompletionHandler(Runnable task) {
+                    try (var server = AsynchronousServerSocketChannel.open()) {
+                        server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+                        server.accept(null, new CompletionHandler<AsynchronousSocketChannel, Object>() {
+                            public void completed(AsynchronousSocketChannel result, Object attachment) { task.run(); }
+                            public void failed(Throwable failure, Object attachment) { task.run(); }
+                        });
+                    } catch (java.io.IOException e) {
+                        throw new java.io.UncheckedIOException(e);
+                    }
                 }
             }""";
 
@@ -100,6 +117,7 @@ class ScorerSystemClassLoaderTest {
             assertThat(computeScores(sandbox, "common")).containsExactly(1, 2);
             assertThat(computeScores(sandbox, "private")).containsExactly(1, 2);
             assertThat(computeScores(sandbox, "delayed")).containsExactly(1, 2);
+            assertThat(computeScores(sandbox, "channel")).containsExactly(1, 2);
         }
     }
 
