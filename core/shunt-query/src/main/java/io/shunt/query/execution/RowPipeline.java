@@ -147,7 +147,8 @@ final class RowPipeline implements AdmissionController.Candidate {
         if (requests == null) {
             ledger.checkEveryRow();
         } else {
-            ledger.checkEveryRow(row -> requests.apply(row).key());
+            // An ended screen's rows stay here, and a later duplicate of its request has the same key.
+            ledger.checkEveryRow(requests::apply);
         }
     }
 

@@ -113,15 +113,19 @@ class RowLedgerTest {
         }
         assertThatThrownBy(pipeline::checkEveryRow).hasMessageContaining("twice");
 
-        pipeline.share(_ -> createRequest(1));
+        pipeline.share(_ -> createRequest(1, 0));
         assertThatThrownBy(pipeline::checkEveryRow).hasMessageContaining("twice");
 
-        pipeline.share(sharedRow -> createRequest(sharedRow.index));
+        pipeline.share(sharedRow -> createRequest(sharedRow.index, 0));
+        pipeline.checkEveryRow();
+
+        pipeline.share(sharedRow -> createRequest(1, sharedRow.index));
         pipeline.checkEveryRow();
     }
 
-    private static ClientRequest createRequest(long requestId) {
-        return new ClientRequest(new ClientRequest.Key(null, requestId), Request.getDefaultInstance(), 0, 0, null);
+    private static ClientRequest createRequest(long requestId, long arrivalNanos) {
+        return new ClientRequest(
+                new ClientRequest.Key(null, requestId), Request.getDefaultInstance(), arrivalNanos, 0, null);
     }
 
     @Test
