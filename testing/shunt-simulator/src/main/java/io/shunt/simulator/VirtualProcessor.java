@@ -31,11 +31,18 @@ final class VirtualProcessor extends SimulatedProcessor {
             onFinished.run();
         };
         if (threadCount == 0 || (isAlone && estimatedCpuNanos <= ThreadProcessor.MAX_INLINE_CPU_NANOS)) {
-            loop.consumeCpu(sliceCpuNanos);
-            loop.execute(finish);
+            // The slice occupies the loop between its parts too.
+            loop.pause();
+            chargeInParts(sliceCpuNanos, partNanos -> {
+                loop.consumeCpu(partNanos);
+                loop.resume();
+                loop.execute(finish);
+            });
         } else {
-            long elapsedNanos = loop.recordOtherThreadCpu(sliceCpuNanos + Hardware.WAKE_UP_CPU_NANOS);
-            loop.schedule(elapsedNanos + Hardware.drawHandOffNanos(loop.random()), finish);
+            chargeInParts(sliceCpuNanos + Hardware.WAKE_UP_CPU_NANOS, partNanos -> {
+                long elapsedNanos = loop.recordOtherThreadCpu(partNanos);
+                loop.schedule(elapsedNanos + Hardware.drawHandOffNanos(loop.random()), finish);
+            });
         }
     }
 

@@ -18,7 +18,7 @@ class RandomFaultRunTest {
                         LongStream.of(6400, 8029, 9394),
                         // Each of these has found a bug.
                         LongStream.of(1077, 1827, 5057, 5129, 5183, 6317, 6761, 6841, 7371, 7809),
-                        LongStream.of(5000071, 5000148, 5001920, 5002151, 5003295, 5004075),
+                        LongStream.of(5000071, 5000148, 5001920, 5002151, 5003295, 5004075, 9104305, 9105344),
                         LongStream.range(RandomWorkload.FIRST_EXTENDED_SEED, RandomWorkload.FIRST_EXTENDED_SEED + 10),
                         LongStream.range(RandomWorkload.FIRST_RECALL_SEED, RandomWorkload.FIRST_RECALL_SEED + 10),
                         LongStream.range(
@@ -35,15 +35,6 @@ class RandomFaultRunTest {
                 .isEmpty();
         assertThat(run.excusedMisses()).isEmpty();
         assertThat(run.report().checked().queries()).isPositive();
-    }
-
-    /** Known issue, whose cause is not traced. */
-    @Test
-    void stopsAllWorkWithin100MillisecondsOfTheLastQuery() {
-        List<String> failures = RandomFaultRun.run(9104305).failures();
-        assertThat(failures).allMatch(failure -> failure.matches(".* still (has work|suspects a worker) .*"));
-
-        KnownIssue.expectFailure("still has work", () -> assertThat(failures).isEmpty());
     }
 
     /** Known issue under the {@code hedge} baseline. See journal/feasible-sweeps-shed.md. */

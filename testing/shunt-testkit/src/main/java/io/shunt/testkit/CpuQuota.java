@@ -9,6 +9,9 @@ final class CpuQuota {
     /** The kernel's smallest quota, which makes the period longer below 0.1 core. */
     private static final long MIN_QUOTA_NANOS = 1_000_000;
 
+    /** A charge keeps the limit under which it was made, so it can outlast a fault by this long. */
+    private static final long MAX_CHARGE_DURATION_NANOS = 250_000_000;
+
     private final long originNanos;
     private double cores;
     /** The time at which a steady rate of {@code cores} would have supplied all CPU time that was consumed so far. */
@@ -22,6 +25,10 @@ final class CpuQuota {
     /** Sets the limit, or lifts it if {@code cores} is 0. */
     void setCores(double cores) {
         this.cores = cores;
+    }
+
+    long getMaxChargeNanos() {
+        return cores == 0 ? Long.MAX_VALUE : (long) Math.ceil(cores * MAX_CHARGE_DURATION_NANOS);
     }
 
     /** Charges {@code cpuNanos} of a thread that is runnable from {@code startNanos}, and returns when it finishes. */

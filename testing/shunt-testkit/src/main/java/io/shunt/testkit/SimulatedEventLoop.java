@@ -136,6 +136,11 @@ public final class SimulatedEventLoop implements EventLoop {
         return quota.consume(nanoTime(), cpuNanos) - nanoTime();
     }
 
+    /** Returns the most CPU time to charge at once under the current CPU limit. */
+    long getMaxChargeNanos() {
+        return quota.getMaxChargeNanos();
+    }
+
     public long getConsumedCpuNanos() {
         return consumedCpuNanos;
     }

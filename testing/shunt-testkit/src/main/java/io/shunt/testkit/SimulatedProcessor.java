@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.protocol.Processor;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A processor in virtual time. Each step of an isolated thread runs at once, and the next follows after the time that it took. */
@@ -33,6 +34,21 @@ public abstract class SimulatedProcessor implements Processor {
     /** Charges the start of a thread, and returns its delay. */
     protected long chargeHandOff() {
         return 0;
+    }
+
+    /**
+     * Charges {@code cpuNanos} in parts, so that a change of the CPU limit applies to the remainder. {@code chargeLastPart}
+     * gets the CPU time of the last part, at once if there is only one.
+     */
+    protected final void chargeInParts(long cpuNanos, LongConsumer chargeLastPart) {
+        long partNanos = loop.getMaxChargeNanos();
+        if (cpuNanos <= partNanos) {
+            chargeLastPart.accept(cpuNanos);
+        } else if (!loop.isStopped()) {
+            scheduler.scheduleAt(
+                    loop.nanoTime() + loop.recordOtherThreadCpu(partNanos),
+                    () -> chargeInParts(cpuNanos - partNanos, chargeLastPart));
+        }
     }
 
     /** Returns the CPU time of the thread whose step is running, or else that of all threads and slices. */
@@ -121,7 +137,9 @@ public abstract class SimulatedProcessor implements Processor {
                 finished = !steps.runStep(nowNanos);
             }
             currentThread = null;
-            scheduler.schedule(loop.recordOtherThreadCpu(cpuNanos - startCpuNanos) + sleepNanos, this);
+            chargeInParts(
+                    cpuNanos - startCpuNanos,
+                    partNanos -> scheduler.schedule(loop.recordOtherThreadCpu(partNanos) + sleepNanos, this));
         }
     }
 }
