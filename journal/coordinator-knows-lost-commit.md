@@ -30,15 +30,11 @@ An independent tester (a model) of this fix found three faults in the handling o
 | --- | --- | --- |
 | W disks were rolled back one at a time, each recovered, and all then asked for `accept-loss` | The peers that kept running are counted at the end of the recovery, not at the reply. A replica that had enough reports no rollback | `takesNoSuccessiveRollbacksForTheLossOfAWriteQuorum` |
 | The third node was still down, and the other two kept answering | They refuse reads until they have merged from it. One rolled-back disk with free space never causes that | `refusesReadsOfTwoRolledBackDisksOnlyUntilTheThirdReturnsIntact` |
-| The third node had restarted again, and reported no rollback | It finds that the commit's segment is too short | `…ReturnsAfterOneNodeHasRestartedAgain` |
+| The third node had restarted again, and reported no rollback | It compares the commit with the end of the log at that earlier start | `…ReturnsAfterOneNodeHasRestartedAgain` |
 
 ## Left
 
-While the coordinator reaches neither the nodes nor the catalog, nothing tells it from a crashed one, and [no fix is possible](rolled-back-disks.md#left) for that. Apart from the open case below, its return ends the wrong answers, unless all W nodes have restarted again. No process then knows whether their rollbacks overlapped, and assuming so would bring back the needless `accept-loss`. Storing that with each incarnation was not built. It would only shorten the time of wrong answers.
-
-**Open: a restart ends the refusal.** An independent tester (a model) of the corrections found it on real processes, in 2 of 2 completed runs. Two rolled-back nodes refuse reads while the third is down. After a plain restart of the two, a sweep lists 710 of 717 confirmed scans, also once the third has returned.
-`RollbackQuorum.hasUnresolvedRollback` is only in memory, and `learnEarlierRollback`, which the next process calls, never sets it.
-The untried fix is to store the unresolved rollback and its restored incarnations in the state file, until a merge or `accept-loss` resolves it. The expected failure is `keepsRefusingReadsOfTwoRolledBackDisksAfterARestartWhileTheThirdIsDown`.
+While the coordinator reaches neither the nodes nor the catalog, nothing tells it from a crashed one, and [no fix is possible](rolled-back-disks.md#left) for that. Its return ends the wrong answers, [also after further restarts](restart-ends-rollback-refusal.md).
 
 A fourth replica that has the write and is running restores it, with no coordinator. Each restarted replica merges from two peers in round-robin order, so at most one of the three skips the fourth, and a read quorum is two. That needed no change.
 If the fourth returns or finishes loading later, the background repair restores the rows then. Waiting for it would let one dead machine or hung disk stop the sweeps after a plain power loss, and a longer timeout only moves the limit.

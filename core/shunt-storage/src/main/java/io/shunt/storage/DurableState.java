@@ -28,6 +28,7 @@ final class DurableState {
     private final BackgroundExecutor writeExecutor;
     private final Runnable onSaved;
     private final Map<Integer, IncarnationHistory> historyByGroupId = new TreeMap<>();
+    private final Map<Integer, RollbackQuorum> rollbacksByGroupId = new TreeMap<>();
     private final Set<Integer> groupIdsWithLostRows = new HashSet<>();
     /** A subset of {@link #groupIdsWithLostRows}. */
     private final Set<Integer> joiningGroupIds = new HashSet<>();
@@ -55,6 +56,7 @@ final class DurableState {
             manifest.merge(copy);
             for (GroupState group : copy.getGroupsList()) {
                 getHistory(group.getGroupId()).merge(group);
+                getRollbacks(group.getGroupId()).merge(group);
                 if (group.getIsJoining()) {
                     setJoining(group.getGroupId());
                 } else if (group.getLostRows()) {
@@ -89,6 +91,11 @@ final class DurableState {
     /** Whoever changes the result calls {@link #markDirty}. */
     IncarnationHistory getHistory(int groupId) {
         return historyByGroupId.computeIfAbsent(groupId, _ -> new IncarnationHistory());
+    }
+
+    RollbackQuorum getRollbacks(int groupId) {
+        return rollbacksByGroupId.computeIfAbsent(
+                groupId, _ -> new RollbackQuorum(getHistory(groupId), this::markDirty));
     }
 
     /** Returns the groups of which this disk has been a replica, whether or not the topology has them. */
@@ -155,6 +162,7 @@ final class DurableState {
         historyByGroupId.forEach((groupId, history) -> history.writeTo(builder.addGroupsBuilder()
                 .setGroupId(groupId)
                 .setLostRows(hasLostRows(groupId))
+                .setRollback(getRollbacks(groupId).createState())
                 .setIsJoining(isJoining(groupId))));
         watermark.writeTo(builder);
         manifest.writeTo(builder);

@@ -42,7 +42,7 @@ final class GroupReplica implements Merge.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(GroupReplica.class);
     private static final long RECOVERY_RETRY_NANOS = MILLISECONDS.toNanos(200);
     /** The low bits of an incarnation are random, so that two starts on one old disk differ. */
-    private static final int NONCE_BITS = 36;
+    static final int NONCE_BITS = 36;
 
     ReplicaGroup group;
 
@@ -102,7 +102,7 @@ final class GroupReplica implements Merge.Owner {
         this.onReady = onReady;
         this.ownIndex = group.getReplicasList().indexOf(context.nodeId());
         this.history = store.state.getHistory(group.getId());
-        this.rollbacks = new RollbackQuorum(history, ownIndex);
+        this.rollbacks = store.state.getRollbacks(group.getId());
         this.lastPeerIndex = ownIndex;
         this.recovery = new Recovery(group, loop.nanoTime(), /* isJoining= */ false, /* hasRestarted= */ false);
         this.handoff = new Handoff(group);
@@ -122,7 +122,10 @@ final class GroupReplica implements Merge.Owner {
             return;
         }
         history.initialize(group.getReplicasCount(), ownIndex);
-        rollbacks.recordRestoredIncarnations();
+        rollbacks.recordStart(ownIndex);
+        if (store.acceptsLoss()) {
+            rollbacks.clearStarts();
+        }
         hasState = getIncarnations().get(ownIndex) != 0;
         isNewGroup = isAdded && !isStarted && !hasState;
         if (hasState) {
@@ -150,32 +153,37 @@ final class GroupReplica implements Merge.Owner {
             startIncarnation(/* lostRows= */ true);
         }
         if (isRolledBack) {
-            rollbacks.recordRollback(ownIndex, witnessedIncarnation);
+            rollbacks.recordOwnRollback(witnessedIncarnation, /* isLate= */ false);
         }
+    }
+
+    void recordStartPosition() {
+        rollbacks.recordStartPosition(store.getStartPosition());
     }
 
     /** Handles a coordinator's record of a commit of {@code commitIncarnation} beyond the log that this process found. */
     void learnMissingCommit(long commitIncarnation) {
+        learnRollback(commitIncarnation, /* isLate= */ ready);
+    }
+
+    /** Detects a rollback from which an earlier process may have recovered without knowing of it. */
+    void checkEarlierCommit(long commitIncarnation, long logPosition) {
+        if (rollbacks.wasCommitMissing(commitIncarnation, logPosition)) {
+            learnRollback(commitIncarnation, /* isLate= */ true);
+        }
+    }
+
+    private void learnRollback(long commitIncarnation, boolean isLate) {
         if (rollbacks.getOwnIncarnation() >= commitIncarnation || !history.isRestoredIncarnation(commitIncarnation)) {
             return;
         }
         LOG.warn("This disk was older than what the node last acknowledged for group {}", group.getId());
-        if (ready) {
-            rollbacks.recordLateRollback();
-        } else {
+        rollbacks.recordOwnRollback(commitIncarnation, isLate);
+        if (!isLate) {
             startIncarnation(/* lostRows= */ true);
         }
-        rollbacks.recordRollback(ownIndex, commitIncarnation);
         checkForLostRows();
         exchangeStatus();
-    }
-
-    /** Tells the peers of a rollback from which an earlier process has recovered without knowing of it. */
-    void learnEarlierRollback(long commitIncarnation) {
-        if (rollbacks.getOwnIncarnation() == 0 && history.isRestoredIncarnation(commitIncarnation)) {
-            rollbacks.recordRollback(ownIndex, commitIncarnation);
-            exchangeStatus();
-        }
     }
 
     /** Continues a ready replica under {@code grownGroup}. It keeps answering reads, and acknowledges once it has registered again. */
@@ -518,7 +526,9 @@ final class GroupReplica implements Merge.Owner {
                 && (store.acceptsLoss() || !store.purgePolicy.isInFuture(endedMerge.getPeerWatermarkSecond()));
         if (isUsable) {
             recovery.recordMerge(endedMerge);
-            rollbacks.recordMerge(endedMerge.peerIndex);
+        }
+        if (isUsable && !endedMerge.wasPeerSuspect()) {
+            rollbacks.recordMerge(endedMerge.peerIndex, /* isDurable= */ !store.writer.hasUnwrittenRowsToRead());
         }
         boolean countsForHandoff = isUsable && endedMerge.wasPeerReady() && !store.writer.hasUnwrittenRowsToRead();
         if (countsForHandoff && handoff.recordMerge(endedMerge)) {
@@ -565,16 +575,14 @@ final class GroupReplica implements Merge.Owner {
         if (history.addRecentIncarnations(status.getRecentIncarnationsList())) {
             store.state.markDirty();
         }
-        rollbacks.recordRollback(peerIndex, status.getRolledBackIncarnation());
+        rollbacks.recordPeerRollback(peerIndex, status.getRolledBackIncarnation());
         checkForLostRows();
         handoff.recordStatus(peerIndex, status.getHandoff());
         return peerIndex;
     }
 
     private void checkForLostRows() {
-        if (rollbacks.tryMarkRowsLost(group)) {
-            store.state.markDirty();
-        }
+        rollbacks.markLostQuorum(group);
         if (history.hasForgottenIncarnation(ownIndex)) {
             startIncarnation();
         }
@@ -627,7 +635,7 @@ final class GroupReplica implements Merge.Owner {
                 .setStatus(createStatus())
                 .setRequestId(request.getRequestId())
                 .setReady(isRecovered)
-                .setSuspect(!isRecovered && (suspect || hasLostRows()));
+                .setSuspect((!isRecovered && (suspect || hasLostRows())) || mayHaveLostRows());
         if (request.hasRowQuery()) {
             RowQuery query = request.getRowQuery();
             readInIncarnation(
@@ -708,6 +716,9 @@ final class GroupReplica implements Merge.Owner {
     private void onTimer() {
         scheduleTimer();
         failedPeers = 0;
+        if (isLossAccepted()) {
+            rollbacks.clearStarts();
+        }
         if (replicasWithMisplacedRows != 0 || needsHandoff()) {
             exchangeStatus();
         }

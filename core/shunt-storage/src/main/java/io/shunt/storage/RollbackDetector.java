@@ -129,6 +129,7 @@ final class RollbackDetector {
         if (!isChecked) {
             return;
         }
+        replica.recordStartPosition();
         long witnessedIncarnation = 0;
         for (DiskProgress reply : replies) {
             GroupProgress progress = getGroupProgress(reply, replica);
@@ -141,16 +142,10 @@ final class RollbackDetector {
             if (progress.getIncarnation() >= witnessedIncarnation
                     && progress.getLogPosition() > store.getStartPosition()) {
                 replica.learnMissingCommit(progress.getIncarnation());
-            } else if (isBeyondSegmentEnd(progress.getLogPosition())) {
-                replica.learnEarlierRollback(progress.getIncarnation());
+            } else {
+                replica.checkEarlierCommit(progress.getIncarnation(), progress.getLogPosition());
             }
         }
-    }
-
-    /** Each process starts a new segment, so one that was rolled back stays short. */
-    private boolean isBeyondSegmentEnd(long logPosition) {
-        Segment segment = store.getSegments().get(Segment.getId(logPosition));
-        return segment != null && !segment.lacksCommittedBlocks() && segment.length < Segment.getOffset(logPosition);
     }
 
     private static GroupProgress getGroupProgress(DiskProgress progress, GroupReplica replica) {

@@ -1,107 +1,252 @@
 package io.shunt.storage;
 
+import io.shunt.protocol.wire.GroupState;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.RollbackState;
+import io.shunt.protocol.wire.UnverifiedStart;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a replica that learns of its rollback only after it has recovered must count as lost. Its merges have restored
- * the rows, unless a whole write quorum was rolled back. See journal/coordinator-knows-lost-commit.md.
+ * the rows, unless a whole write quorum was rolled back. The evidence is part of the {@link DurableState}, so a restart does not
+ * change the decision. See journal/coordinator-knows-lost-commit.md.
  */
 final class RollbackQuorum {
+    /** The number of earlier incarnations in an {@link IncarnationHistory}. */
+    private static final int MAX_START_COUNT = 7;
+
+    private static final long UNKNOWN_POSITION = -1;
+
     private final IncarnationHistory history;
-    private final int ownIndex;
-    /** The incarnation whose last commits each replica lacked when its present process started. */
-    private final Map<Integer, Long> incarnationByReplicaIndex = new TreeMap<>();
+    private final Runnable onChange;
+    private final List<UnverifiedStart.Builder> starts = new ArrayList<>();
+    /** The incarnation whose last commits each peer reports as lost. */
+    private final Map<Integer, Long> incarnationByPeerIndex = new TreeMap<>();
 
-    private List<Long> restoredIncarnations = List.of();
-    private boolean isRecoveryVerified;
+    /** -1 until {@link #recordStart}. */
+    private int ownIndex = -1;
+
+    private long lastRestoredIncarnation;
+    private long ownIncarnation;
     private boolean hasUnresolvedRollback;
-    /** As a bit mask. */
-    private int mergedPeers;
+    /** A bit mask of the peers whose merged rows a full disk has kept in memory. */
+    private int peersMergedInMemory;
 
-    RollbackQuorum(IncarnationHistory history, int ownIndex) {
+    /** Calls {@code onChange} when the result of {@link #createState} must be saved. */
+    RollbackQuorum(IncarnationHistory history, Runnable onChange) {
         this.history = history;
-        this.ownIndex = ownIndex;
+        this.onChange = onChange;
     }
 
-    /** Only the first call has an effect. It precedes every message from a peer. */
-    void recordRestoredIncarnations() {
-        if (restoredIncarnations.isEmpty()) {
-            restoredIncarnations = history.getHighestIncarnations();
+    /** Restores the later copy of the state, as far as the incarnations show their order. */
+    void merge(GroupState copy) {
+        long lastIncarnation = copy.getOwnIncarnationsCount() == 0
+                ? 0
+                : copy.getOwnIncarnationsList().getLast();
+        RollbackState state = copy.getRollback();
+        if (lastIncarnation > lastRestoredIncarnation || state.getRolledBackIncarnation() > ownIncarnation) {
+            lastRestoredIncarnation = lastIncarnation;
+            ownIncarnation = state.getRolledBackIncarnation();
+            hasUnresolvedRollback = state.getIsUnresolved();
+            starts.clear();
+            state.getStartsList().stream()
+                    .filter(start -> start.getIncarnationCountersList().stream().anyMatch(counter -> counter != 0))
+                    .forEach(start -> starts.add(start.toBuilder()));
         }
+    }
+
+    RollbackState createState() {
+        UnverifiedStart padding = createStart(
+                        Collections.nCopies(history.getHighestIncarnations().size(), 0L))
+                .build();
+        RollbackState.Builder state = RollbackState.newBuilder()
+                .setRolledBackIncarnation(ownIncarnation)
+                .setIsUnresolved(hasUnresolvedRollback)
+                .addAllStarts(Collections.nCopies(MAX_START_COUNT - starts.size(), padding));
+        starts.forEach(state::addStarts);
+        return state.build();
+    }
+
+    /** Precedes every message from a peer. Only the first call of a process adds a start. */
+    void recordStart(int newOwnIndex) {
+        List<Long> incarnations = history.getHighestIncarnations();
+        if (incarnations.get(newOwnIndex) == 0) {
+            // The disk is empty, or its history was of another definition of the group.
+            starts.clear();
+            incarnationByPeerIndex.clear();
+            ownIncarnation = 0;
+            hasUnresolvedRollback = false;
+        } else if (ownIndex < 0) {
+            if (starts.size() == MAX_START_COUNT) {
+                starts.remove(hasIncarnation(starts.getFirst(), newOwnIndex, ownIncarnation) ? 1 : 0);
+            }
+            starts.add(createStart(incarnations));
+        }
+        ownIndex = newOwnIndex;
+    }
+
+    /** Also applies to earlier starts that ended before their check, which share {@code logPosition}. */
+    void recordStartPosition(long logPosition) {
+        for (UnverifiedStart.Builder start : starts) {
+            if (start.getLogPosition() == UNKNOWN_POSITION) {
+                start.setLogPosition(logPosition);
+                onChange.run();
+            }
+        }
+    }
+
+    /** Called when the rows from before the last start have expired, or the operator has accepted their loss. */
+    void clearStarts() {
+        if (!starts.isEmpty()) {
+            starts.clear();
+            onChange.run();
+        }
+    }
+
+    /** Returns whether an unverified start followed {@code incarnation}, and found a log that ended before {@code logPosition}. */
+    boolean wasCommitMissing(long incarnation, long logPosition) {
+        UnverifiedStart.Builder start = findStartAfter(incarnation);
+        return start != null && start.getLogPosition() != UNKNOWN_POSITION && start.getLogPosition() < logPosition;
     }
 
     /** Returns 0 if this replica knows of no rollback of its disk. */
     long getOwnIncarnation() {
-        return incarnationByReplicaIndex.getOrDefault(ownIndex, 0L);
+        return ownIncarnation;
     }
 
-    /** An {@code incarnation} of 0 means that the replica knows of no rollback. */
-    void recordRollback(int replicaIndex, long incarnation) {
-        incarnationByReplicaIndex.put(replicaIndex, incarnation);
+    /** {@code isLate} is true if a recovery may have ended before this replica knew of the rollback. */
+    void recordOwnRollback(long incarnation, boolean isLate) {
+        hasUnresolvedRollback = isLate || (hasUnresolvedRollback && incarnation == ownIncarnation);
+        ownIncarnation = incarnation;
+        onChange.run();
+    }
+
+    /** An {@code incarnation} of 0 means that the peer knows of no rollback. */
+    void recordPeerRollback(int peerIndex, long incarnation) {
+        incarnationByPeerIndex.put(peerIndex, incarnation);
+        for (UnverifiedStart.Builder start : starts) {
+            if (isRolledBack(start, peerIndex)) {
+                setMergedPeers(start, start.getMergedPeers() & ~(1 << peerIndex));
+            }
+        }
     }
 
     /** Returns what the peers must count. A rollback whose rows were restored for certain is no part of a loss. */
     long getReportedIncarnation() {
-        return isRecoveryVerified && isRolledBack(ownIndex) ? 0 : getOwnIncarnation();
+        return findStartAfter(ownIncarnation) == null ? 0 : ownIncarnation;
     }
 
-    /** Called at the end of {@code recovery}. A peer that has kept running until then has had no rollback. */
+    /** Called at the end of {@code recovery}. A peer that has kept running since a start has had no rollback. */
     void recordRecovery(ReplicaGroup group, Recovery recovery) {
-        long runningPeerCount = IntStream.range(0, restoredIncarnations.size())
-                .filter(index -> recovery.isRegisteredWith(index)
-                        && restoredIncarnations
-                                .get(index)
-                                .equals(history.getHighestIncarnations().get(index)))
-                .count();
-        isRecoveryVerified |= group.getReplicasCount() - runningPeerCount < group.getWriteQuorum();
+        if (starts.removeIf(
+                start -> group.getReplicasCount() - countRunningPeers(start, recovery) < group.getWriteQuorum())) {
+            onChange.run();
+        }
     }
 
-    /** Records that the recovery ended before this replica knew of its rollback. */
-    void recordLateRollback() {
-        hasUnresolvedRollback = !isRecoveryVerified;
+    void recordMerge(int peerIndex, boolean isDurable) {
+        if (!isDurable) {
+            peersMergedInMemory |= 1 << peerIndex;
+            return;
+        }
+        for (UnverifiedStart.Builder start : starts) {
+            if (!isRolledBack(start, peerIndex)) {
+                setMergedPeers(start, start.getMergedPeers() | (1 << peerIndex));
+            }
+        }
     }
 
-    void recordMerge(int peerIndex) {
-        mergedPeers |= 1 << peerIndex;
-    }
-
-    /** Returns whether the rolled-back replicas and the peers that this process has not merged from are a write quorum. */
+    /** Returns whether the rolled-back replicas and the peers that were not merged since the rollback are a write quorum. */
     boolean mayHaveLostRows(ReplicaGroup group) {
-        return hasUnresolvedRollback
-                && IntStream.range(0, restoredIncarnations.size())
-                                .filter(index -> isRolledBack(index) || (mergedPeers & (1 << index)) == 0)
+        UnverifiedStart.Builder start = findUnresolvedStart();
+        return start != null
+                && streamReplicaIndexes(start)
+                                .filter(index -> isRolledBack(start, index)
+                                        || ((start.getMergedPeers() | peersMergedInMemory) & (1 << index)) == 0)
                                 .count()
                         >= group.getWriteQuorum();
     }
 
     /**
-     * If a write quorum was rolled back, adds an incarnation for each that its disk never had, and returns true. Every message
-     * carries the history, so none of them can recover from another that has not heard of it.
+     * If a write quorum was rolled back, adds an incarnation for each that its disk never had. Every message carries the history,
+     * so none of them can recover from another that has not heard of it.
      */
-    boolean tryMarkRowsLost(ReplicaGroup group) {
-        if (!hasUnresolvedRollback) {
-            return false;
+    void markLostQuorum(ReplicaGroup group) {
+        UnverifiedStart.Builder start = findUnresolvedStart();
+        if (start == null) {
+            return;
         }
-        List<Integer> indexes = IntStream.range(0, restoredIncarnations.size())
-                .filter(this::isRolledBack)
+        List<Integer> indexes = streamReplicaIndexes(start)
+                .filter(index -> isRolledBack(start, index))
                 .boxed()
                 .toList();
-        if (indexes.size() < group.getWriteQuorum()) {
-            return false;
+        if (indexes.size() >= group.getWriteQuorum()) {
+            hasUnresolvedRollback = false;
+            indexes.forEach(index -> history.addIncarnation(
+                    index, history.getHighestIncarnations().get(index) + 1));
+            onChange.run();
         }
-        hasUnresolvedRollback = false;
-        indexes.forEach(index ->
-                history.addIncarnation(index, history.getHighestIncarnations().get(index) + 1));
-        return true;
     }
 
-    /** The rollback of a later incarnation is a separate fault. */
-    private boolean isRolledBack(int replicaIndex) {
-        Long incarnation = restoredIncarnations.get(replicaIndex);
-        return incarnation != 0 && incarnation.equals(incarnationByReplicaIndex.get(replicaIndex));
+    private long countRunningPeers(UnverifiedStart.Builder start, Recovery recovery) {
+        return streamReplicaIndexes(start)
+                .filter(index -> recovery.isRegisteredWith(index)
+                        && hasIncarnation(
+                                start, index, history.getHighestIncarnations().get(index)))
+                .count();
+    }
+
+    private void setMergedPeers(UnverifiedStart.Builder start, int peers) {
+        if (peers != start.getMergedPeers()) {
+            start.setMergedPeers(peers);
+            onChange.run();
+        }
+    }
+
+    private UnverifiedStart.@Nullable Builder findUnresolvedStart() {
+        return hasUnresolvedRollback ? findStartAfter(ownIncarnation) : null;
+    }
+
+    private UnverifiedStart.@Nullable Builder findStartAfter(long incarnation) {
+        return starts.stream()
+                .filter(start -> ownIndex >= 0 && hasIncarnation(start, ownIndex, incarnation))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The rollback of another incarnation is a separate fault. */
+    private boolean isRolledBack(UnverifiedStart.Builder start, int replicaIndex) {
+        return hasIncarnation(
+                start,
+                replicaIndex,
+                replicaIndex == ownIndex ? ownIncarnation : incarnationByPeerIndex.getOrDefault(replicaIndex, 0L));
+    }
+
+    private static boolean hasIncarnation(UnverifiedStart.Builder start, int replicaIndex, long incarnation) {
+        return incarnation != 0
+                && replicaIndex < start.getIncarnationCountersCount()
+                && start.getIncarnationCounters(replicaIndex) == getCounter(incarnation);
+    }
+
+    private static IntStream streamReplicaIndexes(UnverifiedStart.Builder start) {
+        return IntStream.range(0, start.getIncarnationCountersCount());
+    }
+
+    private static UnverifiedStart.Builder createStart(List<Long> incarnations) {
+        return UnverifiedStart.newBuilder()
+                .addAllIncarnationCounters(
+                        incarnations.stream().map(RollbackQuorum::getCounter).toList())
+                .setLogPosition(UNKNOWN_POSITION)
+                .setMergedPeers(0);
+    }
+
+    private static int getCounter(long incarnation) {
+        return (int) (incarnation >>> GroupReplica.NONCE_BITS);
     }
 }

@@ -223,48 +223,91 @@ class LostDisksTest {
 
     @Test
     void refusesReadsIfTheCoordinatorOfTheLostCommitReturnsAfterOneNodeHasRestartedAgain() {
-        restartAgainWithoutCoordinator(List.of(2));
+        restartAgainWithoutCoordinator(List.of(2), 1);
 
         assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
     }
 
-    /** Known issue: no process knows whether the disks were rolled back together. See journal/coordinator-knows-lost-commit.md. */
     @Test
     void refusesReadsIfTheCoordinatorOfTheLostCommitReturnsAfterEveryNodeHasRestartedAgain() {
-        restartAgainWithoutCoordinator(LOST_INDEXES);
+        restartAgainWithoutCoordinator(LOST_INDEXES, 6);
+
+        assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+    }
+
+    /** Known issue: a disk records only its last eight incarnations. See journal/restart-ends-rollback-refusal.md. */
+    @Test
+    void refusesReadsIfTheCoordinatorOfTheLostCommitReturnsAfterSevenFurtherRestarts() {
+        restartAgainWithoutCoordinator(LOST_INDEXES, 7);
         var status = cluster.readStatus(0);
 
         KnownIssue.expectFailure("COMPLETE", () -> assertThat(status).isEqualTo(UNAVAILABLE));
     }
 
-    /** Known issue: an unresolved rollback is recorded only in memory. See journal/coordinator-knows-lost-commit.md. */
-    @Test
-    void keepsRefusingReadsOfTwoRolledBackDisksAfterARestartWhileTheThirdIsDown() {
-        List<Integer> indexes = List.of(0, 1);
-        Cancellable isolation = loseLastCommitWithoutCoordinator(3);
-        indexes.forEach(index -> cluster.start(index, snapshots.get(index)));
+    /** The writes replace the coordinator's record of the lost commit. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsRefusingReadsOfTwoRolledBackDisksAfterARestartWhileTheThirdIsDown(boolean fillsDisks) {
+        detectTwoRollbacksWhileTheThirdNodeIsDown();
+        var random = new SplittableRandom(1);
+
+        for (int restartCount = 0; restartCount < 10; restartCount++) {
+            cluster.write(cluster.createScans(1));
+            for (int index : List.of(0, 1)) {
+                MemoryDisk disk = cluster.get(index).disk;
+                disk.losePower(random);
+                disk.setCapacity(fillsDisks ? disk.getUsedBytes() : Long.MAX_VALUE);
+                cluster.restart(index, disk);
+            }
+            cluster.runFor(Duration.ofSeconds(10));
+
+            assertThat(List.of(0, 1)).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+        }
+        cluster.start(2, snapshots.get(2));
+        cluster.runFor(Duration.ofSeconds(60));
+        assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void keepsRefusingReadsOfTwoRolledBackDisksAfterANodeStartsOnAnEmptyDisk(int emptiedIndex) {
+        detectTwoRollbacksWhileTheThirdNodeIsDown();
+
+        cluster.restart(emptiedIndex, new MemoryDisk());
+        cluster.runFor(Duration.ofSeconds(60));
+
+        assertThat(List.of(0, 1, emptiedIndex)).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"accept-loss", "retention", "intact disk"})
+    void resumesNoEndedRefusalAtARestart(String resolution) throws IOException {
+        detectTwoRollbacksWhileTheThirdNodeIsDown();
+        for (int index : List.of(0, 1)) {
+            if (resolution.equals("accept-loss")) {
+                cluster.get(index).disk.write("accept-loss", 0, new byte[0]);
+            }
+            cluster.restart(index, cluster.get(index).disk);
+        }
+        if (resolution.equals("retention")) {
+            cluster.runFor(TestCluster.RETENTION.plusMinutes(16));
+        } else if (resolution.equals("intact disk")) {
+            cluster.start(2, cluster.get(2).disk);
+        }
         cluster.waitUntil(() -> cluster.get(0).isReady() && cluster.get(1).isReady());
-        isolation.cancel();
+        Set<RowKey> expectedKeys = cluster.readKeys(0);
+
+        cluster.get(2).node.crash();
+        List.of(0, 1).forEach(index -> cluster.restart(index, cluster.get(index).disk));
         cluster.runFor(Duration.ofSeconds(5));
-        assertThat(indexes).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
 
-        indexes.forEach(index -> cluster.restart(index, cluster.get(index).disk));
-        cluster.runFor(Duration.ofSeconds(10));
-        var status = cluster.readStatus(0);
-
-        KnownIssue.expectFailure("COMPLETE", () -> assertThat(status).isEqualTo(UNAVAILABLE));
+        assertThat(List.of(0, 1)).allMatch(index -> cluster.readKeys(index).equals(expectedKeys));
     }
 
     @Test
     void refusesReadsOfTwoRolledBackDisksOnlyUntilTheThirdReturnsIntact() {
-        Cancellable isolation = loseLastCommitWithoutCoordinator(3);
-        List.of(0, 1).forEach(index -> cluster.start(index, snapshots.get(index)));
-        cluster.waitUntil(() -> cluster.get(0).isReady() && cluster.get(1).isReady());
+        detectTwoRollbacksWhileTheThirdNodeIsDown();
 
-        isolation.cancel();
-        cluster.runFor(Duration.ofSeconds(5));
-
-        assertThat(List.of(0, 1)).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
         assertThat(cluster.get(0).replica.getUnreadyReason()).contains("waiting for the other replicas");
         cluster.start(2, cluster.get(2).disk);
         cluster.waitUntil(cluster.get(0)::isReady);
@@ -463,12 +506,23 @@ class LostDisksTest {
         return cluster.network.isolate(TestCluster.COORDINATOR_ID);
     }
 
-    private void restartAgainWithoutCoordinator(List<Integer> indexes) {
+    private void detectTwoRollbacksWhileTheThirdNodeIsDown() {
+        Cancellable isolation = loseLastCommitWithoutCoordinator(3);
+        List.of(0, 1).forEach(index -> cluster.start(index, snapshots.get(index)));
+        cluster.waitUntil(() -> cluster.get(0).isReady() && cluster.get(1).isReady());
+        isolation.cancel();
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(List.of(0, 1)).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+    }
+
+    private void restartAgainWithoutCoordinator(List<Integer> indexes, int restartCount) {
         Cancellable isolation = loseLastCommitWithoutCoordinator(3);
         LOST_INDEXES.forEach(index -> cluster.start(index, snapshots.get(index)));
         cluster.runFor(Duration.ofSeconds(5));
-        indexes.forEach(index -> cluster.restart(index, cluster.get(index).disk));
-        cluster.waitUntilAllReady();
+        for (int count = 0; count < restartCount; count++) {
+            indexes.forEach(index -> cluster.restart(index, cluster.get(index).disk));
+            cluster.waitUntilAllReady();
+        }
         isolation.cancel();
         cluster.runFor(Duration.ofSeconds(5));
     }
