@@ -8,4 +8,4 @@
 
 **Test.** The case `delayed` of `ScorerSystemClassLoaderTest.poolThreadsUseTheClassPathOfTheCallingScorer`.
 
-**Not examined.** Other threads that the JDK starts once for a process.
+For the other threads that the JDK starts once for a process, see [scorer-shared-threads.md](scorer-shared-threads.md).

@@ -106,6 +106,7 @@ final class ScorerClassLoader extends URLClassLoader {
 
     @Override
     protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+        ScorerSystemClassLoader.checkCaller(this, name, loader -> loader.prefersOwnClass(name));
         synchronized (getClassLoadingLock(name)) {
             return findLoadedClass(name) == null && prefersOwnClass(name)
                     ? findClass(name)
@@ -123,12 +124,14 @@ final class ScorerClassLoader extends URLClassLoader {
 
     @Override
     public @Nullable URL getResource(String name) {
+        ScorerSystemClassLoader.checkCaller(this, name, loader -> loader.findResource(name) != null);
         URL url = isParentFirst ? null : findResource(name);
         return url != null ? url : super.getResource(name);
     }
 
     @Override
     public Enumeration<URL> getResources(String name) throws IOException {
+        ScorerSystemClassLoader.checkCaller(this, name, loader -> loader.findResource(name) != null);
         if (isParentFirst) {
             return super.getResources(name);
         }

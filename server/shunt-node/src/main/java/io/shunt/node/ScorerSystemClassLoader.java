@@ -92,6 +92,21 @@ public final class ScorerSystemClassLoader extends ClassLoader {
         return Objects.requireNonNullElse(callerLoader, getParent());
     }
 
+    /**
+     * Fails the lookup of {@code name} in {@code loader} if another scorer makes it through the context class loader, and either
+     * has that name. A thread that scorers share, such as that of AWT's event queue, keeps the loader of its first user.
+     */
+    static void checkCaller(ScorerClassLoader loader, String name, Predicate<ScorerClassLoader> hasName) {
+        if (getSystemClassLoader() instanceof ScorerSystemClassLoader systemLoader
+                && Thread.currentThread().getContextClassLoader() == loader
+                && systemLoader.findCallerLoader() instanceof ScorerClassLoader callerLoader
+                && callerLoader != loader
+                && (hasName.test(loader) || hasName.test(callerLoader))) {
+            throw new LinkageError("thread=%s has the context class loader of another scorer; set it to load name=%s"
+                    .formatted(Thread.currentThread().getName(), name));
+        }
+    }
+
     /** Returns the loader of the only scorer, or else that of the nearest scorer on the stack. */
     private @Nullable ClassLoader findCallerLoader() {
         if (scorerLoaders.size() <= 1) {

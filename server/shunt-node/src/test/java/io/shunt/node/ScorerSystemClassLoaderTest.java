@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shunt.api.Scan;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.node.sandbox.ProcessSandbox;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.worker.scoring.ScoreException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,12 +35,14 @@ class ScorerSystemClassLoaderTest {
                 public int getAsInt() { return WEIGHT; }
 
                 public int score(io.shunt.api.Scan scan) {
+                    System.setProperty("java.awt.headless", "true");
                     var weight = new CompletableFuture<Integer>();
                     // Unlike a join, acquiring the semaphore never runs the task on this thread.
                     var completion = new Semaphore(0);
                     Executor executor = switch (scan.parcel()) {
                         case "common" -> ForkJoinPool.commonPool();
                         case "delayed" -> CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run);
+                        case "event queue" -> java.awt.EventQueue::invokeLater;
                         case "channel" -> task -> runInCompletionHandler(task);
                         default -> new ForkJoinPool(1);
                     };
@@ -70,6 +73,11 @@ class ScorerSystemClassLoaderTest {
                     }
                 }
             }""";
+
+    private static final String FOR_NAME_SOURCE =
+            SOURCE.replace("ServiceLoader.load(IntSupplier.class).findFirst()", """
+            java.util.Optional.of((IntSupplier) Class.forName("Model", true, Thread.currentThread().getContextClassLoader())
+                    .getConstructor().newInstance())""");
 
     /** Its task is a {@link LibraryTask}. */
     private static final String LIBRARY_TASK_SOURCE = """
@@ -118,6 +126,28 @@ class ScorerSystemClassLoaderTest {
             assertThat(computeScores(sandbox, "private")).containsExactly(1, 2);
             assertThat(computeScores(sandbox, "delayed")).containsExactly(1, 2);
             assertThat(computeScores(sandbox, "channel")).containsExactly(1, 2);
+        }
+    }
+
+    @Test
+    void threadWithTheLoaderOfAnotherScorerGetsNoneOfItsProviders() throws Exception {
+        try (ProcessSandbox sandbox =
+                openSandbox(describeVersion(compileScorer("First", 1), compileScorer("Second", 2)))) {
+            assertThatThrownBy(() -> computeScores(sandbox, "event queue"))
+                    .isInstanceOf(ScoreException.class)
+                    .hasMessageContaining("has the context class loader of another scorer");
+        }
+    }
+
+    /** Known issue. See journal/scorer-shared-threads.md. */
+    @Test
+    void threadWithTheLoaderOfAnotherScorerGetsNoneOfItsLoadedClasses() throws Exception {
+        try (ProcessSandbox sandbox = openSandbox(describeVersion(
+                compileScorer(FOR_NAME_SOURCE, "Model", 1), compileScorer(FOR_NAME_SOURCE, "Model", 2)))) {
+            List<Integer> scores = computeScores(sandbox, "event queue");
+
+            KnownIssue.expectFailure(
+                    "scores", () -> assertThat(scores).as("scores").isNotEqualTo(List.of(1, 1)));
         }
     }
 
