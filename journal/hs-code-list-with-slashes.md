@@ -36,3 +36,6 @@ of `8507 9306`, which is also one code, or write a heading as `93:06` or `93/06`
 
 Those that were tried again, `8507 93:06` and `85/07/93/06`, also have the digits of one code of eight. Reading a second heading there would put `8471 3010` into chapter 30.
 `SpellingsTest.knownIssueMissesAHeadingThatCanBeTheEndOfThePreviousCode` shows them.
+
+No reader can decide all of them. Of the 1,509,212 ordered pairs of the 1,229 headings of HS 2022, 68,293 begin with a valid subheading, like `8708 9306`.
+A table of subheadings would decide the other 95%, but was not built: it would flag valid codes of other editions, and the contract says that spaces in a code are ignored.

@@ -11,3 +11,6 @@ Up to three clusters shared four cores of a loaded host, and most cases ran once
 
 Ten results of 644 MB in a row left a coordinator at 4.9 GiB of resident memory.
 Left as they are: the limits in characters count UTF-16 units, `cluster init` accepts over 4,096 members, and of over 256 concurrent token changes some get 409 and change nothing.
+
+Under a fast-growing history, replicas logged that a snapshot had timed out although it was written. By reading, Ratis 3.3.1 never cancels a snapshot request's timer,
+which fails whichever request is pending 60 s later. At worst that snapshot is skipped until the next is due, and the log still has its entries, so this is left too.

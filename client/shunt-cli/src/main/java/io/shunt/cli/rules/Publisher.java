@@ -7,6 +7,7 @@ import io.shunt.api.RuleSet;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.rules.RuleDiff;
+import io.shunt.rules.RuleValidator;
 import java.io.PrintWriter;
 import java.time.InstantSource;
 import java.util.Objects;
@@ -65,6 +66,9 @@ final class Publisher {
                     .formatted(diff.deleted().size(), active.rules().size(), ruleCount));
         }
         if (isDryRun) {
+            if (!options.getIsRollback()) {
+                diff.getUpserts().forEach(RuleValidator::validateNewItems);
+            }
             DiffPrinter.print(diff, MAX_PREVIEWED_DIFF_COUNT, output);
             try {
                 if (!diff.isEmpty() && active.version() > 0) {
