@@ -47,8 +47,8 @@ final class Activator {
     /** A version is activated after this long, and longer for a large change, even if that costs misses. */
     private static final long BASE_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
-    /** Replaces that timeout if no worker answers. Within it, workers that reach a follower renew their subscriptions. */
-    private static final long ALL_SILENT_TIMEOUT_NANOS = SECONDS.toNanos(3);
+    /** The minimum wait if most workers are silent. Within it, workers that reach a follower renew their subscriptions. */
+    private static final long MAJORITY_SILENT_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
     private static final long TIMEOUT_PER_RULE_NANOS = MICROSECONDS.toNanos(100);
 
@@ -261,14 +261,17 @@ final class Activator {
         if (2 * responsiveWorkers.size() < workers.size()) {
             responsiveWorkers = listResponsive(workers, version, MAX_MAJORITY_SILENT_TICK_COUNT);
         }
+        boolean isMajoritySilent = 2 * responsiveWorkers.size() < workers.size();
         if (responsiveWorkers.isEmpty()) {
             // Coordinators now use the drained workers.
             workers = List.copyOf(workerById.values());
             responsiveWorkers = listResponsive(workers, version, MAX_MAJORITY_SILENT_TICK_COUNT);
+            isMajoritySilent |= 2 * responsiveWorkers.size() < workers.size();
         }
-        if (responsiveWorkers.isEmpty() && !workers.isEmpty()) {
-            return replica.getLoop().nanoTime()
-                    >= pending.deadlineNanos - BASE_TIMEOUT_NANOS + ALL_SILENT_TIMEOUT_NANOS;
+        if (isMajoritySilent
+                && replica.getLoop().nanoTime()
+                        < pending.deadlineNanos - BASE_TIMEOUT_NANOS + MAJORITY_SILENT_TIMEOUT_NANOS) {
+            return false;
         }
         // A worker counts as saturated until it answers, and as one of average capacity until its first answer.
         double meanCores = workers.stream()

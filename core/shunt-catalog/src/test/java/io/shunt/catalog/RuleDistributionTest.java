@@ -13,12 +13,15 @@ import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.CompiledDelta;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.SetDraining;
 import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.WorkerLoad;
 import io.shunt.rules.RuleIndex;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.MessageFilter;
 import io.shunt.testkit.NetworkCosts;
 import java.time.Duration;
@@ -192,14 +195,17 @@ class RuleDistributionTest {
         assertThat(cluster.measure(() -> cluster.upsert("second"))).isLessThan(Duration.ofMillis(10));
     }
 
-    @Test
-    void workersThatAreCutOffFromTheLeaderHoldEachVersionAtItsActivation() {
+    @ParameterizedTest
+    @CsvSource({"10, false", "9, false", "9, true", "6, false"})
+    void workersThatAreCutOffFromTheLeaderHoldEachVersionAtItsActivation(
+            int partitionedCount, boolean isLastWorkerDrained) {
         cluster.upsert("first");
-        String leaderId = cluster.log.leaderId;
-        cluster.network.drop((sender, receiver, _) -> (sender.equals(leaderId) && receiver.startsWith("rule-"))
-                || (receiver.equals(leaderId) && sender.startsWith("rule-")));
-        // The subscribers of the leader move to a follower.
-        cluster.scheduler.runFor(Duration.ofSeconds(4));
+        if (isLastWorkerDrained) {
+            cluster.callSuccessfully(CatalogRequest.newBuilder()
+                    .setSetDraining(SetDraining.newBuilder().setNodeId("rule-9").setDraining(true))
+                    .build());
+        }
+        partitionFromLeader(partitionedCount);
 
         for (int index = 0; index < 5; index++) {
             CompletableFuture<CatalogResponse> response = cluster.startCall(createUpsert("rule" + index));
@@ -208,6 +214,32 @@ class RuleDistributionTest {
             assertThat(cluster.workerById.values())
                     .map(RuleSubscription::getNewestVersion)
                     .containsOnly(response.join().getVersion());
+        }
+    }
+
+    @Test
+    void leaderThatReachesHalfOfTheWorkersWaitsForTheCapacityThatTheLoadNeeds() {
+        cluster.upsert("first");
+        setWorkerLoads(/* utilization= */ 0.7f, /* stragglerCount= */ 0, /* stragglerCores= */ 1);
+        partitionFromLeader(5);
+        cluster.upsert("second");
+
+        long version = cluster.upsert("third");
+
+        long holderCount = cluster.workerById.values().stream()
+                .filter(worker -> worker.getNewestVersion() == version)
+                .count();
+        KnownIssue.expectFailure(
+                "holderCount", () -> assertThat(holderCount).as("holderCount").isGreaterThanOrEqualTo(7));
+    }
+
+    @Test
+    void changeIsAcknowledgedWithin4SecondsIfMostWorkersAreDown() {
+        IntStream.range(0, 9)
+                .forEach(index -> cluster.nodeById.get("rule-" + index).powerOff());
+
+        for (String ruleId : List.of("first", "second")) {
+            assertThat(cluster.measure(() -> cluster.upsert(ruleId))).isLessThan(Duration.ofSeconds(4));
         }
     }
 
@@ -487,6 +519,17 @@ class RuleDistributionTest {
         assertThat(response.join().getVersion()).isEqualTo(2);
         // A repeated request that crosses its chunk is served twice.
         assertThat((double) chunkBytes.get() / 600 / deltaBytes.get()).isLessThan(1.1);
+    }
+
+    private void partitionFromLeader(int workerCount) {
+        String leaderId = cluster.log.leaderId;
+        List<String> workerIds = IntStream.range(0, workerCount)
+                .mapToObj(index -> "rule-" + index)
+                .toList();
+        cluster.network.drop((sender, receiver, _) -> (sender.equals(leaderId) && workerIds.contains(receiver))
+                || (receiver.equals(leaderId) && workerIds.contains(sender)));
+        // The subscribers of the leader move to a follower.
+        cluster.scheduler.runFor(Duration.ofSeconds(4));
     }
 
     private void setWorkerLoads(float utilization, int stragglerCount, float stragglerCores) {
