@@ -6,6 +6,7 @@ import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.Sha256;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.BackupPage;
+import io.shunt.protocol.wire.BackupSummary;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogLineage;
 import io.shunt.protocol.wire.CatalogRequest;
@@ -87,6 +88,9 @@ public final class Backups {
             command.addVersions(stored);
         }
         if (command.getVersionsCount() > 0) {
+            if (options.hasSummary()) {
+                checkSummary(state.topology(), limits, options);
+            }
             limits.checkRestore(state.history(), command.getVersionsList());
         }
         VersionInfo backupHead = page.getVersionsList().getLast().getInfo();
@@ -98,7 +102,7 @@ public final class Backups {
             Lineages.republishIfSuperseded(command, backupHead, wallTimeMillis);
         } else if (command.getVersionsCount() > 0
                 && !options.hasVersionFloor()
-                && !hasSurvivors(state.topology(), page.getTopology(), head.getVersion())) {
+                && !hasSurvivors(state.topology(), page.getTopology().getEpoch(), head.getVersion())) {
             throw createMissingFloorError();
         }
         return command;
@@ -181,9 +185,28 @@ public final class Backups {
         }
     }
 
-    private static boolean hasSurvivors(ClusterState current, ClusterState backup, long backupVersion) {
+    /** Throws the {@link ShuntException} that a later page would, because an incomplete restore blocks rule changes. */
+    private static void checkSummary(ClusterState current, HistoryLimits limits, RestoreOptions options) {
+        BackupSummary summary = options.getSummary();
+        summary.getScorerUsesList().forEach(use -> ScorerUsage.checkUse(use, current.getScorerNamesList()));
+        limits.checkRestoredSize(summary.getHistoryBytes());
+        if (options.hasVersionFloor()) {
+            checkFloor(options.getVersionFloor(), summary.getLastVersion());
+        } else if (!hasSurvivors(current, summary.getEpoch(), summary.getLastVersion())) {
+            throw createMissingFloorError();
+        }
+    }
+
+    private static void checkFloor(long floor, long backupVersion) {
+        if (floor < backupVersion || floor > backupVersion + MAX_SKIPPED_VERSION_COUNT) {
+            throw ShuntException.invalidArgument("version_floor=%d, expected from the backup's version %d to %d"
+                    .formatted(floor, backupVersion, backupVersion + MAX_SKIPPED_VERSION_COUNT));
+        }
+    }
+
+    private static boolean hasSurvivors(ClusterState current, long backupEpoch, long backupVersion) {
         CatalogLineage lineage = current.getLineage();
-        return backupVersion <= lineage.getHighestVersion() && backup.getEpoch() <= lineage.getHighestEpoch();
+        return backupVersion <= lineage.getHighestVersion() && backupEpoch <= lineage.getHighestEpoch();
     }
 
     private static ShuntException createMissingFloorError() {
@@ -196,7 +219,8 @@ public final class Backups {
     private static ClusterState restoreTopology(
             ClusterState current, ClusterState backup, long backupVersion, RestoreOptions options) {
         CatalogLineage lineage = current.getLineage();
-        if (hasSurvivors(current, backup, backupVersion) && options.equals(RestoreOptions.getDefaultInstance())) {
+        if (hasSurvivors(current, backup.getEpoch(), backupVersion)
+                && options.equals(RestoreOptions.getDefaultInstance())) {
             // A new epoch makes the replicas announce the version at once.
             return current.toBuilder().setEpoch(current.getEpoch() + 1).build();
         }
@@ -204,10 +228,7 @@ public final class Backups {
             throw createMissingFloorError();
         }
         long floor = options.getVersionFloor();
-        if (floor < backupVersion || floor > backupVersion + MAX_SKIPPED_VERSION_COUNT) {
-            throw ShuntException.invalidArgument("version_floor=%d, expected from the backup's version %d to %d"
-                    .formatted(floor, backupVersion, backupVersion + MAX_SKIPPED_VERSION_COUNT));
-        }
+        checkFloor(floor, backupVersion);
         ClusterState.Builder topology = current.toBuilder();
         RevokedTokens.revoke(topology, _ -> true);
         if (lineage.getAwaitsRestore()) {

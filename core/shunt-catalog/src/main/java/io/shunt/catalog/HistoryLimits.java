@@ -65,8 +65,11 @@ record HistoryLimits(long maxBytes) {
 
     /** Throws {@code LIMIT_EXCEEDED} unless the versions of a backup fit. */
     void checkRestore(CatalogState.History history, List<StoredVersion> versions) {
-        long byteCount = history.getByteCount()
-                + versions.stream().mapToLong(HistoryLimits::estimateBytes).sum();
+        checkRestoredSize(history.getByteCount()
+                + versions.stream().mapToLong(HistoryLimits::estimateBytes).sum());
+    }
+
+    void checkRestoredSize(long byteCount) {
         if (byteCount > maxBytes) {
             throw new ShuntException(
                     ErrorCode.LIMIT_EXCEEDED,

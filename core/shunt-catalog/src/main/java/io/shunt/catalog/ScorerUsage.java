@@ -5,9 +5,11 @@ import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.wire.RuleDelta;
+import io.shunt.protocol.wire.ScorerUse;
 import io.shunt.protocol.wire.StoredVersion;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** Keeps each scorer that any rule version uses in the catalog. Scores travel by index, and a recall matches old versions. */
 final class ScorerUsage {
@@ -26,18 +28,25 @@ final class ScorerUsage {
 
     /** Throws {@link ShuntException} if a rule of {@code versions} uses a scorer that is not in {@code scorerNames}. */
     static void checkVersions(List<StoredVersion> versions, List<String> scorerNames) {
-        for (StoredVersion version : versions) {
-            for (Rule rule : CatalogCodec.viewUpserts(CatalogCodec.parse(RuleDelta.parser(), version.getDelta()))) {
-                String scorer = Objects.requireNonNullElse(rule.conditions().scorer(), Conditions.DEFAULT_SCORER);
-                if (rule.conditions().minScore() != null && !scorerNames.contains(scorer)) {
-                    throw ShuntException.invalidArgument(
-                            "scorers=%s lacks scorer=%s, which the rule id='%s' of version=%d uses; a stand-in can take that name"
-                                    .formatted(
-                                            scorerNames,
-                                            scorer,
-                                            rule.id(),
-                                            version.getInfo().getVersion()));
-                }
+        versions.forEach(version -> forEachUse(version, use -> checkUse(use, scorerNames)));
+    }
+
+    static void checkUse(ScorerUse use, List<String> scorerNames) {
+        if (!scorerNames.contains(use.getScorer())) {
+            throw ShuntException.invalidArgument(
+                    "scorers=%s lacks scorer=%s, which the rule id='%s' of version=%d uses; a stand-in can take that name"
+                            .formatted(scorerNames, use.getScorer(), use.getRuleId(), use.getVersion()));
+        }
+    }
+
+    static void forEachUse(StoredVersion version, Consumer<ScorerUse> onUse) {
+        for (Rule rule : CatalogCodec.viewUpserts(CatalogCodec.parse(RuleDelta.parser(), version.getDelta()))) {
+            if (rule.conditions().minScore() != null) {
+                onUse.accept(ScorerUse.newBuilder()
+                        .setScorer(Objects.requireNonNullElse(rule.conditions().scorer(), Conditions.DEFAULT_SCORER))
+                        .setRuleId(rule.id())
+                        .setVersion(version.getInfo().getVersion())
+                        .build());
             }
         }
     }

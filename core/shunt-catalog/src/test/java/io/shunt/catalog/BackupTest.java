@@ -6,11 +6,15 @@ import static io.shunt.catalog.TestCluster.editOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.Action;
+import io.shunt.api.Conditions;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.protocol.CatalogCodec;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.BackupPage;
+import io.shunt.protocol.wire.BackupSummary;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetBackupPage;
@@ -109,6 +113,59 @@ class BackupTest {
     }
 
     @Test
+    void acceptsTheSummaryOfAValidRestoreRepeatedly() {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            cluster.callSuccessfully(createFirstRequest(PAGES, 3));
+            cluster.callSuccessfully(createRestore(PAGES.getLast()));
+        }
+
+        assertThat(cluster.pin("coordinator-1").ruleVersion()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2, Long.MAX_VALUE})
+    void refusesAnInvalidFloorAtTheFirstPage(long versionFloor) {
+        cluster.assertRefused(
+                createFirstRequest(PAGES, versionFloor), ErrorCode.INVALID_ARGUMENT, "backup's version 3");
+
+        assertThat(cluster.upsert("ban")).isEqualTo(1);
+    }
+
+    @Test
+    void refusesAnOversizedHistoryAtTheFirstPage() {
+        TestCluster target = new TestCluster(1, 0);
+        target.replicaHeapBytes = 8 << 20;
+        target.restart("catalog-0");
+
+        target.assertRefused(createFirstRequest(PAGES, 3), ErrorCode.LIMIT_EXCEEDED, "the backup's history");
+
+        assertThat(target.upsert("ban")).isEqualTo(1);
+    }
+
+    @Test
+    void refusesAMissingScorerAtTheFirstPage() {
+        TestCluster original = new TestCluster(1, 0);
+        original.callSuccessfully(CatalogRequest.newBuilder()
+                .setActivateScorers(
+                        ActivateScorers.newBuilder().setDigest(7).addAllNames(List.of("risk", "unused", "density")))
+                .build());
+        original.upsert("ivory");
+        Conditions conditions =
+                Conditions.builder().scorer("density").minScore(500).build();
+        ByteString firstPage =
+                readPage(original, 0).toBuilder().setIsLast(false).build().toByteString();
+        original.change(List.of(new Rule("dense", Action.BLOCK, "", conditions)), List.of());
+        List<ByteString> pages = List.of(firstPage, readPage(original, 1).toByteString());
+
+        cluster.assertRefused(
+                createFirstRequest(pages, 2),
+                ErrorCode.INVALID_ARGUMENT,
+                "lacks scorer=density, which the rule id='dense' of version=2 uses");
+
+        assertThat(cluster.upsert("ban")).isEqualTo(1);
+    }
+
+    @Test
     void refusesCatalogThatHasVersions() {
         cluster.upsert("other");
 
@@ -127,6 +184,24 @@ class BackupTest {
                 createRestore(page.toBuilder().setFormatVersion(99).build().toByteString()),
                 ErrorCode.INVALID_ARGUMENT,
                 "format_version=99");
+    }
+
+    private static BackupPage readPage(TestCluster source, long afterVersion) {
+        CatalogResponse response = source.callSuccessfully(CatalogRequest.newBuilder()
+                .setGetBackupPage(GetBackupPage.newBuilder().setAfterVersion(afterVersion))
+                .build());
+        return CatalogCodec.parse(BackupPage.parser(), response.getPayload());
+    }
+
+    private static CatalogRequest createFirstRequest(List<ByteString> pages, long versionFloor) {
+        BackupSummary.Builder summary = BackupSummary.newBuilder();
+        pages.forEach(page -> BackupSummaries.addPage(summary, CatalogCodec.parse(BackupPage.parser(), page)));
+        return CatalogRequest.newBuilder()
+                .setRestoreBackupPage(RestoreOptions.newBuilder()
+                        .setVersionFloor(versionFloor)
+                        .setSummary(summary))
+                .setPayload(pages.getFirst())
+                .build();
     }
 
     private static CatalogRequest createRestore(ByteString page) {

@@ -15,6 +15,7 @@ import io.shunt.protocol.Tokens;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.BackupPage;
+import io.shunt.protocol.wire.BackupSummary;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
@@ -491,7 +492,7 @@ class CatalogRecoveryTest {
 
     /** The only survivor knows the backup's epoch and the versions of its first page, but not its last version. */
     @Test
-    void restoreThatIsRefusedAtALaterPageDoesNotBlockRuleChanges() throws IOException {
+    void restoreWhoseLastVersionNeedsAFloorIsRefusedAtItsFirstPage() throws IOException {
         startAllMembers();
         cluster.nodeById.get("intake-0").crash();
         cluster.upsert("unrecorded");
@@ -503,23 +504,16 @@ class CatalogRecoveryTest {
                 .setIsLast(false)
                 .build()
                 .toByteString();
-        call(createRestore(RestoreOptions.newBuilder()));
-        backup = fullBackup.toBuilder()
-                .clearVersions()
-                .addVersions(fullBackup.getVersions(2))
-                .build()
-                .toByteString();
-        assertThat(cluster.call(createRestore(RestoreOptions.newBuilder()).build())
-                        .getFailure()
-                        .getMessage())
-                .contains("--version-floor");
+        BackupSummary.Builder summary = BackupSummary.newBuilder();
+        BackupSummaries.addPage(summary, fullBackup);
 
-        CatalogResponse response = cluster.call(
+        cluster.assertRefused(
+                createRestore(RestoreOptions.newBuilder().setSummary(summary)).build(),
+                ErrorCode.CONFIRMATION_REQUIRED,
+                "--version-floor");
+
+        cluster.callSuccessfully(
                 TestCluster.editOptions(TestCluster.createUpsert("ban"), options -> options.setBaseVersion(0)));
-
-        KnownIssue.expectFailure(
-                "a restore is incomplete",
-                () -> assertThat(response.getFailure().getMessage()).isEmpty());
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.shunt.cli.cluster;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.shunt.api.ShuntException;
+import io.shunt.catalog.BackupSummaries;
 import io.shunt.catalog.Backups;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ShuntClient;
@@ -10,6 +11,7 @@ import io.shunt.node.config.TokenConfig;
 import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.Tokens;
 import io.shunt.protocol.wire.BackupPage;
+import io.shunt.protocol.wire.BackupSummary;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetBackupPage;
@@ -99,15 +101,17 @@ public final class CatalogCommand {
                     Path newTokenFile)
             throws IOException {
         // The first pass refuses a truncated or corrupt file before anything changes.
-        long backupVersion = readPages(file, _ -> {});
+        BackupSummary.Builder summaryBuilder = BackupSummary.newBuilder();
+        readPages(file, page -> BackupSummaries.addPage(summaryBuilder, page));
+        BackupSummary summary = summaryBuilder.build();
         Path directory = connection.getDirectory();
         if (versionFloor == null) {
             if (newTokenFile != null) {
                 throw new IllegalArgumentException("--new-token-file needs --version-floor");
             }
-            restorePages(file, backupVersion, connection, RestoreOptions.newBuilder());
+            restorePages(file, summary, connection, RestoreOptions.newBuilder());
         } else if (newTokenFile != null) {
-            restoreWithNewToken(file, backupVersion, connection, versionFloor, newTokenFile);
+            restoreWithNewToken(file, summary, connection, versionFloor, newTokenFile);
             getOut().println("Every token is revoked. The new admin token is in " + newTokenFile);
         } else if (directory != null) {
             try (LocalCluster cluster = ClusterCommand.openCluster(directory)) {
@@ -115,7 +119,7 @@ public final class CatalogCommand {
                         .getClusterFile()
                         .getSecretsDirectory()
                         .resolve("new-admin.token");
-                restoreWithNewToken(file, backupVersion, connection, versionFloor, tokenFile);
+                restoreWithNewToken(file, summary, connection, versionFloor, tokenFile);
                 cluster.replaceToken(Files.readString(tokenFile).strip());
                 Files.delete(tokenFile);
                 getOut().println("Every token is revoked. The new admin token is in "
@@ -128,7 +132,7 @@ public final class CatalogCommand {
 
     /** The token is durable before the catalog depends on it, and its file stays unless the catalog refused it. */
     private void restoreWithNewToken(
-            Path file, long backupVersion, ConnectionOptions connection, long versionFloor, Path tokenFile)
+            Path file, BackupSummary summary, ConnectionOptions connection, long versionFloor, Path tokenFile)
             throws IOException {
         if (Files.exists(tokenFile)) {
             throw new IOException(tokenFile
@@ -139,7 +143,7 @@ public final class CatalogCommand {
         try {
             restorePages(
                     file,
-                    backupVersion,
+                    summary,
                     connection,
                     RestoreOptions.newBuilder()
                             .setVersionFloor(versionFloor)
@@ -154,7 +158,7 @@ public final class CatalogCommand {
     }
 
     private void restorePages(
-            Path file, long backupVersion, ConnectionOptions connection, RestoreOptions.Builder options)
+            Path file, BackupSummary summary, ConnectionOptions connection, RestoreOptions.Builder options)
             throws IOException {
         var activeVersion = new AtomicLong();
         try (ShuntClient client = connection.createClient()) {
@@ -162,21 +166,22 @@ public final class CatalogCommand {
                 // Only the last page applies the options, and a request with a new token waits for the token leases.
                 var request = CatalogRequest.newBuilder()
                         .setRestoreBackupPage(
-                                page.getIsLast() ? options : options.clone().clearNewToken())
+                                page.getIsLast()
+                                        ? options
+                                        : options.clone().clearNewToken().setSummary(summary))
                         .setPayload(page.toByteString());
                 activeVersion.set(
                         client.callCatalog(request.build(), PAGE_TIMEOUT).join().getVersion());
             });
         }
-        getOut().println("Restored the catalog up to version " + backupVersion);
-        if (activeVersion.get() > backupVersion) {
+        getOut().println("Restored the catalog up to version " + summary.getLastVersion());
+        if (activeVersion.get() > summary.getLastVersion()) {
             getOut().println("Any later rule changes are lost. The backup's rules are active as version "
                     + activeVersion);
         }
     }
 
-    /** Returns the backup's newest version. */
-    private static long readPages(Path file, Consumer<BackupPage> onPage) throws IOException {
+    private static void readPages(Path file, Consumer<BackupPage> onPage) throws IOException {
         try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
             VersionInfo previous = VersionInfo.getDefaultInstance();
             BackupPage page;
@@ -196,7 +201,6 @@ public final class CatalogCommand {
                 onPage.accept(page);
 
             } while (!page.getIsLast());
-            return previous.getVersion();
         } catch (InvalidProtocolBufferException e) {
             throw new IOException(file + " is truncated or is not a catalog backup", e);
         }
