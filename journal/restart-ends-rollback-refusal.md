@@ -32,5 +32,6 @@ Only a record of a missing commit causes a refusal, so no restart does by itself
 
 **Tests.** In `LostDisksTest`, `keepsRefusingReadsOfTwoRolledBackDisks…` and `…ReturnsAfterEveryNodeHasRestartedAgain` failed before the fix. `resumesNoEndedRefusalAtARestart` guards the three ends of a refusal.
 `RandomFaultTest` and `takesNoPowerLossForARollback` passed 150 seeds. On real processes, the tester's case now gets 503 after the restart and after the third node's return.
+So does a restart of all three before the coordinator's return. Without the rollback, that sweep is complete.
 
 **Cost.** About 240 bytes of state for each group of four replicas, and after a restart one further save of the state for each merged peer. Each restart begins the wait for the retention again.

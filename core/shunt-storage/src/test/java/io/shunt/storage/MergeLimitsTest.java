@@ -10,6 +10,7 @@ import io.shunt.protocol.wire.DigestQuery;
 import io.shunt.protocol.wire.RepairRequest;
 import io.shunt.protocol.wire.RowDigest;
 import io.shunt.storage.TestCluster.Intake;
+import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -106,6 +108,30 @@ class MergeLimitsTest {
         }
 
         assertThat(intake.isReady()).isTrue();
+    }
+
+    /** Known issue: each query of a merge reads every block with one of its late rows. See journal/late-scans-slow-recovery.md. */
+    @Test
+    void readsALogWithLateScansOnceToLoadItAndOnceForEachMergedPeer() {
+        for (int batchIndex = 0; batchIndex < 300; batchIndex++) {
+            if (batchIndex == 260) {
+                cluster.get(0).node.crash();
+            }
+            Instant now = cluster.getTime();
+            cluster.store(IntStream.range(0, 2_000)
+                    .mapToObj(index -> cluster.createScan(0, now.minusSeconds(index % 17 == 0 ? index % 60 : 0)))
+                    .toList());
+            cluster.runFor(Duration.ofMillis(100));
+        }
+
+        Intake intake = cluster.start(0, cluster.get(0).disk);
+        cluster.waitUntil(intake::isReady);
+
+        assertThat(intake.getMetric("storage_rows")).isEqualTo(600_000);
+        double passCount = (double) intake.readBytes / intake.getMetric("storage_disk_bytes");
+        KnownIssue.expectFailure(
+                "passes over the log",
+                () -> assertThat(passCount).as("passes over the log").isLessThanOrEqualTo(3));
     }
 
     @Test
