@@ -15,6 +15,7 @@ It has another length, so the names were still dropped. An independent review (a
 **Fix.** The import compares each modified list with the active one. It needs `--allow-mass-delete` if it has one of the last 100 items that fit into a cell, and at most a tenth of those after them,
 provided that three or more are lost, or that the first has left a fragment. The first version required the very last item, which a tester (a model) of it removed to make room.
 The second allowed none of the lost items, and another tester (a model) typed one in again.
+The third accepted a list that has the first lost item too, since that fits into no cell. A further tester (a model) completed the cut name in a text editor, and lost 1,460 bans.
 
 **Tests.** `RulesCommandIT.refusesAListThatWasEditedAfterASpreadsheetCutIt`, which failed before the fix, and `TruncatedListsTest`. The case was also run on real processes, before and after.
 

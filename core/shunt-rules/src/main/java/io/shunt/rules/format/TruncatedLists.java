@@ -42,13 +42,9 @@ public final class TruncatedLists {
             return false;
         }
         Set<String> furtherItems = new HashSet<>(imported);
-        if (furtherItems.containsAll(stored.subList(0, keptCount + 1))) {
-            // These items do not fit into a cell.
-            return false;
-        }
         stored.subList(0, keptCount).forEach(furtherItems::remove);
-        // An author who misses a few of the lost items adds them again.
-        return lostItems.stream().filter(furtherItems::contains).count() <= lostItems.size() / 10
+        // An author may complete the first lost item from its fragment, and add a few others again.
+        return lostItems.stream().skip(1).filter(furtherItems::contains).count() <= lostItems.size() / 10
                 && !imported.containsAll(lostItems)
                 && (lostItems.size() >= MIN_LOST_ITEM_COUNT
                         || furtherItems.stream().anyMatch(lostItems.getFirst()::startsWith));

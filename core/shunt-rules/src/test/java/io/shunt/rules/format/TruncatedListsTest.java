@@ -53,11 +53,26 @@ class TruncatedListsTest {
         assertThat(isTruncated(NAMES, imported)).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2_052, 5_000})
+    void findsACutAlthoughItsFragmentWasCompleted(int storedCount) {
+        assertThat(isTruncated(NAMES.subList(0, storedCount), NAMES.subList(0, 2_049)))
+                .isTrue();
+    }
+
+    @Test
+    void findsACutInAnItemThatRepeatsAnEarlierOne() {
+        List<String> stored = new ArrayList<>(NAMES);
+        stored.set(2_048, NAMES.getFirst());
+
+        assertThat(isTruncated(stored, NAMES.subList(0, 2_048))).isTrue();
+    }
+
     @Test
     void acceptsOtherRemovals() {
         assertThat(isTruncated(NAMES, NAMES.subList(100, 5_000))).isFalse();
         assertThat(isTruncated(NAMES, NAMES.subList(0, 1_948))).isFalse();
-        assertThat(isTruncated(NAMES, NAMES.subList(0, 2_049))).isFalse();
+        assertThat(isTruncated(NAMES, NAMES.subList(0, 2_400))).isFalse();
         assertThat(isTruncated(NAMES.subList(0, 2_050), NAMES.subList(0, 2_048)))
                 .isFalse();
         assertThat(isTruncated(NAMES, List.of())).isFalse();
