@@ -89,7 +89,7 @@ final class DecisionCollector {
             collector.collectReports(request, List.of(nodeId), replyByNode -> {
                 ReportCollector.Reply reply = replyByNode.get(nodeId);
                 if (reply != null) {
-                    reportByNode.put(nodeId, reply.report().getDecisions());
+                    putReport(nodeId, reply.report().getDecisions());
                 }
                 int newMissCount = reply == null ? missCount + 1 : 0;
                 if (reply == null
@@ -100,6 +100,21 @@ final class DecisionCollector {
                     finish();
                 }
             });
+        }
+
+        /** All reports must fit into one message, so one that does not becomes a gap. */
+        private void putReport(String nodeId, DecisionReport report) {
+            reportByNode.put(nodeId, report);
+            long sizeBytes = reportByNode.values().stream()
+                    .mapToLong(DecisionReport::getSerializedSize)
+                    .sum();
+            if (sizeBytes > Limits.MAX_REQUEST_BYTES) {
+                String reason =
+                        "with this log, the findings have size_bytes=%d, expected at most %d; search from a later time, or with --log"
+                                .formatted(sizeBytes, Limits.MAX_REQUEST_BYTES);
+                reportByNode.put(
+                        nodeId, DecisionCodec.createEmptyReport(nodeId, reason).build());
+            }
         }
 
         void finish() {

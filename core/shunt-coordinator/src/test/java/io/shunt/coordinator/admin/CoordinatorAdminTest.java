@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.DecisionCodec;
@@ -39,6 +40,7 @@ import io.shunt.testkit.VirtualScheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -337,6 +339,27 @@ class CoordinatorAdminTest {
                         report,
                         DecisionCodec.createEmptyReport("coordinator-1", "the coordinator did not answer")
                                 .build());
+    }
+
+    @Test
+    void replacesADecisionReportThatExceedsTheResponseWithAGap() {
+        startCluster(0);
+        var entry = DecisionReport.Entry.newBuilder()
+                .setScan(ByteString.copyFrom(new byte[1 << 20]))
+                .build();
+        DecisionReport report = DecisionReport.newBuilder()
+                .setFinished(true)
+                .addAllEntries(Collections.nCopies(38, entry))
+                .build();
+        admins.forEach(admin -> admin.setDecisionSource(_ -> report));
+
+        AdminResponse response = call(AdminRequest.newBuilder()
+                .setDecisions(DecisionsRequest.newBuilder().setParcel("P"))
+                .build());
+
+        assertThat(response.getDecisions().getReportsList())
+                .extracting(DecisionReport::getEntriesCount, DecisionReport::getGapsCount)
+                .containsExactlyInAnyOrder(tuple(38, 0), tuple(0, 1));
     }
 
     /** The first poll only starts a search. */
