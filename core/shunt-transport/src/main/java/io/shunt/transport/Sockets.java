@@ -19,7 +19,9 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The platform's socket implementation, and the options of every socket. */
 public final class Sockets {
@@ -78,6 +80,13 @@ public final class Sockets {
         }
         String host = address.substring(0, separatorIndex).replace("[", "").replace("]", "");
         return InetSocketAddress.createUnresolved(host, Integer.parseInt(port));
+    }
+
+    /** Returns the time since the kernel last sent data, or null for a channel that is closed or does not use epoll. */
+    public static @Nullable Duration measureSendIdleTime(Channel channel) {
+        return channel instanceof EpollSocketChannel socket && socket.isOpen()
+                ? Duration.ofMillis(socket.tcpInfo().lastDataSent())
+                : null;
     }
 
     private static final class Initializer extends ChannelInitializer<Channel> {

@@ -260,10 +260,7 @@ final class ActiveRequest {
     private void writeReply(Reply reply) {
         releaseExchange();
         ReplyWriter writer = new ReplyWriter(
-                channel,
-                query == null ? reply : reply.withQueryId(query.id()),
-                () -> connection.closeAfter(server.limits().transferTimeout()),
-                () -> {
+                channel, query == null ? reply : reply.withQueryId(query.id()), connection::closeAfterSendStall, () -> {
                     replyWritten = true;
                     endIfComplete();
                 });

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.shunt.transport.SocketBacklog;
+import io.shunt.transport.Sockets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -26,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * noticed; it pauses only once a pipelined request is waiting. Only the connection's I/O thread calls it.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
+    /** The largest default send buffer, 4 MiB, has this many parts of 64 KiB. */
+    private static final int MAX_SEND_EXTENSION_COUNT = 64;
+
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
     /** Bounds the pipelined messages and header fields, of about 150 bytes each, that wait for a caller without a token. */
@@ -135,6 +139,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         setTimer(timeout, () -> {
             var _ = channel.close();
         });
+    }
+
+    /** Replaces the timer with one that closes the connection once its socket has sent nothing for the transfer timeout. */
+    void closeAfterSendStall() {
+        setTimer(server.limits().transferTimeout(), () -> checkSendProgress(MAX_SEND_EXTENSION_COUNT));
+    }
+
+    /** A pending write proves no stall: Linux completes it only once a third of the send buffer is free. */
+    private void checkSendProgress(int remainingExtensionCount) {
+        Duration idleTime = Sockets.measureSendIdleTime(channel);
+        Duration timeout = server.limits().transferTimeout();
+        if (idleTime != null && idleTime.compareTo(timeout) < 0 && remainingExtensionCount > 0) {
+            setTimer(timeout.minus(idleTime), () -> checkSendProgress(remainingExtensionCount - 1));
+        } else {
+            var _ = channel.close();
+        }
     }
 
     void cancelTimer() {

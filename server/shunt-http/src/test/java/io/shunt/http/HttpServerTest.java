@@ -2,6 +2,7 @@ package io.shunt.http;
 
 import static io.shunt.http.RawConnection.formatPost;
 import static io.shunt.http.RawConnection.formatPostHead;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -453,6 +454,45 @@ class HttpServerTest {
         wideRow.getResultBuilder().setRows(0, row.build().toByteString());
         server.respond(wideRow);
         assertError(other.readResponse(), 429, "OVERLOADED");
+    }
+
+    /** Linux reports a full socket as writable only once over 1 MB has left it, which takes this reader 8 s. */
+    @Test
+    void completesAResponseForASlowButSteadyReader() throws Exception {
+        server = new TestServer(new HttpLimits(1_000, 1_000, 100, 10, LONG_TIMEOUT, Duration.ofSeconds(4)), null);
+        try (var socket = new Socket()) {
+            socket.setReceiveBufferSize(32 << 10);
+            socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getPort()));
+            new RawConnection(socket)
+                    .send(formatPostHead("/v1/sweep", "Connection: close", "Content-Length: " + SWEEP_BODY.length()))
+                    .send(SWEEP_BODY);
+            server.respond(createResult(100_000));
+
+            for (int readCount = 0; readCount < 70; readCount++) {
+                socket.getInputStream().skipNBytes(16 << 10);
+                Thread.sleep(100);
+            }
+
+            byte[] rest = socket.getInputStream().readAllBytes();
+            assertThat(Arrays.copyOfRange(rest, rest.length - 5, rest.length))
+                    .asString(UTF_8)
+                    .isEqualTo("0\r\n\r\n");
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void closesTheConnectionOfAStalledReader() throws Exception {
+        RawConnection stalled =
+                start(new HttpLimits(1_000, 1_000, 100, 10, Duration.ofHours(1), Duration.ofSeconds(1)));
+        stalled.send(formatPost("/v1/sweep", SWEEP_BODY));
+        server.respond(createResult(400_000));
+
+        while (server.metrics.takeSnapshot().get("http_connections") > 0) {
+            Thread.sleep(20);
+        }
+
+        assertThatThrownBy(stalled::readResponse).isInstanceOf(IOException.class);
     }
 
     @Test
