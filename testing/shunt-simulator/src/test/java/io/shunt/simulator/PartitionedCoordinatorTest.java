@@ -15,7 +15,6 @@ import io.shunt.api.SweepRequest;
 import io.shunt.protocol.LoopIds;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.SetDraining;
-import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.VirtualScheduler;
 import io.shunt.workload.Workload;
 import io.shunt.workload.WorkloadParser;
@@ -140,7 +139,6 @@ class PartitionedCoordinatorTest {
                 .hasMessageContaining("intake-0");
     }
 
-    /** Known issue. See journal/partitioned-coordinator-sweeps.md. */
     @ParameterizedTest
     @ValueSource(ints = {150, 300, 2_000})
     void movedPartFailsEarlyEnoughForItsCauseToReachTheCaller(int timeoutMs) {
@@ -159,8 +157,7 @@ class PartitionedCoordinatorTest {
         simulation.getScheduler().runFor(Duration.ofMillis(timeoutMs * 95L / 100));
 
         assertThat(partRequestCount).isGreaterThan(1);
-        KnownIssue.expectFailure(
-                "INPUT_UNAVAILABLE", () -> assertThat(failureCodes).contains("INPUT_UNAVAILABLE"));
+        assertThat(failureCodes).contains("INPUT_UNAVAILABLE");
     }
 
     private void partition(List<String> coordinatorIds, List<String> workerIds) {

@@ -2,6 +2,7 @@ package io.shunt.query.execution;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.protocol.CoordinatorRouting;
@@ -71,7 +72,15 @@ final class ExchangeSource {
                 tasks.isEmpty() ? null : tasks.getLast(),
                 nowNanos);
         tasks.add(task);
-        task.send(partRequest);
+        task.send(moveCount == 0 ? partRequest : createMovedRequest(nowNanos));
+    }
+
+    /** A part that lacks replicas fails early by a share of its waiting time, which a move must not reset. */
+    private Request createMovedRequest(long nowNanos) {
+        long waitMicros = NANOSECONDS.toMicros(nowNanos - tasks.getFirst().sentNanos);
+        return partRequest.toBuilder()
+                .setPart(partRequest.getPart().toBuilder().setPreviousWaitMicros(waitMicros))
+                .build();
     }
 
     void onTaskReplaced(PartTask task, Trigger trigger, String reason, long nowNanos) {

@@ -86,7 +86,8 @@ final class GroupRead {
      * before the deadline, or the caller's own timer would hide the cause.
      */
     void continueReads(long nowNanos) {
-        if (scan.getConfig().isFailureDue(startNanos, pipeline.getDeadlineNanos(), nowNanos) && hasTooManyFailures()) {
+        if (pipeline.isFailureDue(startNanos, nowNanos)
+                && (hasTooManyFailures() || (pipeline.isMovedPart() && hasTooFewResponsiveReplicas()))) {
             throw Failures.toException(describeFailure());
         }
         for (Replica replica : replicas) {
@@ -178,6 +179,13 @@ final class GroupRead {
         return replicas.stream().filter(replica -> !replica.hasFailed).count() < group.getReadQuorum();
     }
 
+    private boolean hasTooFewResponsiveReplicas() {
+        return replicas.stream()
+                        .filter(replica -> !replica.hasFailed && !replica.isSilent())
+                        .count()
+                < group.getReadQuorum();
+    }
+
     /** Sweeps that wait for busy replicas would restart their lists over and over, until none of them finishes. */
     private void refuseIfBusy() {
         if (!hasTooManyFailures()
@@ -252,6 +260,10 @@ final class GroupRead {
             return other.pageCount > 0
                     && !other.isPaused
                     && readNanos > noiseNanos + Estimates.OUTLIER_RATIO * pageCount * other.readNanos / other.pageCount;
+        }
+
+        private boolean isSilent() {
+            return state == State.LATE && !isBusy && node.isSuspect();
         }
 
         /** Returns whether the group no longer needs this list. */

@@ -218,7 +218,7 @@ final class RecallScan implements PartInput {
     /** The groups share replicas, so they take turns. Each works on its leading slices only, which bounds the listed rows. */
     @Override
     public void continueReads(long nowNanos) {
-        if (config.isFailureDue(startNanos, pipeline.getDeadlineNanos(), nowNanos)) {
+        if (pipeline.isFailureDue(startNanos, nowNanos)) {
             Failure failure = findQuorumFailure();
             if (failure != null) {
                 throw Failures.toException(failure);

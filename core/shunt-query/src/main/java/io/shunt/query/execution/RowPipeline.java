@@ -1,6 +1,7 @@
 package io.shunt.query.execution;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
@@ -51,6 +52,8 @@ final class RowPipeline implements AdmissionController.Candidate {
     private final ScoreFailures scoreFailures;
     private final VerdictRebaser rebaser;
     private final long timeoutNanos;
+    /** For how long a moved part has waited on other coordinators. */
+    private final long previousWaitNanos;
     /** The earliest deadline of the queries that still wait. */
     private long deadlineNanos;
     /** The latest deadline of the queries. */
@@ -94,6 +97,8 @@ final class RowPipeline implements AdmissionController.Candidate {
         this.parser = parser;
         this.plan = plan;
         this.timeoutNanos = request.getTimeoutNanos();
+        this.previousWaitNanos =
+                MICROSECONDS.toNanos(request.message().getPart().getPreviousWaitMicros());
         this.firstDeadlineNanos = request.deadlineNanos();
         this.deadlineNanos = firstDeadlineNanos;
         this.taskDeadlineNanos = firstDeadlineNanos;
@@ -536,6 +541,15 @@ final class RowPipeline implements AdmissionController.Candidate {
     @Override
     public long getTimeoutNanos() {
         return timeoutNanos;
+    }
+
+    boolean isMovedPart() {
+        return previousWaitNanos > 0;
+    }
+
+    /** Returns whether reads that began at {@code startNanos} must fail now if they lack a quorum. */
+    boolean isFailureDue(long startNanos, long nowNanos) {
+        return scheduler.getConfig().isFailureDue(startNanos - previousWaitNanos, deadlineNanos, nowNanos);
     }
 
     @Override
