@@ -18,13 +18,24 @@ time has passed. Recalls move in the same way. A coordinator that reaches no joi
 
 **Test.** `PartitionedCoordinatorTest`.
 
-## Open: a moved part fails too late
+## A moved part failed too late
 
-An independent tester (a model) paused three of four replicas, and 20 of 24 sweeps of 150 ms got a bare 504. A part fails early by a share of its own waiting time, which each move resets.
-`movedPartFailsEarlyEnoughForItsCauseToReachTheCaller` is the expected failure.
+An independent tester (a model) paused three of four replicas, and 20 of 24 sweeps of 150 ms got a bare 504.
+
+**Cause.** A part failed early only if its reads were refused or lost, which those of a paused replica are not. The margin was also a share of its waiting time, which each move reset.
+
+**Fix.** A moved part's request has the time that it has waited, and that part also fails early if its replicas are silent. Its deadline, and so its admission, is unchanged. The waiting time alone did not suffice.
+The tester's script named the stations in 48 of 48 sweeps.
+
+**Cost.** `PartQuery` has a new field. A moved part no longer waits for replicas that return in the last ninth of the deadline, at most 250 ms.
+
+**Test.** `movedPartFailsEarlyEnoughForItsCauseToReachTheCaller`.
 
 **Tried and undone.** `ExchangeSource` shortened a moved part's timeout by an eighth of the time since the first task. That test passed, and the tester's script named the stations in 48 of 48 sweeps.
 But random-fault seed 9394 then [shed a feasible sweep](feasible-sweeps-shed.md), also when only late moves were shortened.
+
+**Open.** With one coordinator no part moves, and 1 of 6 such sweeps of 150 ms got 504, and none of 18 longer ones. `SweepTest.unmovedPartFailsEarlyIfItsReplicasAreSilent` is the expected failure.
+Failing every part early was tried and undone: seed 8029 then missed a lookback sweep after its faults had ended, at a join load of 0.84. That sweep waited for scoring, not for replicas; it was not traced further.
 
 ## Superseded results (L15)
 

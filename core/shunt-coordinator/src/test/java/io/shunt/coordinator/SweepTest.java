@@ -17,6 +17,7 @@ import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.SweepQuery;
 import io.shunt.protocol.wire.Task;
+import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -134,6 +135,19 @@ class SweepTest {
         long requestId = cluster.submit(Request.newBuilder().setSweep(sweep.setCallId(2)), 5_000);
 
         assertExactResult(cluster.await(requestId), scans, 1);
+    }
+
+    /** Known issue. See journal/partitioned-coordinator-sweeps.md. */
+    @Test
+    void unmovedPartFailsEarlyIfItsReplicasAreSilent() {
+        List.of("intake-0", "intake-1", "intake-2")
+                .forEach(id -> cluster.workers.get(id).node.getLoop().pause());
+        long startNanos = cluster.scheduler.nanoTime();
+
+        assertThat(cluster.await(cluster.sweep(150)).getFailure().getCode()).isEqualTo("INPUT_UNAVAILABLE");
+
+        double elapsedMillis = (cluster.scheduler.nanoTime() - startNanos) / 1e6;
+        KnownIssue.expectFailure("less than", () -> assertThat(elapsedMillis).isLessThan(0.95 * 150));
     }
 
     @Test
