@@ -188,10 +188,20 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
                     // A lease counts from the start of its round, so a round that spans an outage gives none.
                     startRound(hasBeenReady ? _ -> {} : _ -> finishRefresh());
                 }
+                renewExpiringLease();
             });
+        } else if (!isRefreshing) {
+            renewExpiringLease();
         }
         hasPinnedSinceRefresh = false;
         context.loop().schedule(REFRESH_INTERVAL_NANOS, this::refresh);
+    }
+
+    /** The lease of a slow round can end before the next refresh has its answer. */
+    private void renewExpiringLease() {
+        if (tokenLease.expiresWithin(REFRESH_INTERVAL_NANOS + REFRESH_TIMEOUT_NANOS)) {
+            startRound(_ -> {});
+        }
     }
 
     private void finishRefresh() {

@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TokenRevocationTest {
@@ -60,6 +61,26 @@ class TokenRevocationTest {
         assertThat(client.getUnreadyReason()).isNull();
         cluster.scheduler.runFor(Duration.ofMillis(restarts ? 0 : 5));
         assertThat(getLease().isValid()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"800, true", "1100, true", "1100, false"})
+    void leaseOfASlowFirstRoundIsRenewedBeforeItExpires(long delayMillis, boolean requestsPin) {
+        Cancellable delay = cluster.network.hold((_, receiverId, envelope) ->
+                receiverId.equals("coordinator-1") && envelope.getCatalog().hasPinReply());
+        cluster.restart("coordinator-1");
+        cluster.scheduler.runFor(Duration.ofMillis(1));
+        if (requestsPin) {
+            cluster.clientById.get("coordinator-1").requestPin(_ -> {});
+        }
+        cluster.scheduler.runFor(Duration.ofMillis(delayMillis));
+
+        delay.cancel();
+
+        for (int step = 0; step < 200; step++) {
+            cluster.scheduler.runFor(Duration.ofMillis(10));
+            assertThat(getLease().isValid()).as("step=%d", step).isTrue();
+        }
     }
 
     @Test

@@ -39,6 +39,12 @@ public final class TokenLease {
         return isValid(term);
     }
 
+    /** Returns whether the lease is valid now, and ends within {@code durationNanos}. */
+    public boolean expiresWithin(long durationNanos) {
+        Term latest = term;
+        return latest != null && isValid(latest) && latest.endNanos() - clock.nanoTime() <= durationNanos;
+    }
+
     private boolean isValid(@Nullable Term candidate) {
         return candidate != null && clock.nanoTime() < candidate.endNanos();
     }
