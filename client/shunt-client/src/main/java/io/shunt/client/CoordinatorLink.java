@@ -142,6 +142,10 @@ final class CoordinatorLink {
                 + (silent ? Penalty.SILENT.getLoad() : 0);
     }
 
+    boolean isWritable() {
+        return connection == Connection.CONNECTED && peer.isWritable();
+    }
+
     boolean isSilent() {
         return silent;
     }

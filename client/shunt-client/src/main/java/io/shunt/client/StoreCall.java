@@ -3,6 +3,7 @@ package io.shunt.client;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Failure;
@@ -22,6 +23,9 @@ final class StoreCall extends RoutedCall<Void> {
 
     private static final int SCAN_OVERHEAD_BYTES = 48;
 
+    /** Allows for a link of 0.5 Mbit/s. */
+    private static final int MAX_TRANSFER_SLOWDOWN = 32;
+
     /** The coordinators that have refused a screen's scans. */
     private final Set<String> refusingNodeIds = new HashSet<>();
 
@@ -32,6 +36,9 @@ final class StoreCall extends RoutedCall<Void> {
 
     private long backoffNanos;
     private boolean holdsReservation;
+
+    /** Extends each wait, and doubles with each unanswered copy, which a slow link may still be carrying. */
+    private long transferBackoffNanos;
 
     StoreCall(CallContext context, Request request, Deadline deadline, @Nullable String station) {
         super(context, request, deadline, station);
@@ -108,7 +115,11 @@ final class StoreCall extends RoutedCall<Void> {
 
     @Override
     void onFailure(Attempt attempt, Failure failure) {
+        boolean endsLongWait = attempt.isRunning() && transferBackoffNanos > Timing.MAX_BACKOFF_NANOS;
         context.removeAttempt(attempt);
+        if (endsLongWait) {
+            onAttemptStarted();
+        }
         if (findRetryReason(failure) != null && canAttempt()) {
             return;
         }
@@ -161,25 +172,39 @@ final class StoreCall extends RoutedCall<Void> {
     /** While a screen's caller waits for the write, a coordinator that has paused since its verdicts is left at once. */
     @Override
     long getPingIntervalNanos() {
-        return screen != null && !screen.isFinished()
-                ? Timing.MAX_JITTER_NANOS + estimateTransferNanos()
-                : super.getPingIntervalNanos() + estimateTransferNanos();
+        long intervalNanos =
+                screen != null && !screen.isFinished() ? Timing.MAX_JITTER_NANOS : super.getPingIntervalNanos();
+        return intervalNanos + estimateTransferNanos() + getTransferBackoffNanos();
     }
 
     @Override
     long getHedgeDelayNanos() {
         long delayNanos = backoffNanos + context.getLoop().random().nextLong(backoffNanos);
-        return continuesScreen ? delayNanos : Math.min(delayNanos, getMaxHedgeDelayNanos());
+        return getTransferBackoffNanos()
+                + (continuesScreen ? delayNanos : Math.min(delayNanos, getMaxHedgeDelayNanos()));
+    }
+
+    private long getTransferBackoffNanos() {
+        return hasRunningAttempt() ? transferBackoffNanos : 0;
     }
 
     @Override
     boolean tryHedge() {
-        if (!canAttempt() || !context.tryAcquireResend()) {
+        if (!canAttempt() || (hasRunningAttempt() && isEveryLinkCongested()) || !context.tryAcquireResend()) {
             return false;
+        }
+        if (hasRunningAttempt()) {
+            long maxNanos = Math.min(MAX_TRANSFER_SLOWDOWN * estimateTransferNanos(), Limits.MAX_DEADLINE.toNanos());
+            transferBackoffNanos = Math.min(maxNanos, Math.max(2 * transferBackoffNanos, estimateTransferNanos()));
         }
         backoffNanos = Math.max(backoffNanos, Timing.increaseBackoff(backoffNanos));
         getAttempts().forEach(Attempt::stop);
         dispatch(AttemptReason.RESEND);
         return true;
+    }
+
+    private boolean isEveryLinkCongested() {
+        return !getAttempts().getLast().getLink().isWritable()
+                && context.getCoordinators().listMemberLinks().stream().noneMatch(CoordinatorLink::isWritable);
     }
 }
