@@ -1,0 +1,16 @@
+# Copies of a large write filled a slow link without end
+
+**Found by** an independent tester (a model) of the clients. A gateway on a link of 2 Mbit/s had one screen of 4 MB during a storage outage. Afterwards it kept resending
+the stored scans, and every screen got 504 for the 10 minutes observed. A Java `store` of that size made 25 attempts and timed out, with no fault.
+
+**Cause.** `StoreCall` assumed 2 MB/s, and queued a copy every 4 to 8 s, or faster near a deadline. It remembers four attempts, so each confirmation came for a forgotten one.
+
+**Fix.** Each unanswered copy doubles an extra wait, from the estimated transfer time to 32 times that, and at most 60 s. An answer to the newest copy ends the wait.
+No copy follows an unanswered one while the send buffers of all coordinators are full.
+
+**Tests.** Two cases of `SlowLinkTest` failed before the fix. The simulated network has no send buffer, so only the tester's scripts cover that condition.
+Both pass, as do their controls: the gateway answered again after 18 s, and the store took 31 s with one resend.
+
+**Cost.** A large write leaves its second silent coordinator later, by 2 s for 4 MB. For one scan, the extra wait stays within a few milliseconds.
+
+**Open.** The first copies are still sent, because the client cannot tell a slow link from a paused coordinator, and the transport cannot withdraw a frame.
