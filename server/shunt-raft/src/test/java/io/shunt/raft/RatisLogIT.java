@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RuleSet;
+import io.shunt.catalog.LogPositions;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -466,6 +467,30 @@ class RatisLogIT {
 
         catalog.waitUntilReady(indexes);
         assertRules(1, 1);
+    }
+
+    /** The witnesses are in this state between the first election and the leader's first refresh. */
+    @Test
+    void majorityOfEmptyDisksNeedsTheOverrideIfTheWitnessesHaveOnlyVoted() throws IOException {
+        startCatalog(3);
+        catalog.waitUntilWitnessed(1);
+        catalog.waitUntil(() -> catalog.getNode(0).readMetric("rule_version") == 1);
+        catalog.stop(0, 1, 2);
+        catalog.eraseDisk(1);
+        catalog.eraseDisk(2);
+        catalog.restartWitnesses(record ->
+                record.toBuilder().setPosition(LogPositions.create(1, 0, 0)).build());
+
+        catalog.start(0, 1, 2);
+
+        catalog.waitUntil(
+                () -> "waiting for a catalog leader".equals(catalog.getNode(0).getUnreadyReason()));
+        assertUnavailable();
+        assertThat(catalog.getNode(1).getUnreadyReason()).contains("confirm the log of one of [catalog-0]");
+
+        catalog.stop(0);
+        catalog.start(0, true);
+        assertThat(catalog.getRules().rules()).isEqualTo(TestCatalog.createRules("first", 1));
     }
 
     @Test

@@ -47,9 +47,9 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.ratis.util.FileUtils;
 
 /** Catalog replicas on Ratis in this JVM, on real disks and sockets. Replicas are named by index. There are three witnesses. */
 final class TestCatalog implements AutoCloseable {
@@ -109,14 +109,19 @@ final class TestCatalog implements AutoCloseable {
         }
     }
 
-    /** Waits until every witness has recorded {@code version}. */
+    /** Waits until every witness has recorded {@code version}, and some entry of the log. */
     void waitUntilWitnessed(long version) {
-        waitForRecords(record -> record.hasPosition() && record.getHighestVersion() >= version);
+        waitForRecords(record -> hasEntry(record) && record.getHighestVersion() >= version);
     }
 
     void waitUntilActivationWitnessed(long version) {
-        waitForRecords(record -> record.hasPosition()
-                && record.getActiveVersionsList().stream().anyMatch(id -> id.getVersion() == version));
+        waitForRecords(record ->
+                hasEntry(record) && record.getActiveVersionsList().stream().anyMatch(id -> id.getVersion() == version));
+    }
+
+    /** A vote alone also creates a position, which confirms no log. */
+    private static boolean hasEntry(WitnessRecord record) {
+        return record.getPosition().getEntryTerm() > 0;
     }
 
     void waitForRecords(Predicate<WitnessRecord> condition) {
@@ -136,6 +141,15 @@ final class TestCatalog implements AutoCloseable {
     void stopWitnesses() {
         witnesses.forEach(TestNode::close);
         witnesses.clear();
+    }
+
+    void restartWitnesses(UnaryOperator<WitnessRecord> editRecord) throws IOException {
+        List<WitnessFile> files = witnesses.stream().map(this::getWitnessFile).toList();
+        stopWitnesses();
+        for (WitnessFile file : files) {
+            file.writeRecord(editRecord.apply(file.readRecord()));
+        }
+        startWitnesses();
     }
 
     static String getId(int index) {
@@ -233,8 +247,13 @@ final class TestCatalog implements AutoCloseable {
         return root.resolve(clusterFile.getMembers(index).getAddress().replace(':', '-'));
     }
 
+    /** It renames the directory, because a thread of the stopped replica may still create a file during a deletion. */
     void eraseDisk(int index) throws IOException {
-        FileUtils.deleteFully(getDirectory(index));
+        if (Files.exists(getDirectory(index))) {
+            Files.move(
+                    getDirectory(index),
+                    Files.createTempDirectory(root, "erased-").resolve("disk"));
+        }
     }
 
     void saveDisk(int index) throws IOException {
