@@ -5,6 +5,7 @@ and a ban got `OUTCOME_UNKNOWN` until the delay ended. At 350 ms it was publishe
 
 **Cause.** Ratis abandons a pre-vote after at most 400 ms. [The backoff](slow-fsync-elections.md) counts only real votes, which never start.
 
-**Open.** No fix was tried. Backing off at every failed pre-vote would slow the election after each outage, so it would have to count only late replies. Calls between replicas also time out after 1 s.
+**Open.** No fix was tried. Backing off at every failed pre-vote would slow the election after each outage, so it would have to count only late replies. Calls between replicas also time out after 1 s,
+and a follower resets its timeout at each heartbeat, which arrives once per round trip.
 
-**Test.** The expected failure `RaftRulesIT.knownIssueNoCandidateWinsIfTheRoundTripExceedsTheInitialTimeout`.
+**Test.** The expected failure `RaftRulesIT.knownIssueNoCandidateWinsIfTheRoundTripExceedsTheInitialTimeout`, at 400 ms.

@@ -1,6 +1,7 @@
 package io.shunt.raft;
 
 import static io.shunt.raft.ScriptedGroup.createEntry;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -234,11 +235,15 @@ class RaftRulesIT {
 
     @Test
     void knownIssueNoCandidateWinsIfTheRoundTripExceedsTheInitialTimeout() {
+        long roundTripMillis = 400;
+        Elections elections = group.getSessionField("elections", Elections.class);
         var voteRequestCount = new AtomicInteger();
         for (ScriptedPeer peer : List.of(group.firstPeer, group.secondPeer)) {
             peer.onRequest = request -> {
                 voteRequestCount.addAndGet(request.hasRequestVote() ? 1 : 0);
-                peer.grantRequest(request, 800);
+                // A late reply is delayed further, because Ratis would count it if its own thread woke up late.
+                boolean isLate = MILLISECONDS.toNanos(roundTripMillis) >= elections.getTimeoutNanos();
+                peer.grantRequest(request, isLate ? 2 * roundTripMillis : roundTripMillis);
             };
         }
 
