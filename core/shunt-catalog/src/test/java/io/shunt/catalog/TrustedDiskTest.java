@@ -333,6 +333,26 @@ class TrustedDiskTest {
         assertThat(grant.getRolesList()).containsExactly(TokenRole.OPERATOR);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void knownIssueNoRecoveryReplacesALostRecoveryToken(boolean hasEmptyDisks) {
+        List<ByteString> currentDisk = serveFromOldDisks(() -> replaceAdmin("successor"));
+        cluster.callSuccessfully(createOperatorRequest("intruder"));
+        revokeUnconfirmed("admin");
+        overrideWithAllNodes("current", currentDisk);
+        assertThat(listTokenNames()).containsExactly("recovery:catalog-0");
+        cluster.log.recoveryTokens.clear();
+
+        restartReplicas(hasEmptyDisks ? List.of() : List.copyOf(cluster.log.commands), REPLICA_IDS);
+
+        assertThat(cluster.replicaById.values()).allMatch(replica -> replica.getUnreadyReason() == null);
+        KnownIssue.expectFailure(
+                "written recovery tokens",
+                () -> assertThat(cluster.log.recoveryTokens)
+                        .as("written recovery tokens")
+                        .isNotEmpty());
+    }
+
     /** The old disks end with a superset of the current disk's tokens and revocations. */
     @ParameterizedTest
     @ValueSource(strings = {"current", "old", "empty"})

@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Rule;
 import io.shunt.protocol.wire.WitnessRecord;
+import io.shunt.testkit.KnownIssue;
 import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Properties;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,6 +27,7 @@ class OldDisksIT {
     private Path root;
 
     private TestCatalog catalog;
+    private long savedDiskTerm;
 
     @BeforeEach
     void serveFromOldDisks() throws IOException {
@@ -39,6 +45,7 @@ class OldDisksIT {
         catalog.stopWitnesses();
         catalog.restartCoordinator();
         for (int index = 0; index < 3; index++) {
+            savedDiskTerm = Math.max(savedDiskTerm, readStoredTerm(index));
             catalog.saveDisk(index);
             catalog.eraseDisk(index);
             TestCatalog.copyTree(root.resolve("old-" + index), catalog.getDirectory(index));
@@ -98,6 +105,28 @@ class OldDisksIT {
     }
 
     @Test
+    void knownIssueCurrentDiskIsCalledOldIfTheOldDisksRestartedBeforeTheReport() throws IOException {
+        while (readAppliedTerm() <= savedDiskTerm) {
+            catalog.transferLeadership(catalog.findLeader());
+        }
+        catalog.stop(0, 1, 2);
+        catalog.start(1, 2);
+        catalog.startWitnesses();
+        waitUntilReported("put a current disk back", 1, 2);
+        catalog.waitForRecords(WitnessRecord::hasOldLogReport);
+        catalog.stop(1, 2);
+        catalog.restoreSavedDisk(0);
+
+        catalog.start(0, 1, 2);
+
+        Supplier<String> readReason = catalog.getNode(0)::getUnreadyReason;
+        catalog.waitUntil(() ->
+                readReason.get() == null || String.valueOf(readReason.get()).contains("a catalog disk is old"));
+        KnownIssue.expectFailure(
+                "a catalog disk is old", () -> assertThat(readReason.get()).isNull());
+    }
+
+    @Test
     void oldDisksServeAgainOnlyUnderTheOverride() throws IOException {
         stopAfterReport();
         catalog.start(0, 1, 2);
@@ -145,6 +174,17 @@ class OldDisksIT {
         catalog.waitUntilReady(0, 1, 2);
         assertThat(catalog.getRules().rules()).map(Rule::id).containsExactly("first-0", "second-0");
         assertThat(catalog.getDirectory(1)).isDirectoryContaining("glob:**/old-log-*");
+    }
+
+    private long readStoredTerm(int index) throws IOException {
+        Path file = catalog.getDirectory(index).resolve(RatisDirectory.GROUP_ID.getUuid() + "/current/raft-meta");
+        Properties metadata = new Properties();
+        metadata.load(new StringReader(Files.readString(file)));
+        return Long.parseLong(metadata.getProperty("term"));
+    }
+
+    private long readAppliedTerm() {
+        return catalog.getNode(0).callOnLoop(catalog.getLog(0)::getAppliedTerm);
     }
 
     private void waitUntilActive(long version) {
