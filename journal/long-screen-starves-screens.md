@@ -13,6 +13,9 @@ One screen is enough, if it keeps the workers busy for that long.
 **Test.** `LargeQueryTest.answersASmallScreenLateInALargeOne`.
 
 **A regression.** Sweeps are due at their deadline, so short ones then overtook every such batch. A second tester (a model) kept one worker busy with sweeps of 400 ms, and a screen of 10,000 scans timed out at 30 s instead of taking 9.7 s.
-A batch is now due after at most 125 ms, and that screen takes 7.6 s while the sweeps get 429, as before (`LargeQueryTest.answersALongScreenEarlyBesideContinuousSweeps`).
+With a batch due after at most 125 ms, that screen took 7.6 s while the sweeps got 429, as before (`LargeQueryTest.answersALongScreenEarlyBesideContinuousSweeps`).
 
-**Cost.** Such a screen yields to more urgent screens for its whole run.
+That reversed the starvation: a third tester (a model) ran one screen that needed 22 s of its 60 s, and all 14 sweeps of 2 s timed out. The bound now applies only while the screen is behind the rate
+that finishes it in half of its timeout. Those sweeps take 253 to 540 ms, and the second tester's screen 15.6 s, with no sweep refused. `answersSweepsEarlyBesideALongScreenThatHasSlack` failed before.
+
+**Cost.** Such a screen yields to more urgent screens for its whole run. One that needs all workers for over half of its timeout still takes them from the sweeps.

@@ -49,6 +49,25 @@ class LargeQueryTest {
     }
 
     @Test
+    void answersSweepsEarlyBesideALongScreenThatHasSlack() {
+        loop.setAfterEachEvent(() -> {});
+        List<EncodedScan> storedScans = createScans(300);
+        cluster.storeEverywhere(storedScans);
+        long screenId = cluster.screen(createScans(50_000), 60_000);
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+        for (int index = 0; index < 3; index++) {
+            long sweepId = cluster.sweep(2_000);
+            cluster.scheduler.runFor(Duration.ofMillis(500));
+
+            assertThat(cluster.findResponse(sweepId)).isPresent();
+            assertExactResult(cluster.await(sweepId), storedScans, 1);
+        }
+
+        assertThat(cluster.findResponse(screenId).isPresent()).isFalse();
+    }
+
+    @Test
     void answersALongScreenEarlyBesideContinuousSweeps() {
         loop.setAfterEachEvent(() -> {});
         cluster.storeEverywhere(createScans(300));

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the rows of one {@link ScreenGroup}, or of one part of a sweep, through the stages of its plan. */
 final class RowPipeline implements AdmissionController.Candidate {
-    /** A long screen's batch is due after those of screens with deadlines of up to 500 ms, and before most sweeps' tasks. */
+    /** The batch of a long screen that is behind schedule is due after those of screens with deadlines of up to 500 ms, and before most sweeps' tasks. */
     private static final long MAX_SCREEN_BATCH_DELAY_NANOS = 125_000_000;
 
     private static final int MAX_MOVE_COUNT = 24;
@@ -493,7 +493,14 @@ final class RowPipeline implements AdmissionController.Candidate {
 
     /** Returns the time by which workers order a task of {@code nowNanos}. Only a sweep that is about to miss overtakes screens. */
     long getDueNanos(long nowNanos) {
-        return computeDueNanos(nowNanos, MAX_SCREEN_BATCH_DELAY_NANOS);
+        return computeDueNanos(nowNanos, isAheadOfSchedule(nowNanos) ? Long.MAX_VALUE : MAX_SCREEN_BATCH_DELAY_NANOS);
+    }
+
+    /** Returns whether the rate so far finishes all rows within half of the timeout. */
+    private boolean isAheadOfSchedule(long nowNanos) {
+        int rowCount = ledger.getRows().size();
+        double elapsedShare = 1 - (double) (firstDeadlineNanos - nowNanos) / timeoutNanos;
+        return rowCount - ledger.getUnfinishedCount() > 2 * elapsedShare * rowCount;
     }
 
     /** Returns the due time without the bound for long screens. It decides which rows may share a task. */
