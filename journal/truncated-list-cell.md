@@ -16,7 +16,8 @@ It has another length, so the names were still dropped. An independent review (a
 provided that three or more are lost, or that the first has left a fragment. The first version required the very last item, which a tester (a model) of it removed to make room.
 The second allowed none of the lost items, and another tester (a model) typed one in again.
 The third accepted a list that has the first lost item too, since that fits into no cell. A further tester (a model) completed the cut name in a text editor, and lost 1,460 bans.
+The fourth took that complete name for a fragment, and so refused the removal of one last name, as the next tester (a model) found.
 
 **Tests.** `RulesCommandIT.refusesAListThatWasEditedAfterASpreadsheetCutIt`, which failed before the fix, and `TruncatedListsTest`. The case was also run on real processes, before and after.
 
-**Cost.** Removing exactly those items on purpose needs the flag. A list whose author also removes those 100 is taken for an intended edit.
+**Cost.** Removing exactly those items on purpose needs the flag. A list whose author also removes or respells those 100 is taken for an intended edit, and a renamed rule for a new one.

@@ -44,7 +44,8 @@ public final class TruncatedLists {
         Set<String> furtherItems = new HashSet<>(imported);
         stored.subList(0, keptCount).forEach(furtherItems::remove);
         // An author may complete the first lost item from its fragment, and add a few others again.
-        return lostItems.stream().skip(1).filter(furtherItems::contains).count() <= lostItems.size() / 10
+        furtherItems.remove(lostItems.getFirst());
+        return lostItems.stream().filter(furtherItems::contains).count() <= lostItems.size() / 10
                 && !imported.containsAll(lostItems)
                 && (lostItems.size() >= MIN_LOST_ITEM_COUNT
                         || furtherItems.stream().anyMatch(lostItems.getFirst()::startsWith));

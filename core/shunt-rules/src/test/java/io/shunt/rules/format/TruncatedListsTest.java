@@ -3,8 +3,10 @@ package io.shunt.rules.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.rules.RuleField;
+import io.shunt.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,7 +71,20 @@ class TruncatedListsTest {
     }
 
     @Test
+    void knownIssueMissesACutIfTheKeptItemsWereRespelled() {
+        List<String> imported = NAMES.subList(0, 2_047).stream()
+                .map(name -> name.toUpperCase(Locale.ROOT))
+                .toList();
+
+        KnownIssue.expectFailure(
+                "isTruncated",
+                () -> assertThat(isTruncated(NAMES, imported)).as("isTruncated").isTrue());
+    }
+
+    @Test
     void acceptsOtherRemovals() {
+        assertThat(isTruncated(NAMES.subList(0, 2_050), NAMES.subList(0, 2_049)))
+                .isFalse();
         assertThat(isTruncated(NAMES, NAMES.subList(100, 5_000))).isFalse();
         assertThat(isTruncated(NAMES, NAMES.subList(0, 1_948))).isFalse();
         assertThat(isTruncated(NAMES, NAMES.subList(0, 2_400))).isFalse();
