@@ -4,7 +4,7 @@
 
 **Cause.** The leader ignores silent workers. With none left, it activated each version at once. The workers learned of it from a follower, but only when they renewed their subscriptions, every 2 s.
 
-**Fix.** If most undrained workers are silent, the leader waits at least 3 s, plus the allowance for the change's size.
+**Fix.** If most undrained workers are silent, the leader waits at least 3 s, and if all are, also the allowance for the change's size.
 The first fix waited only if no worker answered. A second tester (a model) left the leader one drained worker, or one of four loaded ones, and up to half of the screens failed.
 
 Stepping down would rotate leaders for as long as the workers are down. A fetch at the first rejected task would still fail queries while a large change is indexed. Neither was built.
@@ -12,6 +12,10 @@ Stepping down would rotate leaders for as long as the workers are down. A fetch 
 **Test.** `RuleDistributionTest.workersThatAreCutOffFromTheLeaderHoldEachVersionAtItsActivation`, which failed before the fix. The tester's script, in which 60 to 110 of 320 screens had failed, now passes.
 
 **Cost.** Each change takes 3 s during such a partition, and while most undrained join workers are down.
+Only 16 versions may be pending, so 32 of 80 concurrent bans then got `OUTCOME_UNKNOWN`, where 0.2.0 answered all in 1.5 s. That is a known issue.
+
+**A regression.** The allowance first applied with any silent majority. A third tester (a model) killed two of three workers, and a ban behind 100,000 rules timed out.
+It now takes 3.1 s. `largeChangeIsAcknowledgedWithin4SecondsIfMostWorkersAreDown` failed before.
 
 **Open.** A leader that reaches at least half of the workers ignores the load of the others, so its holders can be too few for 2 s. Waiting then would delay each ban by 3 s while one of two workers is down.
 `leaderThatReachesHalfOfTheWorkersWaitsForTheCapacityThatTheLoadNeeds` is the expected failure. This case was not run on real processes.

@@ -78,13 +78,15 @@ final class Activator {
 
     private static final class PendingVersion {
         final long startTick;
+        final long startNanos;
         final long deadlineNanos;
 
         /** Until then, the holders must have almost all the capacity. */
         long graceEndTick;
 
-        PendingVersion(long startTick, long deadlineNanos) {
+        PendingVersion(long startTick, long startNanos, long deadlineNanos) {
             this.startTick = startTick;
+            this.startNanos = startNanos;
             this.deadlineNanos = deadlineNanos;
         }
 
@@ -169,7 +171,7 @@ final class Activator {
         for (StoredVersion stored : state.listVersions(state.activeVersion(), state.headVersion())) {
             pendingByVersion.computeIfAbsent(
                     stored.getInfo().getVersion(),
-                    _ -> new PendingVersion(tickCount, computeDeadlineNanos(stored, now)));
+                    _ -> new PendingVersion(tickCount, now, computeDeadlineNanos(stored, now)));
         }
         announce(state, now);
         recordHead(state);
@@ -268,9 +270,10 @@ final class Activator {
             responsiveWorkers = listResponsive(workers, version, MAX_MAJORITY_SILENT_TICK_COUNT);
             isMajoritySilent |= 2 * responsiveWorkers.size() < workers.size();
         }
-        if (isMajoritySilent
-                && replica.getLoop().nanoTime()
-                        < pending.deadlineNanos - BASE_TIMEOUT_NANOS + MAJORITY_SILENT_TIMEOUT_NANOS) {
+        // The allowance for the change's size is needed only if no worker shows how long the indexing takes.
+        long waitStartNanos =
+                responsiveWorkers.isEmpty() ? pending.deadlineNanos - BASE_TIMEOUT_NANOS : pending.startNanos;
+        if (isMajoritySilent && replica.getLoop().nanoTime() < waitStartNanos + MAJORITY_SILENT_TIMEOUT_NANOS) {
             return false;
         }
         // A worker counts as saturated until it answers, and as one of average capacity until its first answer.

@@ -244,6 +244,35 @@ class RuleDistributionTest {
     }
 
     @Test
+    void largeChangeIsAcknowledgedWithin4SecondsIfMostWorkersAreDown() {
+        IntStream.range(0, 9)
+                .forEach(index -> cluster.nodeById.get("rule-" + index).powerOff());
+        var rules = createRules("rule", 20_000);
+        CatalogRequest change = CatalogCodec.encodeChange(RuleChange.of(rules, List.of()));
+
+        assertThat(cluster.measure(() -> cluster.callSuccessfully(change))).isLessThan(Duration.ofSeconds(4));
+    }
+
+    @Test
+    void knownIssueAcknowledgesABurstOfChangesLateIfMostWorkersAreDown() {
+        IntStream.range(0, 9)
+                .forEach(index -> cluster.nodeById.get("rule-" + index).powerOff());
+        var responses = IntStream.range(0, 80)
+                .mapToObj(index -> cluster.startCall(createUpsert("rule" + index)))
+                .toList();
+
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+
+        long acknowledgedCount = responses.stream()
+                .filter(response -> response.isDone() && !response.resultNow().hasFailure())
+                .count();
+        assertThat(acknowledgedCount).isPositive();
+        KnownIssue.expectFailure(
+                "acknowledgedCount",
+                () -> assertThat(acknowledgedCount).as("acknowledgedCount").isEqualTo(80));
+    }
+
+    @Test
     void pauseOfLeaderDoesNotActivateVersionThatFewWorkersHold() {
         cluster.network.drop(withholdFrom(9));
         CompletableFuture<CatalogResponse> response = cluster.startCall(createUpsert("first"));
