@@ -9,4 +9,8 @@
 
 **Tests.** `HttpServerTest.completesAResponseForASlowButSteadyReader`, which failed before the fix, and `closesTheConnectionOfAStalledReader`. They need real time, because the kernel's clock decides. The tester's script and its control pass on real processes.
 
-**Cost.** A slow reader holds its share of the response memory for as long as the documented limit allows. The server sees what the caller's kernel takes, and a large receive buffer takes data in large steps.
+**A regression.** A second tester (a model) cut callers off, and retransmissions counted as progress: their responses held memory for 86 s. They no longer count, and it is 29 s.
+Only that script shows this, because it needs a packet filter.
+
+**Cost.** The server sees only when the caller's kernel takes data, because Netty exposes no count of acknowledged bytes, and the limit is now stated that way.
+So a reader of 200 bytes/s with a tiny receive buffer keeps its share of the response memory, while one of 3 KiB/s with a large buffer was still closed. Readers of 5 to 32 KiB/s stay connected.

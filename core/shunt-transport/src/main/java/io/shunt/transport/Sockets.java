@@ -15,6 +15,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannelConfig;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -28,6 +29,9 @@ public final class Sockets {
     /** A direct arena for each processor, with 1 MiB chunks, because a host can have hundreds of processes. */
     static final ByteBufAllocator ALLOCATOR =
             new PooledByteBufAllocator(true, 1, Runtime.getRuntime().availableProcessors(), 8192, 7, 256, 64, true);
+
+    /** More consecutive retransmission timeouts mean that the peer is cut off. */
+    private static final int MAX_ORDINARY_RETRANSMIT_COUNT = 3;
 
     /** The kernel first repeats a SYN after 1 s and then backs off, so a new attempt notices a healed network sooner. */
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
@@ -82,11 +86,13 @@ public final class Sockets {
         return InetSocketAddress.createUnresolved(host, Integer.parseInt(port));
     }
 
-    /** Returns the time since the kernel last sent data, or null for a channel that is closed or does not use epoll. */
+    /** Returns the time since the kernel last sent data, or null if it only retransmits, or the channel is closed or lacks epoll. */
     public static @Nullable Duration measureSendIdleTime(Channel channel) {
-        return channel instanceof EpollSocketChannel socket && socket.isOpen()
-                ? Duration.ofMillis(socket.tcpInfo().lastDataSent())
-                : null;
+        if (!(channel instanceof EpollSocketChannel socket) || !socket.isOpen()) {
+            return null;
+        }
+        EpollTcpInfo info = socket.tcpInfo();
+        return info.retransmits() > MAX_ORDINARY_RETRANSMIT_COUNT ? null : Duration.ofMillis(info.lastDataSent());
     }
 
     private static final class Initializer extends ChannelInitializer<Channel> {
