@@ -11,7 +11,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.zip.CRC32;
@@ -28,6 +32,12 @@ final class ClassPathVerifier {
      */
     private static final long INTERVAL_NANOS_PER_BYTE = 100;
 
+    /** The periodic verification of a larger resource would delay the scorer's call, so it runs in the background. */
+    static final int MAX_INLINE_BYTE_COUNT = 256 * 1024;
+
+    private final LongSupplier nanoClock;
+    private final Executor backgroundExecutor;
+    private final Consumer<IOException> backgroundFailureHandler;
     private final Map<Path, RecordedFile> fileByPath = new HashMap<>();
     private final List<Path> directories = new ArrayList<>();
     private final Map<String, List<Path>> dataFilesByName = new HashMap<>();
@@ -35,7 +45,15 @@ final class ClassPathVerifier {
     /** These stay open, so that the JDK keeps their central directories, with each entry's CRC, in memory. */
     private final Map<Path, JarFile> jarByPath = new HashMap<>();
 
-    ClassPathVerifier(List<Path> classPath) throws IOException {
+    ClassPathVerifier(
+            List<Path> classPath,
+            LongSupplier nanoClock,
+            Executor backgroundExecutor,
+            Consumer<IOException> backgroundFailureHandler)
+            throws IOException {
+        this.nanoClock = nanoClock;
+        this.backgroundExecutor = backgroundExecutor;
+        this.backgroundFailureHandler = backgroundFailureHandler;
         for (Path entry : classPath) {
             for (Path file : ScorerDigests.listFiles(entry)) {
                 fileByPath.put(file.normalize(), new RecordedFile(file));
@@ -61,7 +79,7 @@ final class ClassPathVerifier {
         }
     }
 
-    /** Throws if a file that had the resource {@code name} has changed or is unreadable. */
+    /** Throws if a file that had the resource {@code name} has changed or is unreadable, unless it is verified in the background. */
     void verifyResource(String name) throws IOException {
         for (Path path : dataFilesByName.getOrDefault(name, List.of())) {
             verifyFile(path, null);
@@ -106,7 +124,7 @@ final class ClassPathVerifier {
         }
     }
 
-    private static final class RecordedFile {
+    private final class RecordedFile {
         private final Path path;
         private final long size;
         private final long checksum;
@@ -114,6 +132,7 @@ final class ClassPathVerifier {
         /** The key of a file that is no jar is the empty string. */
         private final Map<String, Long> dueNanosByEntryName = new ConcurrentHashMap<>();
 
+        private final Set<String> pendingEntryNames = ConcurrentHashMap.newKeySet();
         private volatile FileTime verifiedChangeTime;
 
         RecordedFile(Path path) throws IOException {
@@ -127,22 +146,50 @@ final class ClassPathVerifier {
             return (FileTime) Files.getAttribute(path, "unix:ctime");
         }
 
-        /** Reads only {@code jarResource} unless there is a sign of damage, because a jar can be large. */
         void verifyContents(@Nullable JarResource jarResource) throws IOException {
-            String entryName = jarResource == null ? "" : jarResource.entry().getName();
+            String entryName = getEntryName(jarResource);
             FileTime changeTime = readChangeTime(path);
-            boolean isModified = !changeTime.equals(verifiedChangeTime);
             Long dueNanos = dueNanosByEntryName.get(entryName);
-            if (!isModified && dueNanos != null && System.nanoTime() - dueNanos < 0) {
+            boolean isPeriodic = dueNanos != null && changeTime.equals(verifiedChangeTime);
+            if (dueNanos != null && isPeriodic && nanoClock.getAsLong() - dueNanos < 0) {
                 return;
             }
-            if ((isModified || jarResource == null || !jarResource.matchesChecksum())
-                    && computeChecksum(Files.newInputStream(path)) != checksum) {
+            if (!isPeriodic || getByteCount(jarResource) <= MAX_INLINE_BYTE_COUNT) {
+                verifyChecksum(jarResource, changeTime);
+            } else if (pendingEntryNames.add(entryName)) {
+                backgroundExecutor.execute(() -> {
+                    try {
+                        verifyChecksum(jarResource, readChangeTime(path));
+                    } catch (IOException e) {
+                        backgroundFailureHandler.accept(e);
+                    } finally {
+                        pendingEntryNames.remove(entryName);
+                    }
+                });
+            }
+        }
+
+        private void verifyChecksum(@Nullable JarResource jarResource, FileTime changeTime) throws IOException {
+            long byteCount = getByteCount(jarResource);
+            // A jar can be large, but reading all of it is faster than inflating most of it.
+            boolean isEntryVerified = jarResource != null
+                    && byteCount < size / 2
+                    && changeTime.equals(verifiedChangeTime)
+                    && jarResource.matchesChecksum();
+            if (!isEntryVerified && computeChecksum(Files.newInputStream(path)) != checksum) {
                 throw new IOException("file=" + path + " has changed since the scorer process started");
             }
             verifiedChangeTime = changeTime;
-            long byteCount = jarResource == null ? size : jarResource.entry().getSize();
-            dueNanosByEntryName.put(entryName, System.nanoTime() + byteCount * INTERVAL_NANOS_PER_BYTE);
+            dueNanosByEntryName.put(
+                    getEntryName(jarResource), nanoClock.getAsLong() + byteCount * INTERVAL_NANOS_PER_BYTE);
+        }
+
+        private static String getEntryName(@Nullable JarResource jarResource) {
+            return jarResource == null ? "" : jarResource.entry().getName();
+        }
+
+        private long getByteCount(@Nullable JarResource jarResource) {
+            return jarResource == null ? size : jarResource.entry().getSize();
         }
     }
 }

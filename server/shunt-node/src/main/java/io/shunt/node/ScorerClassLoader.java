@@ -11,6 +11,7 @@ import java.util.Enumeration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +83,15 @@ final class ScorerClassLoader extends URLClassLoader {
      * The digest must be checked after this call, which records the checksums.
      */
     void enableVerification() throws IOException {
-        verifier = new ClassPathVerifier(paths);
+        verifier = new ClassPathVerifier(
+                paths,
+                System::nanoTime,
+                Executors.newSingleThreadExecutor(Thread.ofPlatform()
+                        .name("class-path-verifier")
+                        .daemon()
+                        .inheritInheritableThreadLocals(false)
+                        .factory()),
+                failure -> haltProcess("its class path", failure));
     }
 
     private void verifyResource(String name) {
@@ -93,9 +102,13 @@ final class ScorerClassLoader extends URLClassLoader {
         try {
             currentVerifier.verifyResource(name);
         } catch (IOException e) {
-            System.err.println("shunt: the scorer process halts, because resource=" + name + " is damaged: " + e);
-            Runtime.getRuntime().halt(1);
+            haltProcess("resource=" + name, e);
         }
+    }
+
+    private static void haltProcess(String subject, IOException failure) {
+        System.err.println("shunt: the scorer process halts, because " + subject + " is damaged: " + failure);
+        Runtime.getRuntime().halt(1);
     }
 
     @Override
