@@ -16,3 +16,6 @@ In one further run, a stopped replica wrote `raft-meta.backup` while the test de
 **Limits.** If most catalog disks are lost before the leader's first refresh, the survivor needs the override, as the replicas report.
 
 **Test.** `RatisLogIT.majorityOfEmptyDisksNeedsTheOverrideIfTheWitnessesHaveOnlyVoted` creates that state, and shows the refusal and the recovery.
+
+**Review** by a model that did not write the change: accepted, as strict. The wait was meant to establish that the witnesses can confirm a log, and `CatalogWitness.applyRequest` uses the same condition as the new wait.
+The excluded state has a majority of empty disks, for which the docs promise no availability, and it now has a test of its own. To the replica, a renamed directory is a deleted one. The review did not repeat the runs under load.
