@@ -175,6 +175,13 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
             // this is its only operation that lowers that index.
             follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
         }
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
+            // After an override, the follower's commit index can exceed this log. Ratis would adopt it, and then send
+            // only heartbeats without a previous entry, which every log accepts.
+            return reply.toBuilder()
+                    .setNextIndex(Math.min(reply.getNextIndex(), server.getNextIndex()))
+                    .build();
+        }
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS && request.getEntriesCount() > 0) {
             LogEntryProto last = request.getEntriesList().getLast();
             // Neither a heartbeat nor an entry of an earlier term commits anything.

@@ -64,6 +64,10 @@ final class RequestSequencer {
         return getLog().getLastCommittedIndex() > INVALID_LOG_INDEX;
     }
 
+    long getNextIndex() throws IOException {
+        return getLog().getNextIndex();
+    }
+
     synchronized LogPosition readLogEnd() throws IOException {
         TermIndex last = getLog().getLastEntryTermIndex();
         SnapshotInfo snapshot = stateMachine.getLatestSnapshot();

@@ -494,6 +494,36 @@ class RatisLogIT {
     }
 
     @Test
+    void replicaThatCommittedBeyondTheTrustedLogReportsDivergenceAndCatchesUpOnAnEmptyDisk() throws IOException {
+        startCatalog(3);
+        catalog.stop(0, 1, 2);
+        catalog.saveDisk(0);
+        catalog.saveDisk(1);
+        catalog.start(0, 1, 2);
+        IntStream.range(0, 10).forEach(change -> catalog.addRules("lost" + change, 1_000));
+        catalog.waitUntil(() -> catalog.getNode(2).readMetric("rule_version") == 11);
+        catalog.stop(0, 1, 2);
+        for (int index = 0; index < 2; index++) {
+            catalog.restoreSavedDisk(index);
+            catalog.start(index, true);
+        }
+        long version = catalog.addRules("second", 1);
+
+        catalog.start(2);
+
+        catalog.waitUntil(
+                () -> String.valueOf(catalog.getNode(2).getUnreadyReason()).contains("applied another log entry"));
+
+        catalog.stop(2);
+        catalog.eraseDisk(2);
+        catalog.start(2);
+
+        catalog.waitUntilReady(2);
+        catalog.waitUntil(() -> catalog.getNode(2).readMetric("rule_version") == version);
+        assertRules(version, 2);
+    }
+
+    @Test
     void majorityOfEmptyDisksDoesNotElectARunningReplicaThatLacksAChange() throws IOException {
         startCatalog(3);
         catalog.getNode(0).faults.setPartition(_ -> true, _ -> true);
