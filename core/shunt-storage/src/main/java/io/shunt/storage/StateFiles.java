@@ -1,10 +1,15 @@
 package io.shunt.storage;
 
 import io.shunt.protocol.wire.StoreState;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +23,8 @@ final class StateFiles {
     private static final Logger LOG = LoggerFactory.getLogger(StateFiles.class);
     private static final List<String> FILE_NAMES = List.of("state-0", "state-1");
     private static final int MAX_FILE_BYTES = 1 << 20;
+    /** No protobuf message starts with this byte, whose wire type is invalid. */
+    private static final byte GZIP_FIRST_BYTE = (byte) GZIPInputStream.GZIP_MAGIC;
 
     private final Disk disk;
     /** The copy to overwrite first. The other one is intact and synced, if any is. */
@@ -42,8 +49,7 @@ final class StateFiles {
                 continue;
             }
             if (Blocks.findBlock(data, 0) == 0) {
-                StoreState state = StoreState.parser()
-                        .parseFrom(data, Blocks.HEADER_BYTES, Blocks.getLength(data, 0) - Blocks.HEADER_BYTES);
+                StoreState state = parseState(Arrays.copyOfRange(data, Blocks.HEADER_BYTES, Blocks.getLength(data, 0)));
                 if (state.getFormatVersion() > FORMAT_VERSION) {
                     throw new IOException("file %s has format_version=%d, expected at most %d"
                             .formatted(name, state.getFormatVersion(), FORMAT_VERSION));
@@ -63,12 +69,47 @@ final class StateFiles {
     }
 
     void write(StoreState state) throws IOException {
-        byte[] block = Blocks.encode(state.toByteArray());
-        byte[] pages = Arrays.copyOf(block, Blocks.alignToPage(block.length));
+        byte[] content = state.toByteArray();
         for (int count = 0; count < FILE_NAMES.size(); count++) {
-            disk.write(FILE_NAMES.get(nextIndex), 0, pages);
+            writeCopy(FILE_NAMES.get(nextIndex), content);
             disk.sync(FILE_NAMES.get(nextIndex));
             nextIndex = 1 - nextIndex;
+        }
+    }
+
+    /** Compresses a state that has outgrown its file on a full disk, as it can at an upgrade. */
+    private void writeCopy(String name, byte[] content) throws IOException {
+        byte[] pages = encodePages(content);
+        try {
+            disk.write(name, 0, pages);
+        } catch (IOException exception) {
+            byte[] compressedPages = encodePages(compressContent(content));
+            if (compressedPages.length >= pages.length) {
+                throw exception;
+            }
+            disk.write(name, 0, compressedPages);
+        }
+    }
+
+    private static byte[] encodePages(byte[] content) {
+        byte[] block = Blocks.encode(content);
+        return Arrays.copyOf(block, Blocks.alignToPage(block.length));
+    }
+
+    private static byte[] compressContent(byte[] content) throws IOException {
+        var buffer = new ByteArrayOutputStream();
+        try (var output = new GZIPOutputStream(buffer)) {
+            output.write(content);
+        }
+        return buffer.toByteArray();
+    }
+
+    private static StoreState parseState(byte[] content) throws IOException {
+        if (content.length == 0 || content[0] != GZIP_FIRST_BYTE) {
+            return StoreState.parseFrom(content);
+        }
+        try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(content))) {
+            return StoreState.parseFrom(input);
         }
     }
 }

@@ -3,7 +3,9 @@ package io.shunt.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
+import io.shunt.protocol.wire.GroupState;
 import io.shunt.protocol.wire.ScanRange;
+import io.shunt.protocol.wire.StoreState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -78,6 +80,39 @@ class FormatCompatibilityTest {
         cluster.restartAll();
         assertThat(cluster.readUnexpiredRows(0).keys).isEqualTo(keys);
         assertThat(cluster.getIntakes()).allMatch(intake -> intake.getMetric("storage_corruptions_total") == 0);
+    }
+
+    /** The state of 0.2.0 has no {@code rollback} field, and needs fewer pages. */
+    @Test
+    void answersReadsAndPurgesAfterAnUpgradeOnAFullDiskWithManyGroups() throws IOException {
+        var cluster = TestCluster.startDefault();
+        for (int index = 4; index < 13; index++) {
+            cluster.addStation(index, 0, 1, 2);
+        }
+        cluster.waitUntilAllReady();
+        List<RowKey> keys = cluster.store(cluster.createScans(1));
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.get(0).node.crash();
+        MemoryDisk disk = cluster.get(0).disk;
+        StoreState.Builder state = new StateFiles(disk).read().getFirst().toBuilder();
+        List<GroupState> groups = state.getGroupsList().stream()
+                .map(group -> group.toBuilder().clearRollback().build())
+                .toList();
+        List.of("state-0", "state-1").forEach(disk::delete);
+        new StateFiles(disk).write(state.clearGroups().addAllGroups(groups).build());
+        disk.setCapacity(disk.getUsedBytes());
+
+        for (int startCount = 0; startCount < 10; startCount++) {
+            cluster.restart(0, disk);
+            cluster.runFor(Duration.ofSeconds(2));
+
+            assertThat(cluster.readKeys(0)).containsExactlyElementsOf(keys);
+            assertThat(new StateFiles(disk).read())
+                    .hasSize(2)
+                    .allMatch(copy -> copy.getGroups(9).hasRollback());
+        }
+        cluster.runFor(TestCluster.RETENTION.multipliedBy(2));
+        assertThat(disk.listFiles()).doesNotContain(Segment.formatFileName(1));
     }
 
     private static MemoryDisk loadVersion2Fixture(String prefix) throws IOException {
