@@ -583,6 +583,7 @@ final class GroupReplica implements Merge.Owner {
 
     private void checkForLostRows() {
         rollbacks.markLostQuorum(group);
+        rollbacks.invalidateEarlierMerges();
         if (history.hasForgottenIncarnation(ownIndex)) {
             startIncarnation();
         }

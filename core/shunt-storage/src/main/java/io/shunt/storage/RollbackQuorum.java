@@ -162,6 +162,27 @@ final class RollbackQuorum {
         }
     }
 
+    /**
+     * Once two replicas report the same rollback, the peers that have restarted must be merged again: one that stopped before the
+     * coordinator's reply cannot report its own. A single rollback requires no such merge, so that one old disk refuses no read.
+     */
+    void invalidateEarlierMerges() {
+        UnverifiedStart.Builder start = findUnresolvedStart();
+        if (start == null
+                || start.getHasInvalidatedMerges()
+                || streamReplicaIndexes(start).noneMatch(index -> index != ownIndex && isRolledBack(start, index))) {
+            return;
+        }
+        int peersWithoutRestart = streamReplicaIndexes(start)
+                .filter(index -> hasIncarnation(
+                        start, index, history.getHighestIncarnations().get(index)))
+                .map(index -> 1 << index)
+                .sum();
+        start.setMergedPeers(start.getMergedPeers() & peersWithoutRestart).setHasInvalidatedMerges(true);
+        peersMergedInMemory &= peersWithoutRestart;
+        onChange.run();
+    }
+
     /** Returns whether the rolled-back replicas and the peers that were not merged since the rollback are a write quorum. */
     boolean mayHaveLostRows(ReplicaGroup group) {
         UnverifiedStart.Builder start = findUnresolvedStart();
@@ -243,7 +264,8 @@ final class RollbackQuorum {
                 .addAllIncarnationCounters(
                         incarnations.stream().map(RollbackQuorum::getCounter).toList())
                 .setLogPosition(UNKNOWN_POSITION)
-                .setMergedPeers(0);
+                .setMergedPeers(0)
+                .setHasInvalidatedMerges(false);
     }
 
     private static int getCounter(long incarnation) {

@@ -244,6 +244,43 @@ class LostDisksTest {
         KnownIssue.expectFailure("COMPLETE", () -> assertThat(status).isEqualTo(UNAVAILABLE));
     }
 
+    @Test
+    void refusesReadsIfTheCoordinatorOfTheLostCommitReturnsAfterOneNodeHasStopped() {
+        stopNodesWithoutCoordinator(3, List.of(2));
+
+        assertThat(List.of(0, 1)).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+        List.of(0, 1).forEach(index -> cluster.restart(index, cluster.get(index).disk));
+        cluster.start(2, new MemoryDisk());
+        cluster.runFor(Duration.ofSeconds(60));
+        assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+    }
+
+    /** Known issue: the running nodes know of only one rollback. See journal/stopped-node-prevents-rollback-refusal.md. */
+    @Test
+    void refusesReadsIfTheCoordinatorOfTheLostCommitReturnsAfterTwoNodesHaveStopped() {
+        stopNodesWithoutCoordinator(3, List.of(1, 2));
+        var status = cluster.readStatus(0);
+
+        KnownIssue.expectFailure("COMPLETE", () -> assertThat(status).isEqualTo(UNAVAILABLE));
+    }
+
+    @Test
+    void answersReadsOfOneRolledBackDiskAfterTwoNodesHaveStopped() {
+        stopNodesWithoutCoordinator(1, List.of(1, 2));
+
+        assertThat(cluster.readKeys(0)).hasSize(51);
+    }
+
+    @Test
+    void answersReadsOfTwoRolledBackDisksOnceTheStoppedNodeReturnsIntact() {
+        stopNodesWithoutCoordinator(2, List.of(2));
+
+        cluster.start(2, cluster.get(2).disk);
+        cluster.runFor(Duration.ofSeconds(60));
+
+        assertThat(List.of(0, 1)).allMatch(index -> cluster.readKeys(index).size() == 51);
+    }
+
     /** The writes replace the coordinator's record of the lost commit. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -513,6 +550,16 @@ class LostDisksTest {
         isolation.cancel();
         cluster.runFor(Duration.ofSeconds(5));
         assertThat(List.of(0, 1)).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+    }
+
+    private void stopNodesWithoutCoordinator(int rolledBackCount, List<Integer> stoppedIndexes) {
+        Cancellable isolation = loseLastCommitWithoutCoordinator(3);
+        LOST_INDEXES.forEach(index ->
+                cluster.start(index, index < rolledBackCount ? snapshots.get(index) : cluster.get(index).disk));
+        cluster.runFor(Duration.ofSeconds(45));
+        stoppedIndexes.forEach(index -> cluster.get(index).node.crash());
+        isolation.cancel();
+        cluster.runFor(Duration.ofSeconds(5));
     }
 
     private void restartAgainWithoutCoordinator(List<Integer> indexes, int restartCount) {

@@ -1,0 +1,18 @@
+# A stopped node prevented the refusal after a rollback
+
+**Found by** an independent tester (a model) of [the durable evidence of a rollback](restart-ends-rollback-refusal.md).
+
+**How it showed.** Three disks lost their last commit while its coordinator was isolated, and all recovered. One node stopped, and the coordinator returned. A sweep on real processes answered 200 with 279 of 286 confirmed scans.
+
+**Cause.** The other two had merged from that node before it could know of its rollback, so they counted it as intact. Only its own report corrected that.
+
+**Fix.** When a replica that learned of its rollback late hears of a second rollback of the same start, it discards its merges from the peers that have restarted too. It refuses reads until it has merged from them again.
+The state records that this was done, so a restart does not resume a refusal that has ended.
+
+**Left.** If two of the three have stopped, the running nodes know of one old disk, and of merges from two peers that reported no rollback. One old disk after a plain power loss leaves the same evidence, and A4 covers that case, so it must not refuse reads.
+Telling them apart needs the commit's rows or their digest, but a coordinator keeps only a log position for each replica. Comparing each peer's position with the end of that peer's log at its start could do it, with a larger protocol and state; that was not attempted.
+`…ReturnsAfterTwoNodesHaveStopped` is the expected failure. A running node that the coordinator has not reached yet also counts as intact.
+
+**Tests.** In `LostDisksTest`, `…ReturnsAfterOneNodeHasStopped` failed before the fix. `answersReadsOfOneRolledBackDiskAfterTwoNodesHaveStopped` and `answersReadsOfTwoRolledBackDisksOnceTheStoppedNodeReturnsIntact` guard the availability.
+
+**Cost.** With two rolled-back disks, which is outside A4, those two replicas refuse reads until the background repair has visited their restarted peers, at about 10 s for each, or until a stopped one returns. The state has 14 more bytes for each group.
