@@ -14,5 +14,6 @@ Telling them apart needs the commit's rows or their digest, but a coordinator ke
 `…ReturnsAfterTwoNodesHaveStopped` is the expected failure. A running node that the coordinator has not reached yet also counts as intact.
 
 **Tests.** In `LostDisksTest`, `…ReturnsAfterOneNodeHasStopped` failed before the fix. `answersReadsOfOneRolledBackDiskAfterTwoNodesHaveStopped` and `answersReadsOfTwoRolledBackDisksOnceTheStoppedNodeReturnsIntact` guard the availability.
+On real processes, the tester's case gets 503, also after the third node starts on an empty disk.
 
 **Cost.** With two rolled-back disks, which is outside A4, those two replicas refuse reads until the background repair has visited their restarted peers, at about 10 s for each, or until a stopped one returns. The state has 14 more bytes for each group.

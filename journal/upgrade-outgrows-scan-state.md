@@ -8,6 +8,6 @@
 
 **Fix.** If a write of the state fails, it is repeated with gzip, provided that this saves a page. Most of the state is padding and repeated incarnations. Omitting the new fields would have lost the evidence of a rollback.
 
-**Test.** `FormatCompatibilityTest.answersReadsAndPurgesAfterAnUpgradeOnAFullDiskWithManyGroups`.
+**Test.** `FormatCompatibilityTest.answersReadsAndPurgesAfterAnUpgradeOnAFullDiskWithManyGroups`. On real processes, three nodes in eight groups were upgraded from 0.2.0 on full disks, and compressed their state. One run showed the purge, and another a complete sweep.
 
 **Cost.** While the plain state does not fit, each save has a failed write and a compression for each copy. 0.2.0 cannot read a compressed copy.
