@@ -40,4 +40,4 @@ An independent tester (a model) of the second fix found three more bugs on real 
 | A node that returned after a restore dropped its ranges unreported | It keeps them if the catalog succeeds its own | `restoredNumberThatOldDisksUsedBecomesUnreadable` |
 
 **Open.** A tester (a model) found that a current disk is itself called old if the other replicas restarted on their old disks before the report. The override then recovers without loss.
-The likely cause is that `CatalogWitness.retractPosition` goes back only to the start of the reporting process. It has no test yet.
+The likely cause is that `CatalogWitness.retractPosition` goes back only to the start of the reporting process. See [its own entry](current-disk-needs-override.md).

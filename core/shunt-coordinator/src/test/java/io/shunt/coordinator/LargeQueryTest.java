@@ -67,13 +67,18 @@ class LargeQueryTest {
         assertThat(cluster.findResponse(screenId).isPresent()).isFalse();
     }
 
-    @Test
-    void answersALongScreenEarlyBesideContinuousSweeps() {
+    /** A preceding screen that yielded to the sweeps would block the queue of screens. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void answersALongScreenEarlyBesideContinuousSweeps(boolean followsAnotherScreen) {
         loop.setAfterEachEvent(() -> {});
         cluster.storeEverywhere(createScans(300));
         List<Long> sweepIds = new ArrayList<>();
         for (int index = 0; index < 4; index++) {
             sweepIds.add(cluster.sweep(400));
+        }
+        if (followsAnotherScreen) {
+            cluster.screen(createScans(4_000), 29_000);
         }
         List<EncodedScan> scans = createScans(20_000);
         long screenId = cluster.screen(scans, 30_000);

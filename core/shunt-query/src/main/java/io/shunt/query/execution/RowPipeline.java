@@ -493,7 +493,9 @@ final class RowPipeline implements AdmissionController.Candidate {
 
     /** Returns the time by which workers order a task of {@code nowNanos}. Only a sweep that is about to miss overtakes screens. */
     long getDueNanos(long nowNanos) {
-        return computeDueNanos(nowNanos, isAheadOfSchedule(nowNanos) ? Long.MAX_VALUE : MAX_SCREEN_BATCH_DELAY_NANOS);
+        // A batch that waits behind sweeps fills its worker's window, and so delays every later screen too.
+        boolean canYield = isAheadOfSchedule(nowNanos) && !scheduler.hasLaterRows(this);
+        return computeDueNanos(nowNanos, canYield ? Long.MAX_VALUE : MAX_SCREEN_BATCH_DELAY_NANOS);
     }
 
     /** Returns whether the rate so far finishes all rows within half of the timeout. */
