@@ -67,24 +67,39 @@ class LargeQueryTest {
         assertThat(cluster.findResponse(screenId).isPresent()).isFalse();
     }
 
-    /** A preceding screen that yielded to the sweeps would block the queue of screens. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void answersALongScreenEarlyBesideContinuousSweeps(boolean followsAnotherScreen) {
+    @Test
+    void answersALongScreenEarlyBesideContinuousSweeps() {
+        List<Long> sweepIds = startSweeps();
+        List<EncodedScan> scans = createScans(20_000);
+        long screenId = cluster.screen(scans, 30_000);
+
+        assertEndsBesideSweeps(screenId, sweepIds, /* timeoutMs= */ 20_000);
+        assertExactResult(cluster.await(screenId), scans, 1);
+    }
+
+    @Test
+    void yieldsToNoSweepWhileALaterScreenWaits() {
+        List<Long> sweepIds = startSweeps();
+        long screenId = cluster.screen(createScans(4_000), 29_000);
+        cluster.screen(createScans(20_000), 30_000);
+
+        assertEndsBesideSweeps(screenId, sweepIds, /* timeoutMs= */ 3_000);
+    }
+
+    private List<Long> startSweeps() {
         loop.setAfterEachEvent(() -> {});
         cluster.storeEverywhere(createScans(300));
         List<Long> sweepIds = new ArrayList<>();
         for (int index = 0; index < 4; index++) {
             sweepIds.add(cluster.sweep(400));
         }
-        if (followsAnotherScreen) {
-            cluster.screen(createScans(4_000), 29_000);
-        }
-        List<EncodedScan> scans = createScans(20_000);
-        long screenId = cluster.screen(scans, 30_000);
+        return sweepIds;
+    }
 
+    /** Replaces each sweep that ends by a new one. */
+    private void assertEndsBesideSweeps(long screenId, List<Long> sweepIds, int timeoutMs) {
         for (int elapsedMs = 0;
-                elapsedMs < 20_000 && cluster.findResponse(screenId).isEmpty();
+                elapsedMs < timeoutMs && cluster.findResponse(screenId).isEmpty();
                 elapsedMs += 10) {
             cluster.scheduler.runFor(Duration.ofMillis(10));
             for (int index = 0; index < sweepIds.size(); index++) {
@@ -93,11 +108,9 @@ class LargeQueryTest {
                 }
             }
         }
-
         assertThat(cluster.findResponse(screenId).isPresent())
-                .as("the screen ended within 20 s")
+                .as("the screen ended within timeoutMs=%d", timeoutMs)
                 .isTrue();
-        assertExactResult(cluster.await(screenId), scans, 1);
     }
 
     @ParameterizedTest
