@@ -19,6 +19,7 @@ That reversed the starvation: a third tester (a model) ran one screen that neede
 that finishes it in half of its timeout. Those sweeps take 253 to 540 ms, and the second tester's screen 15.6 s, with no sweep refused. `answersSweepsEarlyBesideALongScreenThatHasSlack` failed before.
 
 A fourth tester (a model) showed that a screen which yields fills its worker's window, so a later screen that needed 21 s of its 30 s timed out. A screen now yields only while no later one is queued,
-and the later screen takes 22.6 s.
+and the later screen takes 22.6 s. `yieldsToNoSweepWhileALaterScreenWaits` failed before.
 
 **Cost.** Such a screen yields to more urgent screens for its whole run. One that needs all workers for over half of its timeout still takes them from the sweeps.
+While sweeps fill the workers, a lone long screen takes half of its timeout, and so is more likely to be repeated for a newer version: with a rule change every 10 s, a gateway's screen took 26.6 s of 30 s instead of 7.4 s, in one run.

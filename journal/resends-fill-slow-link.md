@@ -14,3 +14,6 @@ Both pass, as do their controls: the gateway answered again after 18 s, and the 
 **Cost.** A large write leaves its second silent coordinator later, by 2 s for 4 MB. For one scan, the extra wait stays within a few milliseconds.
 
 **Open.** The first copies are still sent, because the client cannot tell a slow link from a paused coordinator, and the transport cannot withdraw a frame.
+
+A second tester (a model) paused two of four replicas under screens of 7 kB that used 29% of a link. Each is resent on its own timer, so the resends filled the link, and two thirds of the screens failed.
+That predates this fix. Probing with one write for each station would avoid it, and was not tried. `StoreTest` has the expected failure.

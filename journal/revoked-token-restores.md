@@ -12,3 +12,6 @@ data directory. A recovery that has to drop every operator does the same.
 **Tests.** In `CatalogRecoveryTest`: `revocationSurvivesTheLossOfTheCatalogOverDisksWithoutARecord` and `disksWithoutARecordPermitOnlyARestoreThatReplacesTokens`.
 
 **Cost.** Such a restore needs a file from a replica's machine, even in a cluster that never revoked a token. While that token exists, each refusal of another names the replica.
+
+**The script of K9.** `operator-restore-hides-added-stations` reads the status and restores with the cluster file's token over such disks, so its set-up now fails, also with `--control`.
+The catalog cannot tell that run from this bug: in both, the backup has the token, and no disk records what followed.

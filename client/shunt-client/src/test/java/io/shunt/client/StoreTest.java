@@ -52,6 +52,28 @@ class StoreTest {
         assertThat(TestCluster.getErrorCode(refusedAtOnce)).isEqualTo(refusal);
     }
 
+    /** A link that the screens fill to a third has room for two resends of each. */
+    @Test
+    void knownIssueResendsManyTimesTheTrafficOfTheScreensDuringAStorageOutage() {
+        cluster.setHandler(exchange -> {
+            if (exchange.request.hasScreen()) {
+                exchange.answerUnstored();
+            } else {
+                exchange.fail(ErrorCode.OUTCOME_UNKNOWN);
+            }
+        });
+        for (int index = 0; index < 300; index++) {
+            var _ = cluster.screen(0);
+            cluster.runFor(100);
+        }
+
+        long resendCount = cluster.exchanges.stream()
+                .filter(exchange -> exchange.request.hasStore())
+                .count();
+        KnownIssue.expectFailure(
+                "resendCount", () -> assertThat(resendCount).as("resendCount").isLessThanOrEqualTo(600));
+    }
+
     @Test
     void acceptsOutcomeThatOvertakesItsResult() {
         cluster.setHandler(exchange -> {
