@@ -8,6 +8,7 @@ import io.shunt.api.ScreenRequest;
 import io.shunt.client.ScriptedCoordinator.Exchange;
 import io.shunt.protocol.Failures;
 import io.shunt.protocol.wire.Response;
+import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
