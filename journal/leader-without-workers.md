@@ -16,6 +16,8 @@ Only 16 versions may be pending, so 32 of 80 concurrent bans then got `OUTCOME_U
 
 **A regression.** The allowance first applied with any silent majority. A third tester (a model) killed two of three workers, and a ban behind 100,000 rules timed out.
 It now takes 3.1 s. `largeChangeIsAcknowledgedWithin4SecondsIfMostWorkersAreDown` failed before.
+That fix let an idle, drained worker stand for the loaded ones, and a fourth tester (a model) saw a third of the screens fail after a change of 24 MB. Only an undrained one counts now
+(`leaderThatReachesOnlyADrainedWorkerAllowsForTheSizeOfAChange`, which failed before). With an undrained one, 109 of 1,200 screens failed in one run, which stays open.
 
 **Open.** A leader that reaches at least half of the workers ignores the load of the others, so its holders can be too few for 2 s. Waiting then would delay each ban by 3 s while one of two workers is down.
 `leaderThatReachesHalfOfTheWorkersWaitsForTheCapacityThatTheLoadNeeds` is the expected failure. This case was not run on real processes.

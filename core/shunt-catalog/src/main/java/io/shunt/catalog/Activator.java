@@ -264,15 +264,15 @@ final class Activator {
             responsiveWorkers = listResponsive(workers, version, MAX_MAJORITY_SILENT_TICK_COUNT);
         }
         boolean isMajoritySilent = 2 * responsiveWorkers.size() < workers.size();
+        // The allowance for the change's size is needed only if no undrained worker shows how long the indexing takes.
+        long waitStartNanos =
+                responsiveWorkers.isEmpty() ? pending.deadlineNanos - BASE_TIMEOUT_NANOS : pending.startNanos;
         if (responsiveWorkers.isEmpty()) {
             // Coordinators now use the drained workers.
             workers = List.copyOf(workerById.values());
             responsiveWorkers = listResponsive(workers, version, MAX_MAJORITY_SILENT_TICK_COUNT);
             isMajoritySilent |= 2 * responsiveWorkers.size() < workers.size();
         }
-        // The allowance for the change's size is needed only if no worker shows how long the indexing takes.
-        long waitStartNanos =
-                responsiveWorkers.isEmpty() ? pending.deadlineNanos - BASE_TIMEOUT_NANOS : pending.startNanos;
         if (isMajoritySilent && replica.getLoop().nanoTime() < waitStartNanos + MAJORITY_SILENT_TIMEOUT_NANOS) {
             return false;
         }

@@ -254,6 +254,19 @@ class RuleDistributionTest {
     }
 
     @Test
+    void leaderThatReachesOnlyADrainedWorkerAllowsForTheSizeOfAChange() {
+        cluster.upsert("first");
+        cluster.callSuccessfully(CatalogRequest.newBuilder()
+                .setSetDraining(SetDraining.newBuilder().setNodeId("rule-9").setDraining(true))
+                .build());
+        partitionFromLeader(9);
+        CatalogRequest change = CatalogCodec.encodeChange(RuleChange.of(createRules("rule", 20_000), List.of()));
+
+        assertThat(cluster.measure(() -> cluster.callSuccessfully(change)))
+                .isGreaterThanOrEqualTo(Duration.ofSeconds(5));
+    }
+
+    @Test
     void knownIssueAcknowledgesABurstOfChangesLateIfMostWorkersAreDown() {
         IntStream.range(0, 9)
                 .forEach(index -> cluster.nodeById.get("rule-" + index).powerOff());
