@@ -18,8 +18,9 @@ With a batch due after at most 125 ms, that screen took 7.6 s while the sweeps g
 That reversed the starvation: a third tester (a model) ran one screen that needed 22 s of its 60 s, and all 14 sweeps of 2 s timed out. The bound now applies only while the screen is behind the rate
 that finishes it in half of its timeout. Those sweeps take 253 to 540 ms, and the second tester's screen 15.6 s, with no sweep refused. `answersSweepsEarlyBesideALongScreenThatHasSlack` failed before.
 
-A fourth tester (a model) showed that a screen which yields fills its worker's window, so a later screen that needed 21 s of its 30 s timed out. A screen now yields only while no later one is queued,
-and the later screen takes 22.6 s. `yieldsToNoSweepWhileALaterScreenWaits` failed before.
+A fourth tester (a model) showed that a screen which yields fills its worker's window, so a later screen that needed 21 s of its 30 s timed out. Yielding only while no later screen was queued
+let one waiting scan starve the sweeps again, as two more testers (models) found. The required rate now includes the later rows. That screen takes 22.3 s, and the sweeps about 250 ms.
+`yieldsToNoSweepWhileALaterScreenLacksSlack` fails without those rows.
 
 **Cost.** Such a screen yields to more urgent screens for its whole run. One that needs all workers for over half of its timeout still takes them from the sweeps.
 While sweeps fill the workers, a lone long screen takes half of its timeout, and so is more likely to be repeated for a newer version: with a rule change every 10 s, a gateway's screen took 26.6 s of 30 s instead of 7.4 s, in one run.

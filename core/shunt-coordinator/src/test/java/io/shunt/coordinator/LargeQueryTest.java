@@ -48,13 +48,17 @@ class LargeQueryTest {
         assertExactResult(cluster.await(largeId), scans, 1);
     }
 
-    @Test
-    void answersSweepsEarlyBesideALongScreenThatHasSlack() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void answersSweepsEarlyBesideALongScreenThatHasSlack(boolean hasLaterScreen) {
         loop.setAfterEachEvent(() -> {});
         List<EncodedScan> storedScans = createScans(300);
         cluster.storeEverywhere(storedScans);
         long screenId = cluster.screen(createScans(50_000), 60_000);
         cluster.scheduler.runFor(Duration.ofSeconds(1));
+        if (hasLaterScreen) {
+            cluster.screen(createScans(1), 60_000);
+        }
 
         for (int index = 0; index < 3; index++) {
             long sweepId = cluster.sweep(2_000);
@@ -78,10 +82,10 @@ class LargeQueryTest {
     }
 
     @Test
-    void yieldsToNoSweepWhileALaterScreenWaits() {
+    void yieldsToNoSweepWhileALaterScreenLacksSlack() {
         List<Long> sweepIds = startSweeps();
-        long screenId = cluster.screen(createScans(4_000), 29_000);
-        cluster.screen(createScans(20_000), 30_000);
+        long screenId = cluster.screen(createScans(4_000), 19_000);
+        cluster.screen(createScans(50_000), 20_000);
 
         assertEndsBesideSweeps(screenId, sweepIds, /* timeoutMs= */ 3_000);
     }

@@ -493,16 +493,17 @@ final class RowPipeline implements AdmissionController.Candidate {
 
     /** Returns the time by which workers order a task of {@code nowNanos}. Only a sweep that is about to miss overtakes screens. */
     long getDueNanos(long nowNanos) {
-        // A batch that waits behind sweeps fills its worker's window, and so delays every later screen too.
-        boolean canYield = isAheadOfSchedule(nowNanos) && !scheduler.hasLaterRows(this);
-        return computeDueNanos(nowNanos, canYield ? Long.MAX_VALUE : MAX_SCREEN_BATCH_DELAY_NANOS);
+        long boundedNanos = computeDueNanos(nowNanos, MAX_SCREEN_BATCH_DELAY_NANOS);
+        long unboundedNanos = getUnboundedDueNanos(nowNanos);
+        return unboundedNanos > boundedNanos && isAheadOfSchedule(nowNanos) ? unboundedNanos : boundedNanos;
     }
 
-    /** Returns whether the rate so far finishes all rows within half of the timeout. */
+    /** Returns whether the rate so far finishes all rows, and those that wait behind them, within half of the timeout. */
     private boolean isAheadOfSchedule(long nowNanos) {
         int rowCount = ledger.getRows().size();
         double elapsedShare = 1 - (double) (firstDeadlineNanos - nowNanos) / timeoutNanos;
-        return rowCount - ledger.getUnfinishedCount() > 2 * elapsedShare * rowCount;
+        int finishedCount = rowCount - ledger.getUnfinishedCount();
+        return finishedCount > 0 && finishedCount > 2 * elapsedShare * (rowCount + scheduler.countLaterRows(this));
     }
 
     /** Returns the due time without the bound for long screens. It decides which rows may share a task. */

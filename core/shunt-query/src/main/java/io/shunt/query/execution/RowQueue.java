@@ -25,6 +25,18 @@ final class RowQueue {
         return new Work(Math.max(0, scoreWorkNanos), Math.max(1, joinWorkNanos));
     }
 
+    /** Returns how many rows of other pipelines are queued behind those of {@code pipeline}. */
+    int countLaterRows(RowPipeline pipeline) {
+        int rowCount = 0;
+        for (StageExecution stage : stages.reversed()) {
+            if (stage.pipeline.equals(pipeline) || stage.pipeline.firstDeadlineNanos < pipeline.firstDeadlineNanos) {
+                break;
+            }
+            rowCount += stage.getRows().size();
+        }
+        return rowCount;
+    }
+
     void addStage(StageExecution stage) {
         stages.add(stage);
     }

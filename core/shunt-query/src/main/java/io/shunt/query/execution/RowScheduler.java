@@ -68,14 +68,8 @@ public final class RowScheduler {
         return stages;
     }
 
-    /** Returns whether the rows of another pipeline are last in a queue. */
-    boolean hasLaterRows(RowPipeline pipeline) {
-        return endsWithOtherPipeline(scoreQueue, pipeline) || endsWithOtherPipeline(joinQueue, pipeline);
-    }
-
-    private static boolean endsWithOtherPipeline(RowQueue queue, RowPipeline pipeline) {
-        return !queue.getStages().isEmpty()
-                && !queue.getStages().last().pipeline.equals(pipeline);
+    int countLaterRows(RowPipeline pipeline) {
+        return scoreQueue.countLaterRows(pipeline) + joinQueue.countLaterRows(pipeline);
     }
 
     /** Sends every batch that a worker can take now. Joins go first, so a busy join tier is given no scoring. */
