@@ -36,6 +36,17 @@ The same comparison with d27eac0c met a busy hypervisor, and is inconclusive: th
 | Of those, catalog replicas | 43, 37, 41 | 47, 48, 47 |
 | Median acknowledgement of a rule change, ms | 70, 65, 67 | 66, 105, 77 |
 
+It was repeated with 765562db, which lacks only two later fixes, for long screens and for a partitioned leader. No run had a violation, and the checker could require about 20% of the swept rows.
+
+| Figure | 69ad1dd8 | 765562db |
+| --- | --- | --- |
+| Missed screens, of 389,548 | 0, 0, 2 | 0, 2, 1 |
+| Missed sweeps, of 6,008 | 0, 1, 0 | 1, 0, 0 |
+| Screens' p99, ms | 87.0, 86.3, 86.5 | 87.6, 86.0, 88.1 |
+| Sweeps' p99, ms | 231, 223, 216 | 240, 220, 233 |
+| CPU seconds of all nodes | 1,930, 1,900, 1,894 | 1,986, 1,908, 1,953 |
+| Median acknowledgement of a rule change, ms | 87, 72, 73 | 102, 76, 79 |
+
 Both workloads use stand-ins, so they omit the cost of [scorer processes](scorer-processes.md). `overload` and `near-capacity` were not measured.
 Each fix's own file has its cost in availability and formats.
 

@@ -18,3 +18,5 @@ Seed 5004075 had stopped failing before these fixes, through unrelated changes o
 
 A capacity assumed 10% higher, no early refusals, and both together each left its 4 misses. With a capacity assumed 1,000 times higher, so that only expiring sweeps are shed, 6 missed.
 So admitting more does not cure that seed. The 10% did cure seed 9394 under [another timing](partitioned-coordinator-sweeps.md), but was not measured on the workloads, and was not kept.
+
+Of 10,000 new seeds from 9200001 at 615d12fb, only 9205989 (`static`) and 9207270 (`hedge`) failed. Both have a lone rule worker, and one long sweep that gets 429 after the faults.

@@ -7,7 +7,9 @@ Up to three clusters shared four cores of a loaded host, and most cases ran once
 | --- | --- |
 | Works at the limit, and is refused past it | Deadline; scans and their fields; 2,000,000 flagged rows; 10,000,000 matches; `where`; decision searches; pending calls; rules, their fields, items and compiled sizes; the history; members; tokens; requests in progress; HTTP requests and headers; connections |
 | Failed | The [client's unconfirmed scans](resend-buffer-counts-queries.md); small screens [beside many large ones](large-screens-delay-pins.md); a recall of 2,000,000 rows, and some sweeps of 100,000 rows of 4 KiB, within 60 s |
-| Not run | 1,000,000 versions; 100,000 requests a second; 64 MiB of a recall's rules; 48 MiB in a search; the sizes of Java messages; transfer timeouts; unacknowledged data; the reserves; a complete restore of 2 GB |
+| A second tester, at a8924e8f: works | 64 MiB of a recall's rules; 48 MiB in one log's search; the sizes of Java messages; the timeout of an HTTP body; unacknowledged data |
+| Failed there | [Several large searches in one response](decision-reports-exceed-message.md); [the timeout of an HTTP response](steady-http-reader-disconnected.md). The Java client's 60 s for a transfer was inconclusive |
+| Not run | 1,000,000 versions; 100,000 requests a second; a Java response past a quarter of the coordinator's heap; the reserves; a complete restore of 2 GB |
 
 Ten results of 644 MB in a row left a coordinator at 4.9 GiB of resident memory.
 Left as they are: the limits in characters count UTF-16 units, `cluster init` accepts over 4,096 members, and of over 256 concurrent token changes some get 409 and change nothing.

@@ -15,3 +15,4 @@ data directory. A recovery that has to drop every operator does the same.
 
 **The script of K9.** `operator-restore-hides-added-stations` reads the status and restores with the cluster file's token over such disks, so its set-up now fails, also with `--control`.
 The catalog cannot tell that run from this bug: in both, the backup has the token, and no disk records what followed.
+A copy of the script that passes the recovery token gets all 60 rows, with and without `--control`. `CatalogRecoveryTest.restoreGivesEachStationThatTheBackupLacksItsOwnGroup` covers K9.
