@@ -24,6 +24,16 @@ The same comparison with d27eac0c met a busy hypervisor, and is inconclusive: th
 | Missed sweeps, of 628 | 4, 0, 0 | 0, 0, 0 |
 | Screens' p99, ms | 208, 44, 89 | 108, 62, 28 |
 
+With 5860b430, which has the code of release 0.3.0, under 1 CPU second was stolen in each run. No run had a miss or a violation.
+
+| Figure | 69ad1dd8 | 5860b430 |
+| --- | --- | --- |
+| CPU seconds of all nodes | 59.7, 56.2, 59.7 | 66.7, 61.5, 61.7 |
+| Screens' p99, ms | 27.8, 27.3, 27.7 | 28.9, 27.5, 28.1 |
+| Sweeps' p99, ms | 39.7, 43.8, 39.7 | 52.6, 45.9, 42.5 |
+| Median acknowledgement of a rule change, ms | 42, 43, 50 | 60, 49, 43 |
+| Duration of the whole command, s | 125, 107, 113 | 161, 146, 142 |
+
 `rack-stampede` ran in the same way on 69ad1dd8 and 4ab32eee, with all 99 nodes on that one machine. No run had a violation, but the checker could require only 20 to 23% of the swept rows.
 
 | Figure | 69ad1dd8 | 4ab32eee |

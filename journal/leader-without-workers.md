@@ -21,3 +21,4 @@ That fix let an idle, drained worker stand for the loaded ones, and a fourth tes
 
 **Open.** A leader that reaches at least half of the workers ignores the load of the others, so its holders can be too few for 2 s. Waiting then would delay each ban by 3 s while one of two workers is down.
 `leaderThatReachesHalfOfTheWorkersWaitsForTheCapacityThatTheLoadNeeds` is the expected failure. This case was not run on real processes.
+The leader also cannot tell dead workers from unreachable ones. With only a drained worker alive, a fifth tester (a model) saw 100,000 rules take 14.8 s, against 1.9 s in 0.2.0, and a ban behind them time out.

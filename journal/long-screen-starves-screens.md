@@ -24,3 +24,5 @@ let one waiting scan starve the sweeps again, as two more testers (models) found
 
 **Cost.** Such a screen yields to more urgent screens for its whole run. One that needs all workers for over half of its timeout still takes them from the sweeps.
 While sweeps fill the workers, a lone long screen takes half of its timeout, and so is more likely to be repeated for a newer version: with a rule change every 10 s, a gateway's screen took 26.6 s of 30 s instead of 7.4 s, in one run.
+
+**Open.** A screen that has waited behind another starts behind schedule. Beside two such screens, a tester (a model) saw 4 of 19 sweeps time out, against 8 of 14 in 0.2.0.

@@ -267,6 +267,21 @@ class RuleDistributionTest {
     }
 
     @Test
+    void knownIssueDelaysALargeChangeIfEveryUndrainedWorkerIsDown() {
+        cluster.callSuccessfully(CatalogRequest.newBuilder()
+                .setSetDraining(SetDraining.newBuilder().setNodeId("rule-9").setDraining(true))
+                .build());
+        IntStream.range(0, 9)
+                .forEach(index -> cluster.nodeById.get("rule-" + index).powerOff());
+        CatalogRequest change = CatalogCodec.encodeChange(RuleChange.of(createRules("rule", 20_000), List.of()));
+
+        Duration latency = cluster.measure(() -> cluster.callSuccessfully(change));
+
+        KnownIssue.expectFailure(
+                "latency", () -> assertThat(latency).as("latency").isLessThan(Duration.ofSeconds(4)));
+    }
+
+    @Test
     void knownIssueAcknowledgesABurstOfChangesLateIfMostWorkersAreDown() {
         IntStream.range(0, 9)
                 .forEach(index -> cluster.nodeById.get("rule-" + index).powerOff());

@@ -90,6 +90,22 @@ class LargeQueryTest {
         assertEndsBesideSweeps(screenId, sweepIds, /* timeoutMs= */ 3_000);
     }
 
+    /** The screen needs about 6 s, and the sweep 0.7 s, so both would fit. */
+    @Test
+    void knownIssueStarvesASweepBesideAScreenThatNeedsOverHalfOfItsTimeout() {
+        loop.setAfterEachEvent(() -> {});
+        cluster.storeEverywhere(createScans(6_000));
+        long screenId = cluster.screen(createScans(50_000), 10_000);
+
+        String code = cluster.await(cluster.sweep(2_000)).getFailure().getCode();
+
+        assertThat(cluster.await(screenId).hasResult()).isTrue();
+        assertThat(code).isIn("", "OVERLOADED", "DEADLINE_EXCEEDED");
+        KnownIssue.expectFailure(
+                "the sweep's error",
+                () -> assertThat(code).as("the sweep's error").isEmpty());
+    }
+
     private List<Long> startSweeps() {
         loop.setAfterEachEvent(() -> {});
         cluster.storeEverywhere(createScans(300));
