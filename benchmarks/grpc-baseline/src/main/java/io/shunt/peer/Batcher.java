@@ -1,6 +1,6 @@
 package io.shunt.peer;
 
-import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -7,7 +7,7 @@ import io.shunt.bench.Stack;
 import io.shunt.cli.ShuntCommand;
 import io.shunt.cli.bench.BenchCommand;
 import io.shunt.launcher.ClusterDirectory;
-import io.shunt.protocol.Metrics;
+import io.shunt.protocol.metrics.Metrics;
 import io.shunt.transport.NettyEventLoop;
 import io.shunt.workload.Fault;
 import io.shunt.workload.Workload;

@@ -6,7 +6,7 @@ import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.SweepRequest;
 import io.shunt.client.ShuntClient;
-import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.workload.Role;
 import io.shunt.workload.Workload;
 import io.shunt.workload.generator.ScanGenerator;

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.shunt.client.ShuntClient;
 import io.shunt.launcher.ClusterDirectory;
 import io.shunt.node.server.WarmUpCluster;
-import io.shunt.protocol.Metrics;
+import io.shunt.protocol.metrics.Metrics;
 import io.shunt.transport.NettyEventLoop;
 import io.shunt.workload.history.Event;
 import io.shunt.workload.history.HistoryWriter;

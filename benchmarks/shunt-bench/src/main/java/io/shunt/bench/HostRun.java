@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.launcher.ClusterDirectory;
-import io.shunt.protocol.Metrics;
+import io.shunt.protocol.metrics.Metrics;
 import io.shunt.transport.NettyEventLoop;
 import io.shunt.workload.Workload;
 import io.shunt.workload.fault.Episode;

@@ -3,7 +3,7 @@ package io.shunt.bench;
 import io.shunt.client.ClientEngine;
 import io.shunt.launcher.ClusterDirectory;
 import io.shunt.node.server.NodeMain;
-import io.shunt.protocol.Metrics;
+import io.shunt.protocol.metrics.Metrics;
 import io.shunt.transport.NettyEventLoop;
 import io.shunt.transport.NettyNetwork;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import io.shunt.api.Rule;
 import io.shunt.api.Scan;
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ScanJson;
-import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.workload.WorkloadParser;
 import io.shunt.workload.generator.RuleGenerator;
 import io.shunt.workload.generator.ScanGenerator;

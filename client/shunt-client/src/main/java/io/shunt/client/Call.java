@@ -1,8 +1,8 @@
 package io.shunt.client;
 
 import io.shunt.api.ErrorCode;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.Failures;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.Failure;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

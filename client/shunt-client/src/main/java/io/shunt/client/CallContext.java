@@ -3,10 +3,10 @@ package io.shunt.client;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.ErrorCode;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.Failures;
-import io.shunt.protocol.Metrics;
-import io.shunt.protocol.RateLimiter;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.metrics.Metrics;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.RateLimiter;
 import io.shunt.protocol.wire.Failure;
 import java.util.EnumMap;
 import java.util.HashMap;

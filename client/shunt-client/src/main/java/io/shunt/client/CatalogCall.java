@@ -5,8 +5,8 @@ import static io.shunt.client.Timing.MAX_SILENCE_NANOS;
 import static io.shunt.client.Timing.MIN_SILENCE_NANOS;
 
 import io.shunt.api.ErrorCode;
-import io.shunt.protocol.CatalogCodec;
-import io.shunt.protocol.Failures;
+import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ClientMessage;

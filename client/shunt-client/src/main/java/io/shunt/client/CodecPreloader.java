@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.Limits;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
-import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ResultSummary;
 import java.time.Instant;

@@ -5,8 +5,8 @@ import static io.shunt.client.Timing.MAX_SILENCE_NANOS;
 
 import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.CoordinatorRouting.Penalty;
-import io.shunt.protocol.LoopIds;
-import io.shunt.protocol.Peer;
+import io.shunt.protocol.runtime.LoopIds;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.CoordinatorStatus;
 import io.shunt.protocol.wire.Envelope;

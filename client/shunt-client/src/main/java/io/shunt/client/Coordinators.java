@@ -1,6 +1,6 @@
 package io.shunt.client;
 
-import io.shunt.protocol.Component;
+import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.wire.Failure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.shunt.client;
 
-import io.shunt.protocol.Peer;
+import io.shunt.protocol.runtime.Peer;
 
 /** One coordinator in this process, which is neither monitored nor replaced. */
 final class LocalCoordinator implements Coordinators {

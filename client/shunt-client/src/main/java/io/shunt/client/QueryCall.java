@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
-import io.shunt.protocol.Failures;
+import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Progress;

@@ -8,7 +8,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
-import io.shunt.protocol.Failures;
+import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Progress;

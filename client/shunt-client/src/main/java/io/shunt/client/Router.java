@@ -2,7 +2,7 @@ package io.shunt.client;
 
 import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.CoordinatorRouting.Penalty;
-import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.ReplicaGroup;
 import java.util.HashMap;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.shunt.client;
 
 import io.shunt.api.Rule;
 import io.shunt.api.RuleSet;
-import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetDelta;

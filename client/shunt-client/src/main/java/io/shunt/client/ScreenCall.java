@@ -1,7 +1,7 @@
 package io.shunt.client;
 
 import io.shunt.api.QueryResult;
-import io.shunt.protocol.Failures;
+import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Progress;
 import io.shunt.protocol.wire.Request;

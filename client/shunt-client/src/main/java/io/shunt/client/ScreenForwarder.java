@@ -3,12 +3,12 @@ package io.shunt.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Component;
-import io.shunt.protocol.LocalPeer;
-import io.shunt.protocol.Network;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.LocalPeer;
+import io.shunt.protocol.runtime.Network;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Request;
 import java.util.concurrent.CompletableFuture;

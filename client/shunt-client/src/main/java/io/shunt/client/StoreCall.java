@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
-import io.shunt.protocol.Failures;
+import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Request;

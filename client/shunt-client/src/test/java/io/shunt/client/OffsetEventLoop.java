@@ -1,7 +1,7 @@
 package io.shunt.client;
 
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.ForwardingEventLoop;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.ForwardingEventLoop;
 import java.util.function.LongSupplier;
 
 /** A loop whose monotonic clock is {@code offsetNanos} ahead, so that time can pass within one handler. */

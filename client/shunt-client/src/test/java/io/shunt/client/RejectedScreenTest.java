@@ -4,7 +4,7 @@ import static io.shunt.client.TestCluster.getErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.ErrorCode;
-import io.shunt.protocol.Failures;
+import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.Response;
 import java.time.Duration;
 import java.util.List;

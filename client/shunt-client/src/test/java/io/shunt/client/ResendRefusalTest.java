@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.client.ScriptedCoordinator.Exchange;
-import io.shunt.protocol.Failures;
-import io.shunt.protocol.Peer;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Response;

@@ -2,7 +2,7 @@ package io.shunt.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;

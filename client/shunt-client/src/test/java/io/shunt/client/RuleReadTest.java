@@ -9,7 +9,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleSet;
 import io.shunt.client.ScriptedCoordinator.Exchange;
-import io.shunt.protocol.RuleCodec;
+import io.shunt.protocol.codec.RuleCodec;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetDelta;
 import io.shunt.protocol.wire.Response;

@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
-import io.shunt.protocol.Component;
-import io.shunt.protocol.Failures;
-import io.shunt.protocol.Peer;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.CoordinatorStatus;

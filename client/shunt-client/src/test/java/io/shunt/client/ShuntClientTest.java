@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
-import io.shunt.protocol.Component;
-import io.shunt.protocol.Metrics;
-import io.shunt.protocol.Peer;
-import io.shunt.protocol.Sha256;
+import io.shunt.protocol.codec.Sha256;
+import io.shunt.protocol.metrics.Metrics;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.CoordinatorStatus;

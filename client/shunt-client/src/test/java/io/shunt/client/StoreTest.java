@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ScreenRequest;
 import io.shunt.client.ScriptedCoordinator.Exchange;
-import io.shunt.protocol.Failures;
+import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.Response;
 import io.shunt.testkit.KnownIssue;
 import java.time.Duration;

@@ -5,17 +5,22 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
-import io.shunt.protocol.Cancellable;
+import io.shunt.catalog.distribution.BlobTransfers;
+import io.shunt.catalog.pin.PinRelay;
+import io.shunt.catalog.pin.QuorumPinner;
+import io.shunt.catalog.pin.RelayedPinner;
+import io.shunt.catalog.recovery.FirstTopology;
 import io.shunt.protocol.CatalogGateway;
-import io.shunt.protocol.Component;
 import io.shunt.protocol.DeltaSource;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.Peer;
 import io.shunt.protocol.Pin;
-import io.shunt.protocol.TokenLease;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.VersionPinner;
+import io.shunt.protocol.auth.TokenLease;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
@@ -34,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * a majority of replicas has, so no other coordinator can later pin an older one.
  */
 public final class CatalogClient implements Component, VersionPinner, CatalogGateway, DeltaSource {
-    static final String OTHER_CATALOG_REASON = "the catalog was created anew after this node started; restart the node";
+    public static final String OTHER_CATALOG_REASON =
+            "the catalog was created anew after this node started; restart the node";
 
     /** An idle coordinator pins this often, to learn of topology changes and of its own isolation. */
     private static final long REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(500);

@@ -1,8 +1,8 @@
 package io.shunt.catalog;
 
-import io.shunt.protocol.CatalogCodec;
-import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.Envelope;

@@ -1,12 +1,21 @@
 package io.shunt.catalog;
 
-import io.shunt.protocol.BackgroundExecutor;
-import io.shunt.protocol.Component;
-import io.shunt.protocol.Metrics;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.Peer;
+import io.shunt.catalog.distribution.Activator;
+import io.shunt.catalog.distribution.BlobTransfers;
+import io.shunt.catalog.distribution.TopologySubscription;
+import io.shunt.catalog.distribution.VersionServer;
+import io.shunt.catalog.history.RuleTable;
+import io.shunt.catalog.pin.Positions;
+import io.shunt.catalog.recovery.CatalogRecovery;
+import io.shunt.catalog.recovery.LostStateDetector;
+import io.shunt.catalog.witness.WitnessBarrier;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.metrics.Metrics;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Announcement;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogPosition;

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ShuntException;
-import io.shunt.protocol.CatalogCodec;
-import io.shunt.protocol.Sha256;
+import io.shunt.catalog.history.HistoryLimits;
+import io.shunt.catalog.recovery.VersionRanges;
+import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.codec.Sha256;
 import io.shunt.protocol.wire.Announcement;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogPosition;
@@ -34,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param rejectedCommandCount the commands whose base state was no ancestor of this one
  * @param surveyedTerm the log's term at the last comparison with the other nodes' records
  */
-record CatalogState(
+public record CatalogState(
         History history,
         long headVersion,
         long activeVersion,
@@ -48,10 +50,10 @@ record CatalogState(
      * Format 2 adds gaps between versions and between epochs, and format 3 a command's base state and discarded versions. Data in an
      * earlier format is valid in each later one.
      */
-    static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 3;
 
     /** Every version, by number and by request key. Thread-safe. */
-    static final class History {
+    public static final class History {
         private final NavigableMap<Long, StoredVersion> versionByNumber = new TreeMap<>();
         private final Map<String, StoredVersion> versionByRequestKey = new HashMap<>();
         private final List<VersionRange> ranges = new ArrayList<>();
@@ -75,7 +77,7 @@ record CatalogState(
         }
 
         /** Returns the newest {@code maxCount} ranges of the versions up to {@code lastVersion}. */
-        synchronized List<VersionRange> listRanges(long lastVersion, int maxCount) {
+        public synchronized List<VersionRange> listRanges(long lastVersion, int maxCount) {
             return ranges.reversed().stream()
                     .filter(range -> range.getFirstVersion() <= lastVersion)
                     .limit(maxCount)
@@ -85,11 +87,11 @@ record CatalogState(
                     .toList();
         }
 
-        synchronized long getByteCount() {
+        public synchronized long getByteCount() {
             return byteCount;
         }
 
-        synchronized int size() {
+        public synchronized int size() {
             return versionByNumber.size();
         }
 
@@ -121,11 +123,11 @@ record CatalogState(
                 0);
     }
 
-    static CatalogCommand.Builder createCommand() {
+    public static CatalogCommand.Builder createCommand() {
         return CatalogCommand.newBuilder().setFormatVersion(FORMAT_VERSION);
     }
 
-    static void checkFormatVersion(int formatVersion) {
+    public static void checkFormatVersion(int formatVersion) {
         if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
             throw ShuntException.invalidArgument(
                     "catalog format_version=%d, expected 1 to %d".formatted(formatVersion, FORMAT_VERSION));
@@ -133,7 +135,7 @@ record CatalogState(
     }
 
     /** Returns the base state of a command that depends on the topology alone. */
-    static CatalogStateId identifyTopology(ClusterState topology) {
+    public static CatalogStateId identifyTopology(ClusterState topology) {
         return CatalogStateId.newBuilder()
                 .setCatalogId(topology.getCatalogId())
                 .setEpoch(topology.getEpoch())
@@ -141,7 +143,7 @@ record CatalogState(
                 .build();
     }
 
-    CatalogStateId getId() {
+    public CatalogStateId getId() {
         return CatalogStateId.newBuilder()
                 .setCatalogId(topology.getCatalogId())
                 .setEpoch(topology.getEpoch())
@@ -153,19 +155,19 @@ record CatalogState(
     }
 
     /** Returns whether this state has that number with that content. */
-    boolean hasVersion(VersionId id) {
+    public boolean hasVersion(VersionId id) {
         return hasVersion(id.getVersion()) && getContentHash(id.getVersion()).equals(id.getContentHash());
     }
 
-    boolean hasVersion(long version) {
+    public boolean hasVersion(long version) {
         return version == 0 || (version <= headVersion && history.get(version) != null);
     }
 
-    boolean isAmbiguous(long version) {
+    public boolean isAmbiguous(long version) {
         return VersionRanges.containsVersion(topology.getAmbiguousVersionsList(), version);
     }
 
-    void checkNotSkipped(long version) {
+    public void checkNotSkipped(long version) {
         if (!hasVersion(version) || isAmbiguous(version)) {
             throw ShuntException.invalidArgument(
                     "version=%d was lost or skipped in a recovery of the catalog".formatted(version));
@@ -173,17 +175,17 @@ record CatalogState(
     }
 
     /** Version 0 is the empty catalog, with an empty hash. */
-    StoredVersion getVersion(long version) {
+    public StoredVersion getVersion(long version) {
         Objects.checkIndex(version, headVersion + 1);
         return version == 0 ? StoredVersion.getDefaultInstance() : requireNonNull(history.get(version));
     }
 
     /** Returns the versions above {@code afterVersion} up to {@code lastVersion}, in order. */
-    List<StoredVersion> listVersions(long afterVersion, long lastVersion) {
+    public List<StoredVersion> listVersions(long afterVersion, long lastVersion) {
         return history.list(afterVersion, Math.min(lastVersion, headVersion));
     }
 
-    ByteString getContentHash(long version) {
+    public ByteString getContentHash(long version) {
         return getVersion(version).getInfo().getContentHash();
     }
 
@@ -194,7 +196,7 @@ record CatalogState(
     }
 
     /** Returns the newest version that workers may fetch. */
-    long getPublishedVersion() {
+    public long getPublishedVersion() {
         return restoring ? 0 : headVersion;
     }
 
@@ -211,7 +213,7 @@ record CatalogState(
         return position.build();
     }
 
-    Announcement.Builder createAnnouncement(String sourceId, long receiverEpoch) {
+    public Announcement.Builder createAnnouncement(String sourceId, long receiverEpoch) {
         return Announcement.newBuilder()
                 .setPosition(getPosition(receiverEpoch))
                 .setHeadVersion(getPublishedVersion())
@@ -274,7 +276,7 @@ record CatalogState(
     }
 
     /** Returns the state without {@code firstVersion} and all later versions. */
-    CatalogState discardVersions(long firstVersion) {
+    public CatalogState discardVersions(long firstVersion) {
         long lastVersion =
                 CatalogCodec.getPreviousVersion(getVersion(firstVersion).getInfo());
         History remaining = new History();

@@ -2,7 +2,7 @@ package io.shunt.catalog;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogStateId;
 import io.shunt.protocol.wire.CompiledDelta;
@@ -14,7 +14,7 @@ import java.util.AbstractList;
 import java.util.List;
 
 /** Applies the log to a {@link CatalogState}. It never parses rules, so a command costs the same whatever its size. */
-final class CatalogStateMachine implements ReplicatedLog.StateMachine {
+public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
     private final Runnable onChanged;
     private volatile CatalogState state = CatalogState.createEmpty();
     private volatile CompiledDelta compiledDelta = CompiledDelta.getDefaultInstance();
@@ -24,12 +24,12 @@ final class CatalogStateMachine implements ReplicatedLog.StateMachine {
         this.onChanged = onChanged;
     }
 
-    CatalogState getState() {
+    public CatalogState getState() {
         return state;
     }
 
     /** Returns that of the last command that had one. Its content hash may be of no version, if the command had no effect. */
-    CompiledDelta getCompiledDelta() {
+    public CompiledDelta getCompiledDelta() {
         return compiledDelta;
     }
 

@@ -3,9 +3,9 @@ package io.shunt.catalog;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.Peer;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.StateComparisonReply;
 import io.shunt.protocol.wire.StateComparisonRequest;

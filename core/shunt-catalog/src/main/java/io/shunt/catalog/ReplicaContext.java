@@ -1,11 +1,15 @@
 package io.shunt.catalog;
 
-import io.shunt.protocol.BackgroundExecutor;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.NodeContext;
+import io.shunt.catalog.distribution.BlobTransfers;
+import io.shunt.catalog.history.RuleTable;
+import io.shunt.catalog.recovery.CatalogRecovery;
+import io.shunt.catalog.witness.WitnessBarrier;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
 
 /** What the parts of one catalog replica share. */
-record ReplicaContext(
+public record ReplicaContext(
         NodeContext node,
         ReplicatedLog log,
         CatalogStateMachine stateMachine,
@@ -16,25 +20,25 @@ record ReplicaContext(
         CatalogRecovery recovery,
         DivergenceDetector divergence,
         WitnessBarrier barrier) {
-    EventLoop getLoop() {
+    public EventLoop getLoop() {
         return node.loop();
     }
 
-    CatalogState getState() {
+    public CatalogState getState() {
         return stateMachine.getState();
     }
 
     /** Returns whether the state has every change that was committed before this process started. */
-    boolean isCurrent() {
+    public boolean isCurrent() {
         return log.getUnreadyReason() == null && recovery.isFinished() && divergence.isVerified();
     }
 
     /** Returns whether this replica leads, and a majority has had its state since the election. */
-    boolean canPropose() {
+    public boolean canPropose() {
         return isLeader() && isCurrent() && divergence.isVerifiedAsLeader();
     }
 
-    boolean isLeader() {
+    public boolean isLeader() {
         return node.nodeId().equals(log.getLeaderId());
     }
 }

@@ -1,7 +1,7 @@
 package io.shunt.catalog;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Component;
+import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.wire.VersionRange;
 import java.io.IOException;
 import java.util.List;

@@ -1,14 +1,16 @@
 package io.shunt.catalog;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Sha256;
+import io.shunt.catalog.history.ChangeCache;
+import io.shunt.catalog.history.ContentHashes;
+import io.shunt.protocol.codec.Sha256;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.ForwardedRequest;
 import org.jspecify.annotations.Nullable;
 
 /** A forwarded request with its payload. */
-final class Request {
+public final class Request {
     private final ForwardedRequest forwarded;
     private final ByteString payload;
     private final ChangeCache changeCache = new ChangeCache();
@@ -23,7 +25,7 @@ final class Request {
         return forwarded.getId();
     }
 
-    String getAuthor() {
+    public String getAuthor() {
         return forwarded.getAuthor();
     }
 
@@ -41,26 +43,26 @@ final class Request {
                 : getHeader().getBaseEpoch();
     }
 
-    CatalogRequest getHeader() {
+    public CatalogRequest getHeader() {
         return forwarded.getRequest();
     }
 
-    ByteString getPayload() {
+    public ByteString getPayload() {
         return payload;
     }
 
-    ChangeCache getChangeCache() {
+    public ChangeCache getChangeCache() {
         return changeCache;
     }
 
     /** Returns the key under which a rule change takes effect at most once. */
-    String getKey() {
+    public String getKey() {
         String idempotencyKey = getHeader().getChangeRules().getIdempotencyKey();
         return idempotencyKey.isEmpty() ? "request:" + getId() : "client:" + idempotencyKey;
     }
 
     /** Hashes a rule change without its preconditions, which a retry may have refreshed. It reads the whole payload. */
-    ByteString getContentHash() {
+    public ByteString getContentHash() {
         if (contentHash == null) {
             ChangeRules content = getHeader().getChangeRules().toBuilder()
                     .clearBaseVersion()

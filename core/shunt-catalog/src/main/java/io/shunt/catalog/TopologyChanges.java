@@ -1,8 +1,11 @@
 package io.shunt.catalog;
 
 import io.shunt.api.ShuntException;
-import io.shunt.protocol.Tokens;
+import io.shunt.catalog.placement.ReplicaPlacement;
+import io.shunt.catalog.recovery.RevokedTokens;
+import io.shunt.catalog.recovery.TopologyMerger;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
@@ -23,8 +26,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Applies an operator's request to the topology. A refusal is a {@link ShuntException}. */
-final class TopologyChanges {
-    static final String SCORERS_SUBJECT = "the scorers";
+public final class TopologyChanges {
+    public static final String SCORERS_SUBJECT = "the scorers";
 
     private static final int MAX_MEMBER_COUNT = 4_096;
     private static final int MAX_TOKEN_COUNT = 1_000;
@@ -42,7 +45,7 @@ final class TopologyChanges {
     }
 
     /** Returns the topology of the next epoch. */
-    static ClusterState apply(ClusterState current, CatalogRequest request) {
+    public static ClusterState apply(ClusterState current, CatalogRequest request) {
         TopologyChanges changes = new TopologyChanges(current);
         switch (request.getKindCase()) {
             case ADD_MEMBER -> changes.addMember(request.getAddMember());
@@ -62,7 +65,7 @@ final class TopologyChanges {
     }
 
     /** Names the members or the token that {@code request} changes. The catalog stores these texts and compares them. */
-    static List<String> listSubjects(CatalogRequest request) {
+    public static List<String> listSubjects(CatalogRequest request) {
         return switch (request.getKindCase()) {
             case ADD_MEMBER ->
                 List.of(formatMemberSubject(request.getAddMember().getId()));
@@ -80,7 +83,7 @@ final class TopologyChanges {
         };
     }
 
-    static String formatMemberSubject(String nodeId) {
+    public static String formatMemberSubject(String nodeId) {
         return "member " + nodeId;
     }
 
@@ -124,7 +127,7 @@ final class TopologyChanges {
      * Gives a replica group to each intake node that has none. It takes them one at a time, in the order of the members, so
      * that a recovery arrives at the groups that their additions had created.
      */
-    static void placeNewStations(ClusterState.Builder topology) {
+    public static void placeNewStations(ClusterState.Builder topology) {
         Topology current = new Topology(topology.build());
         Map<Boolean, List<Member>> stationsByHasGroup = current.getMembers(NodeRole.INTAKE).stream()
                 .collect(Collectors.partitioningBy(station -> current.findGroup(station.getId()) != null));
@@ -235,7 +238,7 @@ final class TopologyChanges {
         return left.getName().equals(right.getName()) || left.getTokenHash().equals(right.getTokenHash());
     }
 
-    static boolean isJoinWorker(NodeRole role) {
+    public static boolean isJoinWorker(NodeRole role) {
         return role == NodeRole.RULE || role == NodeRole.MIXED;
     }
 

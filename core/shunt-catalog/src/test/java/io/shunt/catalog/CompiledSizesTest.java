@@ -1,6 +1,6 @@
 package io.shunt.catalog;
 
-import static io.shunt.catalog.CompiledSizes.MAX_VERSION_BYTES;
+import static io.shunt.catalog.history.CompiledSizes.MAX_VERSION_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,7 +8,12 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
-import io.shunt.protocol.RuleCodec;
+import io.shunt.catalog.distribution.RuleSubscription;
+import io.shunt.catalog.history.ChangeCache;
+import io.shunt.catalog.history.CompiledSizes;
+import io.shunt.catalog.history.RuleChanges;
+import io.shunt.catalog.history.RuleTable;
+import io.shunt.protocol.codec.RuleCodec;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.ForwardedRequest;

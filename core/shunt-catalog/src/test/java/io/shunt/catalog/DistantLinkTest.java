@@ -3,7 +3,8 @@ package io.shunt.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Peer;
+import io.shunt.catalog.distribution.BlobTransfers;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.testkit.SimulatedEventLoop;

@@ -9,7 +9,7 @@ import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
-import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetRules;

@@ -3,8 +3,8 @@ package io.shunt.catalog;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.testkit.NetworkCosts;
 import io.shunt.testkit.SimulatedEventLoop;

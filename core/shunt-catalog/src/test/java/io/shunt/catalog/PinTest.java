@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
-import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogPosition;
 import io.shunt.protocol.wire.CatalogRequest;

@@ -3,9 +3,11 @@ package io.shunt.catalog;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.Peer;
+import io.shunt.catalog.witness.LogPositions;
+import io.shunt.catalog.witness.WitnessQuorum;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Envelope;
 import java.util.ArrayList;
 import java.util.HashMap;

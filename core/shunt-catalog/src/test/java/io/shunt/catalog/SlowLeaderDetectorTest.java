@@ -3,7 +3,8 @@ package io.shunt.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RuleChange;
-import io.shunt.protocol.CatalogCodec;
+import io.shunt.catalog.distribution.RuleSubscription;
+import io.shunt.protocol.codec.CatalogCodec;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

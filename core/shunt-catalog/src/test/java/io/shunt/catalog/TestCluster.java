@@ -9,13 +9,22 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
-import io.shunt.protocol.BackgroundExecutor;
-import io.shunt.protocol.CatalogCodec;
-import io.shunt.protocol.Component;
-import io.shunt.protocol.NodeContext;
+import io.shunt.catalog.distribution.IndexCache;
+import io.shunt.catalog.distribution.RuleSubscription;
+import io.shunt.catalog.distribution.TopologySubscription;
+import io.shunt.catalog.placement.GroupAdoption;
+import io.shunt.catalog.placement.GroupRegistration;
+import io.shunt.catalog.placement.ReplicaPlacement;
+import io.shunt.catalog.scorer.ScorerAdoption;
+import io.shunt.catalog.witness.CatalogWitness;
+import io.shunt.catalog.witness.WitnessStore;
 import io.shunt.protocol.Pin;
-import io.shunt.protocol.Sha256;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.codec.Sha256;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ChangeRules;
@@ -48,7 +57,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Catalog replicas, coordinators, four intake nodes and rule workers on a virtual clock. */
-final class TestCluster {
+public final class TestCluster {
     static final Duration TIMEOUT = Duration.ofSeconds(30);
     static final TokenGrant ADMIN = createGrant("admin", TokenRole.ANALYST, TokenRole.OPERATOR);
 
@@ -129,7 +138,7 @@ final class TestCluster {
         start(nodeId);
     }
 
-    static Member createMember(String id, NodeRole role, int rack) {
+    public static Member createMember(String id, NodeRole role, int rack) {
         return Member.newBuilder()
                 .setId(id)
                 .setRole(role)

@@ -3,10 +3,10 @@ package io.shunt.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Pin;
-import io.shunt.protocol.TokenLease;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.auth.TokenLease;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;

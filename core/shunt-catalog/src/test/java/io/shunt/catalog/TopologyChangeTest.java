@@ -6,10 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RuleChange;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.CatalogCodec;
-import io.shunt.protocol.LoopIds;
+import io.shunt.catalog.distribution.RuleSubscription;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;

@@ -8,7 +8,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleSet;
 import io.shunt.protocol.Pin;
-import io.shunt.protocol.Tokens;
+import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.GetBackupPage;

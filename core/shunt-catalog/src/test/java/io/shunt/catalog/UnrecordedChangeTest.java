@@ -4,8 +4,9 @@ import static io.shunt.catalog.TestCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.NodeContext;
+import io.shunt.catalog.recovery.SingleReplicaCheck;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ClusterState;

@@ -2,9 +2,15 @@ package io.shunt.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.protocol.BackgroundExecutor;
-import io.shunt.protocol.Cancellable;
+import io.shunt.catalog.witness.CatalogWitness;
+import io.shunt.catalog.witness.LogPositions;
+import io.shunt.catalog.witness.QuorumGate;
+import io.shunt.catalog.witness.WitnessFile;
+import io.shunt.catalog.witness.WitnessQuorum;
+import io.shunt.catalog.witness.WitnessStore;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.NodeRole;

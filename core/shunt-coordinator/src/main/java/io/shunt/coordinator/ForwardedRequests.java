@@ -1,11 +1,11 @@
 package io.shunt.coordinator;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.Component;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.Peer;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Request;

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
 import java.util.function.Function;
 
 /**

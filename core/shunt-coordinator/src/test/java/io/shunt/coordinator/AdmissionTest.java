@@ -3,9 +3,9 @@ package io.shunt.coordinator;
 import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.protocol.Component;
-import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;

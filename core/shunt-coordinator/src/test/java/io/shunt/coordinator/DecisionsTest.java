@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Verdict;
-import io.shunt.protocol.EncodedScan;
-import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;

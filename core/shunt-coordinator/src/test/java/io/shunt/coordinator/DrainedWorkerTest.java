@@ -3,8 +3,8 @@ package io.shunt.coordinator;
 import static io.shunt.coordinator.TestCluster.assertExactResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.ReadinessRequest;

@@ -4,7 +4,7 @@ import static io.shunt.coordinator.TestCluster.assertExactResult;
 import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.wire.Task;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -5,8 +5,8 @@ import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Scan;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.QueryTrace;

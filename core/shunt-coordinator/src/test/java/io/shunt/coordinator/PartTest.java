@@ -5,10 +5,10 @@ import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Component;
-import io.shunt.protocol.EncodedScan;
-import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.PartQuery;

@@ -4,9 +4,9 @@ import static io.shunt.coordinator.TestCluster.assertExactResult;
 import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.Task;

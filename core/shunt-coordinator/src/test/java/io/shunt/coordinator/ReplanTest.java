@@ -6,8 +6,8 @@ import static io.shunt.coordinator.TestCluster.getTriggers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.Task;
 import java.time.Duration;

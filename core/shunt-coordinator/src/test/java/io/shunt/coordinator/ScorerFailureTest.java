@@ -8,10 +8,10 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.shunt.api.FailedRow;
 import io.shunt.api.Scan;
-import io.shunt.protocol.EncodedScan;
-import io.shunt.protocol.FailedRows;
-import io.shunt.protocol.Processor;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.codec.FailedRows;
+import io.shunt.protocol.runtime.Processor;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultSummary;

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Scan;
-import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.wire.FailedRowRecord;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;

@@ -4,9 +4,9 @@ import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Scorer;
-import io.shunt.protocol.EncodedScan;
-import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Scan;
-import io.shunt.protocol.EncodedScan;
-import io.shunt.protocol.Failures;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.protocol.wire.Request;

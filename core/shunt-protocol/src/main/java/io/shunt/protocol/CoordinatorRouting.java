@@ -1,5 +1,6 @@
 package io.shunt.protocol;
 
+import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;

@@ -2,6 +2,8 @@ package io.shunt.protocol;
 
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Scan;
+import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.protocol.codec.ScanFields;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package io.shunt.protocol;
 
+import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.wire.Failure;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,5 +1,6 @@
 package io.shunt.protocol;
 
+import io.shunt.protocol.codec.RowKeySet;
 import io.shunt.protocol.wire.ScanDigest;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanSlice;

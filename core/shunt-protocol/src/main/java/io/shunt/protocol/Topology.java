@@ -2,6 +2,7 @@ package io.shunt.protocol;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;

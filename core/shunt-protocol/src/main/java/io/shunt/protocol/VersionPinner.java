@@ -1,5 +1,7 @@
 package io.shunt.protocol;
 
+import io.shunt.protocol.auth.TokenLease;
+import io.shunt.protocol.runtime.Cancellable;
 import java.util.function.Consumer;
 
 /** Reads the active rule version from a majority of catalog replicas. Only the event loop calls it. */

@@ -1,4 +1,4 @@
-/** The runtime interfaces of the state machines, the interfaces between them, and conversions to wire messages. */
+/** The interfaces between the state machines of a node, and the topology that they share. */
 @NullMarked
 package io.shunt.protocol;
 

@@ -1,7 +1,7 @@
 package io.shunt.rules;
 
 import io.shunt.api.Conditions;
-import io.shunt.protocol.ScanFields;
+import io.shunt.protocol.codec.ScanFields;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

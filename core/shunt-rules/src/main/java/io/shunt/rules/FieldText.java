@@ -1,6 +1,6 @@
 package io.shunt.rules;
 
-import io.shunt.protocol.ScanFields;
+import io.shunt.protocol.codec.ScanFields;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;

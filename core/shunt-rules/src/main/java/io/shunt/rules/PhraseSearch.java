@@ -1,7 +1,7 @@
 package io.shunt.rules;
 
 import io.shunt.api.Limits;
-import io.shunt.protocol.ScanFields;
+import io.shunt.protocol.codec.ScanFields;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

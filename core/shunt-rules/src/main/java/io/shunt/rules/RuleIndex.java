@@ -5,7 +5,7 @@ import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.RowMatcher;
-import io.shunt.protocol.ScanFields;
+import io.shunt.protocol.codec.ScanFields;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;

@@ -2,7 +2,7 @@ package io.shunt.rules;
 
 import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
-import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.codec.ScanCodec;
 import java.util.List;
 
 /** Checks rules. {@link RuleIndex} accepts exactly the rules that pass. */

@@ -4,7 +4,7 @@ import static io.shunt.protocol.wire.ScanRecord.CONSIGNEE_FIELD_NUMBER;
 import static io.shunt.protocol.wire.ScanRecord.DESCRIPTION_FIELD_NUMBER;
 import static io.shunt.protocol.wire.ScanRecord.SHIPPER_FIELD_NUMBER;
 
-import io.shunt.protocol.ScanFields;
+import io.shunt.protocol.codec.ScanFields;
 
 /**
  * A scan in the form that the index and the conditions test. It normalizes a field on first use. Each thread reuses one

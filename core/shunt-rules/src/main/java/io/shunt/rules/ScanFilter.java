@@ -3,7 +3,7 @@ package io.shunt.rules;
 import io.shunt.api.Conditions;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
-import io.shunt.protocol.ScanFields;
+import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.ScanRecord;
 import java.util.HashSet;

@@ -11,7 +11,7 @@ import static io.shunt.protocol.wire.ScanRecord.UN_NUMBER_FIELD_NUMBER;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shunt.api.CountryCodes;
-import io.shunt.protocol.ScanFields;
+import io.shunt.protocol.codec.ScanFields;
 import java.util.Map;
 
 /**

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.ibm.icu.text.UnicodeSet;
 import io.shunt.api.Conditions;
-import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.testkit.KnownIssue;
 import java.util.List;
 import java.util.Random;

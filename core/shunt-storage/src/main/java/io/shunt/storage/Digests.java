@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.shunt.protocol.wire.DigestPage;
 import io.shunt.protocol.wire.DigestQuery;
 import io.shunt.protocol.wire.RowDigest;
+import io.shunt.storage.store.Bucket;
 import java.util.HashSet;
 import java.util.NavigableMap;
 import java.util.Set;

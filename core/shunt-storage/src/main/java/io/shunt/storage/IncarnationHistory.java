@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * The latest incarnations of each replica of one group that this node has heard of, and those that its own disk has had.
  * The highest one alone cannot reveal an old disk, whose next incarnation may exceed the ones that it has forgotten.
  */
-final class IncarnationHistory {
+public final class IncarnationHistory {
     /** Each list is padded to this length, so that a start needs no free space for a larger state. */
     private static final int LENGTH = 8;
 
@@ -23,7 +23,7 @@ final class IncarnationHistory {
 
     private long lastRestoredIncarnation;
 
-    void merge(GroupState state) {
+    public void merge(GroupState state) {
         addIncarnations(state.getIncarnationsList(), 1);
         addRecentIncarnations(state.getRecentIncarnationsList());
         List<Long> other = state.getOwnIncarnationsList();
@@ -33,7 +33,7 @@ final class IncarnationHistory {
         }
     }
 
-    void writeTo(GroupState.Builder state) {
+    public void writeTo(GroupState.Builder state) {
         state.addAllIncarnations(highestIncarnations)
                 .addAllRecentIncarnations(recentIncarnations)
                 .addAllOwnIncarnations(ownIncarnations);

@@ -1,6 +1,6 @@
 package io.shunt.storage;
 
-import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.runtime.EventLoop;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -8,7 +8,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 
 /** Limits the merges of a node that read rows at one time. Each takes up to about 14 MiB, and a node can be in any number of groups. */
-final class MergePermits {
+public final class MergePermits {
     /** More than one, so that a silent peer does not delay every group. */
     static final int PERMIT_COUNT = 2;
 
@@ -16,7 +16,7 @@ final class MergePermits {
     private final Set<Merge> holders = new HashSet<>();
     private final SequencedMap<Merge, Runnable> actionByWaiter = new LinkedHashMap<>();
 
-    MergePermits(EventLoop loop) {
+    public MergePermits(EventLoop loop) {
         this.loop = loop;
     }
 

@@ -2,16 +2,19 @@ package io.shunt.storage;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.shunt.protocol.BackgroundExecutor;
-import io.shunt.protocol.Component;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.Peer;
-import io.shunt.protocol.RateLimiter;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.runtime.RateLimiter;
 import io.shunt.protocol.wire.DiskProgress;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.GroupProgress;
 import io.shunt.protocol.wire.StorageMessage;
 import io.shunt.protocol.wire.StoreState;
+import io.shunt.storage.disk.Disk;
+import io.shunt.storage.store.ScanStore;
+import io.shunt.storage.store.StateFiles;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +30,7 @@ public final class ProgressWitness implements Component {
 
     private static final int SAVE_BURST_SIZE = 20;
 
-    static final Comparator<GroupProgress> PROGRESS_ORDER =
+    public static final Comparator<GroupProgress> PROGRESS_ORDER =
             Comparator.comparingLong(GroupProgress::getIncarnation).thenComparingLong(GroupProgress::getLogPosition);
 
     private final EventLoop loop;

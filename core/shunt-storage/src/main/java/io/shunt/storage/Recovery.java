@@ -3,6 +3,7 @@ package io.shunt.storage;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.storage.store.DurableState;
 import java.util.stream.IntStream;
 
 /**

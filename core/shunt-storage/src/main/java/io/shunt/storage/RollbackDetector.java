@@ -3,13 +3,15 @@ package io.shunt.storage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.RateLimiter;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.RateLimiter;
 import io.shunt.protocol.wire.AcknowledgedProgress;
 import io.shunt.protocol.wire.DiskProgress;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.GroupProgress;
 import io.shunt.protocol.wire.StorageMessage;
+import io.shunt.storage.store.ScanStore;
+import io.shunt.storage.write.QuorumWriter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;

@@ -4,6 +4,7 @@ import io.shunt.protocol.wire.GroupState;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.RollbackState;
 import io.shunt.protocol.wire.UnverifiedStart;
+import io.shunt.storage.store.DurableState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * the rows, unless a whole write quorum was rolled back. The evidence is part of the {@link DurableState}, so a restart does not
  * change the decision. See journal/coordinator-knows-lost-commit.md.
  */
-final class RollbackQuorum {
+public final class RollbackQuorum {
     /** The number of earlier incarnations in an {@link IncarnationHistory}. */
     private static final int MAX_START_COUNT = 7;
 
@@ -39,13 +40,13 @@ final class RollbackQuorum {
     private int peersMergedInMemory;
 
     /** Calls {@code onChange} when the result of {@link #createState} must be saved. */
-    RollbackQuorum(IncarnationHistory history, Runnable onChange) {
+    public RollbackQuorum(IncarnationHistory history, Runnable onChange) {
         this.history = history;
         this.onChange = onChange;
     }
 
     /** Restores the later copy of the state, as far as the incarnations show their order. */
-    void merge(GroupState copy) {
+    public void merge(GroupState copy) {
         long lastIncarnation = copy.getOwnIncarnationsCount() == 0
                 ? 0
                 : copy.getOwnIncarnationsList().getLast();
@@ -61,7 +62,7 @@ final class RollbackQuorum {
         }
     }
 
-    RollbackState createState() {
+    public RollbackState createState() {
         UnverifiedStart padding = createStart(
                         Collections.nCopies(history.getHighestIncarnations().size(), 0L))
                 .build();

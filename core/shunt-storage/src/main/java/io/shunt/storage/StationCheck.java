@@ -2,6 +2,8 @@ package io.shunt.storage;
 
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.storage.store.ScanStore;
+import io.shunt.storage.store.StoredStation;
 import java.util.Collection;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,9 @@
 package io.shunt.storage;
 
 import io.shunt.protocol.wire.RowDigest;
+import io.shunt.storage.row.RowBuffer;
+import io.shunt.storage.row.Rows;
+import io.shunt.storage.store.Bucket;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.shunt.storage;
 
-import io.shunt.protocol.Metrics;
-import io.shunt.protocol.Peer;
+import io.shunt.protocol.metrics.Metrics;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.StorageMessage;
 import io.shunt.protocol.wire.TimeRange;
@@ -9,6 +9,10 @@ import io.shunt.protocol.wire.WriteAck;
 import io.shunt.protocol.wire.WriteBatch;
 import io.shunt.protocol.wire.WriteReply;
 import io.shunt.protocol.wire.WriteRequest;
+import io.shunt.storage.retention.RetentionWindow;
+import io.shunt.storage.row.RowBuffer;
+import io.shunt.storage.row.Rows;
+import io.shunt.storage.store.ScanStore;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

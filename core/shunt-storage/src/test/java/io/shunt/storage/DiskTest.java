@@ -3,6 +3,9 @@ package io.shunt.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shunt.storage.disk.Disk;
+import io.shunt.storage.disk.FileDisk;
+import io.shunt.storage.disk.MemoryDisk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -9,6 +9,7 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ScanRange;
+import io.shunt.storage.disk.MemoryDisk;
 import io.shunt.testkit.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;

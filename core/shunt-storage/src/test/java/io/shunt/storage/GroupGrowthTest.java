@@ -6,9 +6,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
-import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.storage.TestCluster.Write;
+import io.shunt.storage.disk.MemoryDisk;
+import io.shunt.storage.store.Journal;
+import io.shunt.storage.store.Segment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

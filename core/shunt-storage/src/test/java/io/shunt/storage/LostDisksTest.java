@@ -4,9 +4,13 @@ import static io.shunt.protocol.wire.ScanPage.Status.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
-import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.ScanRange;
+import io.shunt.storage.disk.MemoryDisk;
+import io.shunt.storage.store.Journal;
+import io.shunt.storage.store.Segment;
+import io.shunt.storage.store.StateFiles;
 import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedNode;
 import java.io.IOException;

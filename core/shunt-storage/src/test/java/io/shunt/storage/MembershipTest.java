@@ -10,6 +10,7 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.storage.TestCluster.Intake;
 import io.shunt.storage.TestCluster.Listing;
+import io.shunt.storage.disk.MemoryDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,12 +4,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
-import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.wire.DigestPage;
 import io.shunt.protocol.wire.DigestQuery;
 import io.shunt.protocol.wire.RepairRequest;
 import io.shunt.protocol.wire.RowDigest;
 import io.shunt.storage.TestCluster.Intake;
+import io.shunt.storage.disk.MemoryDisk;
+import io.shunt.storage.row.Bytes;
+import io.shunt.storage.row.RowBuffer;
+import io.shunt.storage.store.Bucket;
+import io.shunt.storage.store.ScanIndex;
 import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;

@@ -3,9 +3,10 @@ package io.shunt.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
-import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.storage.TestCluster.Intake;
 import io.shunt.storage.TestCluster.Write;
+import io.shunt.storage.store.StateFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;

@@ -6,10 +6,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.storage.TestCluster.Write;
+import io.shunt.storage.row.Rows;
+import io.shunt.storage.store.SegmentWriter;
+import io.shunt.storage.write.QuorumWriter;
+import io.shunt.storage.write.ReplicaLink;
 import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -4,14 +4,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EncodedScan;
-import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.storage.TestCluster.Intake;
 import io.shunt.storage.TestCluster.Listing;
 import io.shunt.storage.TestCluster.Write;
+import io.shunt.storage.disk.MemoryDisk;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

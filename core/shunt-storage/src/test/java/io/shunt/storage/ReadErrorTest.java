@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
 import io.shunt.storage.TestCluster.Intake;
+import io.shunt.storage.disk.MemoryDisk;
+import io.shunt.storage.store.Blocks;
+import io.shunt.storage.store.Journal;
+import io.shunt.storage.store.ScanIndex;
+import io.shunt.storage.store.Segment;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
 import io.shunt.api.Scan;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.RepairReply;
 import io.shunt.protocol.wire.RepairRequest;
 import io.shunt.storage.TestCluster.Intake;
 import io.shunt.storage.TestCluster.Write;
+import io.shunt.storage.disk.MemoryDisk;
+import io.shunt.storage.store.ScanIndex;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

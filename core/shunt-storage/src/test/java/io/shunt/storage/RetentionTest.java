@@ -6,10 +6,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
-import io.shunt.protocol.EncodedScan;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.storage.TestCluster.Intake;
+import io.shunt.storage.disk.MemoryDisk;
+import io.shunt.storage.store.Segment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

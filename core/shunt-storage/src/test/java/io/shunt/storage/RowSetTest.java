@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.RowKey;
-import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.wire.RowQuery;
 import io.shunt.protocol.wire.TimeRange;
+import io.shunt.storage.row.CacheMemory;
+import io.shunt.storage.row.RowBuffer;
+import io.shunt.storage.row.RowFilter;
+import io.shunt.storage.row.RowSet;
+import io.shunt.storage.row.Rows;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.SplittableRandom;

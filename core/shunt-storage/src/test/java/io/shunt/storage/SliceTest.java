@@ -3,10 +3,11 @@ package io.shunt.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
-import io.shunt.protocol.RowKeySet;
 import io.shunt.protocol.SliceSource;
+import io.shunt.protocol.codec.RowKeySet;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanSlice;
+import io.shunt.storage.store.ScanIndex;
 import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;

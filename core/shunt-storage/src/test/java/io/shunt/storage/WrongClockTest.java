@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
 import io.shunt.protocol.wire.ScanRange;
+import io.shunt.storage.retention.RetentionWindow;
+import io.shunt.storage.store.Segment;
+import io.shunt.storage.store.StateFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,8 +1,8 @@
 package io.shunt.transport;
 
 import io.netty.util.NetUtil;
-import io.shunt.protocol.DurableFiles;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;

@@ -1,6 +1,6 @@
 package io.shunt.transport;
 
-import io.shunt.protocol.Failures;
+import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.HandshakeMessage;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;

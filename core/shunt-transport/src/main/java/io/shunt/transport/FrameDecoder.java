@@ -7,7 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.TooLongFrameException;
 import io.shunt.api.Limits;
-import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.HandshakeMessage;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.shunt.transport;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Peer;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Envelope;
 import org.jspecify.annotations.Nullable;
 

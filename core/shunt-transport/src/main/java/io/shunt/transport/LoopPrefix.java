@@ -6,7 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.shunt.protocol.LoopIds;
+import io.shunt.protocol.runtime.LoopIds;
 import java.util.function.ObjIntConsumer;
 
 /**

@@ -1,9 +1,9 @@
 package io.shunt.transport;
 
-import io.shunt.protocol.Component;
-import io.shunt.protocol.Metrics;
-import io.shunt.protocol.PacketCounter;
-import io.shunt.protocol.Peer;
+import io.shunt.protocol.metrics.Metrics;
+import io.shunt.protocol.metrics.PacketCounter;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Envelope;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

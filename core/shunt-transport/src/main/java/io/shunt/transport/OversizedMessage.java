@@ -3,7 +3,7 @@ package io.shunt.transport;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.shunt.api.ErrorCode;
-import io.shunt.protocol.Failures;
+import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Request;

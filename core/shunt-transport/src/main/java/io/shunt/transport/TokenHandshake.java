@@ -3,9 +3,9 @@ package io.shunt.transport;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
-import io.shunt.protocol.Failures;
-import io.shunt.protocol.Sha256;
-import io.shunt.protocol.Tokens;
+import io.shunt.protocol.auth.Tokens;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.codec.Sha256;
 import io.shunt.protocol.wire.HandshakeMessage;
 import java.util.function.Predicate;
 

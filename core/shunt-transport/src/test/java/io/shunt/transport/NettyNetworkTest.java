@@ -8,8 +8,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Limits;
-import io.shunt.protocol.Component;
-import io.shunt.protocol.Peer;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Response;
 import java.io.IOException;

@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Component;
-import io.shunt.protocol.Metrics;
-import io.shunt.protocol.Peer;
+import io.shunt.protocol.metrics.Metrics;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Request;

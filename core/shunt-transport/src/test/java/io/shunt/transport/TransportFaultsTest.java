@@ -6,7 +6,7 @@ import static io.shunt.transport.TestProcesses.link;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.protocol.Peer;
+import io.shunt.protocol.runtime.Peer;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;

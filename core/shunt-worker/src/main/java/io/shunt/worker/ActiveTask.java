@@ -1,8 +1,8 @@
 package io.shunt.worker;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Peer;
 import io.shunt.protocol.RowMatcher;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.shunt.worker;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.Limits;
-import io.shunt.protocol.BackgroundExecutor;
 import io.shunt.protocol.ScanSource;
+import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.Task;

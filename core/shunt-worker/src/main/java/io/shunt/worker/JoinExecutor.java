@@ -3,8 +3,8 @@ package io.shunt.worker;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.Processor;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.Processor;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;

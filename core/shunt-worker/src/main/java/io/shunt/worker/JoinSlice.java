@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
-import io.shunt.protocol.Processor;
-import io.shunt.protocol.ScanFields;
-import io.shunt.protocol.ScanParser;
+import io.shunt.protocol.codec.ScanFields;
+import io.shunt.protocol.codec.ScanParser;
+import io.shunt.protocol.runtime.Processor;
 import io.shunt.protocol.wire.TaskOutput;
 
 /** A few milliseconds of one task's join. It is the unit of preemption. */

@@ -2,7 +2,7 @@ package io.shunt.worker;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.WorkerLoad;
 
 /** Measures how fast this worker scores and joins, and how busy it is. */

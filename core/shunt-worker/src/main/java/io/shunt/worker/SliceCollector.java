@@ -2,10 +2,10 @@ package io.shunt.worker;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.shunt.protocol.RowKeySet;
-import io.shunt.protocol.ScanFields;
-import io.shunt.protocol.ScanParser;
 import io.shunt.protocol.SliceSource;
+import io.shunt.protocol.codec.RowKeySet;
+import io.shunt.protocol.codec.ScanFields;
+import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.SliceReply;

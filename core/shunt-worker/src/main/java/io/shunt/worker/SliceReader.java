@@ -3,9 +3,9 @@ package io.shunt.worker;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.BackgroundExecutor;
-import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.SliceSource;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.ScanDigest;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanSlice;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
-import io.shunt.protocol.Processor;
+import io.shunt.protocol.runtime.Processor;
 import java.util.zip.CRC32;
 
 /** Blocks and burns CPU time for each row as configured, and returns {@code CRC32(UTF-8(name + ":" + parcel)) mod 1000}. */

@@ -1,8 +1,8 @@
 package io.shunt.worker;
 
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.ScoreStage;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;

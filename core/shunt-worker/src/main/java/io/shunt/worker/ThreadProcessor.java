@@ -2,8 +2,8 @@ package io.shunt.worker;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.Processor;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.Processor;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.Executor;

@@ -1,6 +1,6 @@
 package io.shunt.worker;
 
-import io.shunt.protocol.Processor;
+import io.shunt.protocol.runtime.Processor;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

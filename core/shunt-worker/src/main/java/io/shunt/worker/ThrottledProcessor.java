@@ -3,9 +3,9 @@ package io.shunt.worker;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.ForwardingProcessor;
-import io.shunt.protocol.Processor;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.ForwardingProcessor;
+import io.shunt.protocol.runtime.Processor;
 import java.util.function.DoubleSupplier;
 
 /** Limits stages to a number of cores by delaying the end of each slice or isolated run in proportion to its CPU time. */

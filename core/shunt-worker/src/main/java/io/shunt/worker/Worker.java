@@ -2,15 +2,15 @@ package io.shunt.worker;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.shunt.protocol.Component;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.Metrics;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.Peer;
-import io.shunt.protocol.Processor;
 import io.shunt.protocol.RuleVersions;
 import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.metrics.Metrics;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.runtime.Processor;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.ProbeReply;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.Scan;
-import io.shunt.protocol.BackgroundExecutor;
-import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.ScanPage;

@@ -1,6 +1,6 @@
 package io.shunt.decisionlog;
 
-import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.query.admission.MemoryBudget;
 import io.shunt.query.execution.Decisions;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.shunt.decisionlog;
 
-import io.shunt.protocol.BackgroundExecutor;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.LoopGroup;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.LoopGroup;
+import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.DecisionsRequest;
 import io.shunt.query.admission.MemoryBudget;
 import io.shunt.query.execution.Decisions;

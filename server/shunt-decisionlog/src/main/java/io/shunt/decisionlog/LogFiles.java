@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import io.shunt.json.JsonBuffer;
-import io.shunt.protocol.DurableFiles;
-import io.shunt.protocol.MarkerFile;
-import io.shunt.storage.BulkFileWriter;
+import io.shunt.protocol.file.DurableFiles;
+import io.shunt.protocol.file.MarkerFile;
+import io.shunt.storage.disk.BulkFileWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.SyncFailedException;

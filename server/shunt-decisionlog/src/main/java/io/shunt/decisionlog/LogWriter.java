@@ -1,7 +1,7 @@
 package io.shunt.decisionlog;
 
-import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.RowMatcher;
+import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.query.execution.Decisions;
 import java.io.IOException;
 import java.io.SyncFailedException;

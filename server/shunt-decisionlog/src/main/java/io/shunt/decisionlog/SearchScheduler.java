@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.coordinator.admin.DecisionSource;
-import io.shunt.protocol.BackgroundExecutor;
-import io.shunt.protocol.DecisionCodec;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.NodeContext;
+import io.shunt.protocol.codec.DecisionCodec;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.DecisionReport;
 import io.shunt.protocol.wire.DecisionsRequest;
 import java.util.ArrayDeque;

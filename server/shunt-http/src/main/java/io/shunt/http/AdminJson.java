@@ -5,7 +5,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.shunt.json.ResultJson;
-import io.shunt.protocol.TraceCodec;
+import io.shunt.protocol.codec.TraceCodec;
 import io.shunt.protocol.wire.FleetStatus;
 import io.shunt.protocol.wire.QueryRecord;
 import io.shunt.protocol.wire.QueryTrace;

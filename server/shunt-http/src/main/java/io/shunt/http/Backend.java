@@ -2,7 +2,7 @@ package io.shunt.http;
 
 import com.google.protobuf.ByteString;
 import io.shunt.client.ShuntClient;
-import io.shunt.protocol.OutcomeRecorder;
+import io.shunt.protocol.metrics.OutcomeRecorder;
 import io.shunt.protocol.wire.TokenRole;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

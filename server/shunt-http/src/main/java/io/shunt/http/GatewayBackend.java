@@ -2,8 +2,8 @@ package io.shunt.http;
 
 import com.google.protobuf.ByteString;
 import io.shunt.client.ShuntClient;
-import io.shunt.protocol.OutcomeRecorder;
-import io.shunt.protocol.Tokens;
+import io.shunt.protocol.auth.Tokens;
+import io.shunt.protocol.metrics.OutcomeRecorder;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.ReadinessRequest;
 import io.shunt.protocol.wire.TokenRole;

@@ -4,7 +4,7 @@ import io.shunt.api.QueryResult;
 import io.shunt.api.ResultRow;
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ResultJson;
-import io.shunt.protocol.EncodedRows;
+import io.shunt.protocol.codec.EncodedRows;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

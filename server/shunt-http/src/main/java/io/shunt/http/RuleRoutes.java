@@ -10,7 +10,7 @@ import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.ShuntException;
 import io.shunt.json.JsonOutput;
-import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.RuleDelta;

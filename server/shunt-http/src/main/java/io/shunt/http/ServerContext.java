@@ -1,7 +1,7 @@
 package io.shunt.http;
 
-import io.shunt.protocol.Metrics;
-import io.shunt.protocol.OutcomeRecorder;
+import io.shunt.protocol.metrics.Metrics;
+import io.shunt.protocol.metrics.OutcomeRecorder;
 import java.util.concurrent.atomic.LongAdder;
 
 /** What the connections of one server share. */

@@ -3,11 +3,11 @@ package io.shunt.http;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shunt.protocol.Component;
-import io.shunt.protocol.Metrics;
-import io.shunt.protocol.Peer;
-import io.shunt.protocol.Tokens;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.auth.Tokens;
+import io.shunt.protocol.metrics.Metrics;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;

@@ -3,7 +3,7 @@ package io.shunt.launcher;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.node.server.TrainingMain;
-import io.shunt.protocol.DurableFiles;
+import io.shunt.protocol.file.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -26,7 +26,7 @@ public final class FaultControl {
     }
 
     /**
-     * Returns the node's {@link io.shunt.protocol.Metrics}, once it has applied its latest settings. The future fails if
+     * Returns the node's {@link io.shunt.protocol.metrics.Metrics}, once it has applied its latest settings. The future fails if
      * the node is not running, or is paused for longer than {@code timeout}.
      */
     @SuppressWarnings("FutureReturnValueIgnored") // The dependent stage only interrupts the reader.

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.shunt.node.config.MemberConfig;
 import io.shunt.node.server.NodeOptions;
 import io.shunt.node.server.StatusFile;
-import io.shunt.protocol.DurableFiles;
+import io.shunt.protocol.file.DurableFiles;
 import io.shunt.protocol.wire.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;

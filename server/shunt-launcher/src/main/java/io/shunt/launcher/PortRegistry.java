@@ -1,6 +1,6 @@
 package io.shunt.launcher;
 
-import io.shunt.protocol.DurableFiles;
+import io.shunt.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -2,7 +2,7 @@ package io.shunt.launcher;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shunt.node.config.MemberConfig;
-import io.shunt.protocol.DurableFiles;
+import io.shunt.protocol.file.DurableFiles;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import java.io.IOException;

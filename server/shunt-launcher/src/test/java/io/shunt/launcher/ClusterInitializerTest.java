@@ -3,7 +3,7 @@ package io.shunt.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shunt.catalog.ReplicaPlacement.Quorums;
+import io.shunt.catalog.placement.ReplicaPlacement.Quorums;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.GroupConfig;
 import io.shunt.node.config.TokenConfig;

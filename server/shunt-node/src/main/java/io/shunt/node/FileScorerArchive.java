@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.config.ScorerConfig;
-import io.shunt.protocol.DurableFiles;
+import io.shunt.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

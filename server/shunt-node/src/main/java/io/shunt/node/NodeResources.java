@@ -1,14 +1,14 @@
 package io.shunt.node;
 
 import io.shunt.api.Scorer;
-import io.shunt.catalog.IndexCache;
 import io.shunt.catalog.ReplicatedLog;
-import io.shunt.catalog.WitnessStore;
-import io.shunt.protocol.BackgroundExecutor;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.Processor;
+import io.shunt.catalog.distribution.IndexCache;
+import io.shunt.catalog.witness.WitnessStore;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Processor;
 import io.shunt.query.execution.QueryObserver;
-import io.shunt.storage.Disk;
+import io.shunt.storage.disk.Disk;
 import io.shunt.worker.scoring.ScorerSandbox;
 import java.io.IOException;
 import java.util.List;

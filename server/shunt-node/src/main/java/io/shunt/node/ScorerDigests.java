@@ -2,7 +2,7 @@ package io.shunt.node;
 
 import io.shunt.api.Scorer;
 import io.shunt.node.config.ScorerConfig;
-import io.shunt.protocol.Sha256;
+import io.shunt.protocol.codec.Sha256;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

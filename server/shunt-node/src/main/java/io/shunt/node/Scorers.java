@@ -2,7 +2,7 @@ package io.shunt.node;
 
 import io.shunt.api.Scorer;
 import io.shunt.node.config.ScorerConfig;
-import io.shunt.protocol.Processor;
+import io.shunt.protocol.runtime.Processor;
 import io.shunt.worker.StandInScorer;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;

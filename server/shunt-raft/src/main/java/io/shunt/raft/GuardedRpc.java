@@ -1,7 +1,7 @@
 package io.shunt.raft;
 
-import io.shunt.catalog.LogPositions;
-import io.shunt.catalog.QuorumGate;
+import io.shunt.catalog.witness.LogPositions;
+import io.shunt.catalog.witness.QuorumGate;
 import io.shunt.protocol.wire.Blob;
 import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.RaftMessage;

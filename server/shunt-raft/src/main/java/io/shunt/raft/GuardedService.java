@@ -3,7 +3,7 @@ package io.shunt.raft;
 import static io.shunt.raft.RaftChannel.encode;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Peer;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.RaftMessage;
 import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;

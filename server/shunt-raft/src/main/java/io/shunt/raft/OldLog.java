@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.DurableFiles;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.Peer;
+import io.shunt.protocol.file.DurableFiles;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.OldLogReport;
 import io.shunt.protocol.wire.RaftMessage;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.shunt.raft;
 
-import io.shunt.catalog.LogPositions;
-import io.shunt.catalog.QuorumGate;
-import io.shunt.catalog.WitnessQuorum;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EventLoop;
+import io.shunt.catalog.witness.LogPositions;
+import io.shunt.catalog.witness.QuorumGate;
+import io.shunt.catalog.witness.WitnessQuorum;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.LogPosition;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;

@@ -7,12 +7,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.shunt.catalog.BlobTransfers;
 import io.shunt.catalog.CatalogMessages;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.Peer;
+import io.shunt.catalog.distribution.BlobTransfers;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Blob;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.RaftMessage;

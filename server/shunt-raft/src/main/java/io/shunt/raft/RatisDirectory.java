@@ -3,7 +3,7 @@ package io.shunt.raft;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.shunt.protocol.DurableFiles;
+import io.shunt.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

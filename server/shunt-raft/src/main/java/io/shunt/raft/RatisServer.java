@@ -4,7 +4,7 @@ import static io.shunt.raft.RatisDirectory.GROUP_ID;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.DurableFiles;
+import io.shunt.protocol.file.DurableFiles;
 import io.shunt.protocol.wire.LogPosition;
 import java.io.IOException;
 import java.lang.reflect.Field;

@@ -1,6 +1,6 @@
 package io.shunt.raft;
 
-import io.shunt.catalog.LogPositions;
+import io.shunt.catalog.witness.LogPositions;
 import io.shunt.protocol.wire.LogPosition;
 import java.util.HashMap;
 import java.util.List;

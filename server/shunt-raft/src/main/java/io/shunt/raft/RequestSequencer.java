@@ -3,7 +3,7 @@ package io.shunt.raft;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static org.apache.ratis.server.raftlog.RaftLog.INVALID_LOG_INDEX;
 
-import io.shunt.catalog.LogPositions;
+import io.shunt.catalog.witness.LogPositions;
 import io.shunt.protocol.wire.LogPosition;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;

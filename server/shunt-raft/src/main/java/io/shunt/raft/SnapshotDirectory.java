@@ -2,7 +2,7 @@ package io.shunt.raft;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import io.shunt.protocol.DurableFiles;
+import io.shunt.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RuleSet;
-import io.shunt.catalog.LogPositions;
+import io.shunt.catalog.witness.LogPositions;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;

@@ -2,7 +2,7 @@ package io.shunt.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.catalog.LogPositions;
+import io.shunt.catalog.witness.LogPositions;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.CatalogMessages;
-import io.shunt.catalog.LogPositions;
 import io.shunt.catalog.ReplicatedLog;
-import io.shunt.protocol.Component;
-import io.shunt.protocol.Peer;
+import io.shunt.catalog.witness.LogPositions;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Blob;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.ChunkRequest;

@@ -2,11 +2,11 @@ package io.shunt.raft;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shunt.protocol.Component;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.Metrics;
-import io.shunt.protocol.NodeContext;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.metrics.Metrics;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.Member;
 import io.shunt.transport.BackgroundThread;
 import io.shunt.transport.NettyEventLoop;

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RowKey;
 import io.shunt.api.Scan;
-import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.Failure;

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.Scan;
-import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Task;

@@ -2,7 +2,7 @@ package io.shunt.simulator;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.Member;
 import io.shunt.workload.Workload;

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
-import io.shunt.catalog.LogPositions;
 import io.shunt.catalog.ReplicatedLog;
-import io.shunt.catalog.WitnessQuorum;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.Peer;
+import io.shunt.catalog.witness.LogPositions;
+import io.shunt.catalog.witness.WitnessQuorum;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.LogPosition;
 import io.shunt.testkit.SimulatedEventLoop;

@@ -12,7 +12,7 @@ import io.shunt.api.RecallRequest;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.SweepRequest;
-import io.shunt.protocol.LoopIds;
+import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.SetDraining;
 import io.shunt.testkit.VirtualScheduler;

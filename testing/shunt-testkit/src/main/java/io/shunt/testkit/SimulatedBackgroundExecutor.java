@@ -1,7 +1,7 @@
 package io.shunt.testkit;
 
-import io.shunt.protocol.BackgroundExecutor;
-import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import io.shunt.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package io.shunt.testkit;
 
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.shunt.testkit;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.Envelope;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,14 +1,14 @@
 package io.shunt.testkit;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Component;
-import io.shunt.protocol.LoopIds;
-import io.shunt.protocol.Metrics;
-import io.shunt.protocol.Network;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.PacketCounter;
-import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.metrics.Metrics;
+import io.shunt.protocol.metrics.PacketCounter;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.LoopIds;
+import io.shunt.protocol.runtime.Network;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Envelope;
 import java.util.ArrayList;
 import java.util.HashMap;

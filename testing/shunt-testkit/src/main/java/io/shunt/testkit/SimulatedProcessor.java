@@ -3,7 +3,7 @@ package io.shunt.testkit;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.shunt.protocol.Processor;
+import io.shunt.protocol.runtime.Processor;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 

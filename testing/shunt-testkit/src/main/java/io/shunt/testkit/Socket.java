@@ -1,7 +1,7 @@
 package io.shunt.testkit;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Peer;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Envelope;
 import java.util.ArrayList;
 import java.util.List;

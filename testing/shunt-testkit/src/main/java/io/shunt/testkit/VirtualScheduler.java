@@ -1,6 +1,6 @@
 package io.shunt.testkit;
 
-import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.runtime.Cancellable;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;

@@ -2,7 +2,7 @@ package io.shunt.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.protocol.Cancellable;
+import io.shunt.protocol.runtime.Cancellable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.shunt.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.Component;
-import io.shunt.protocol.Peer;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
 import java.time.Duration;

@@ -8,7 +8,7 @@ import io.shunt.api.Rule;
 import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
 import io.shunt.checker.NaiveMatcher;
-import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.workload.generator.Query;
 import io.shunt.workload.generator.ScanGenerator;
 import io.shunt.workload.history.Event;

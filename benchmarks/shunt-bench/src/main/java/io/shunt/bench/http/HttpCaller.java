@@ -10,7 +10,7 @@ import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.SweepRequest;
 import io.shunt.client.ScreenResult;
-import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.workload.load.Caller;
 import io.shunt.workload.load.Futures;
 import java.time.Duration;

@@ -2,14 +2,14 @@ package io.shunt.cli.cluster;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.shunt.api.ShuntException;
-import io.shunt.catalog.BackupSummaries;
-import io.shunt.catalog.Backups;
+import io.shunt.catalog.backup.BackupSummaries;
+import io.shunt.catalog.backup.Backups;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ShuntClient;
 import io.shunt.launcher.LocalCluster;
 import io.shunt.node.config.TokenConfig;
-import io.shunt.protocol.DurableFiles;
-import io.shunt.protocol.Tokens;
+import io.shunt.protocol.auth.Tokens;
+import io.shunt.protocol.file.DurableFiles;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.BackupSummary;
 import io.shunt.protocol.wire.CatalogRequest;

@@ -1,6 +1,6 @@
 package io.shunt.cli.cluster;
 
-import io.shunt.catalog.ReplicaPlacement.Quorums;
+import io.shunt.catalog.placement.ReplicaPlacement.Quorums;
 import io.shunt.launcher.ClusterDirectory;
 import io.shunt.launcher.ClusterInitializer;
 import io.shunt.launcher.LaunchOptions;

@@ -6,7 +6,7 @@ import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ShuntClient;
 import io.shunt.launcher.LocalCluster;
 import io.shunt.node.config.TokenConfig;
-import io.shunt.protocol.Tokens;
+import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.TokenGrant;

@@ -2,7 +2,7 @@ package io.shunt.cli.rules;
 
 import io.shunt.api.Rule;
 import io.shunt.api.RuleSet;
-import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.protocol.wire.VersionList;
 import io.shunt.rules.RuleDiff;

@@ -6,7 +6,7 @@ import io.shunt.api.RuleSet;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
 import io.shunt.json.JsonOutput;
-import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.rules.RuleDiff;

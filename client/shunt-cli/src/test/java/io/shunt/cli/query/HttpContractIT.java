@@ -13,7 +13,7 @@ import io.shunt.cli.TestCluster;
 import io.shunt.cli.query.ApiCaller.Outcome;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.node.fault.FaultSettings;
-import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.NodeRole;
 import java.io.IOException;
 import java.net.Socket;

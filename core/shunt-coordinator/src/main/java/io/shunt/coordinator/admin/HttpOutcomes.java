@@ -1,8 +1,8 @@
 package io.shunt.coordinator.admin;
 
-import io.shunt.protocol.Failures;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.OutcomeRecorder;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.metrics.OutcomeRecorder;
+import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.QueryRecord;
 import io.shunt.protocol.wire.TracesRequest;

@@ -1,6 +1,6 @@
 package io.shunt.coordinator.admin;
 
-import io.shunt.protocol.Metrics;
+import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.wire.Metric;
 import io.shunt.protocol.wire.NodeReport;
 import io.shunt.protocol.wire.QueryInterval;

@@ -2,11 +2,11 @@ package io.shunt.coordinator.admin;
 
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ResultJson;
-import io.shunt.protocol.BackgroundExecutor;
-import io.shunt.protocol.Failures;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.OutcomeRecorder;
-import io.shunt.protocol.TraceCodec;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.codec.TraceCodec;
+import io.shunt.protocol.metrics.OutcomeRecorder;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.NodeReport;

@@ -1,7 +1,7 @@
 package io.shunt.coordinator.admin;
 
 import io.shunt.api.ErrorCode;
-import io.shunt.protocol.Metrics;
+import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.QueryInterval;
 import java.math.BigDecimal;

@@ -3,10 +3,10 @@ package io.shunt.coordinator.admin;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.LoopIds;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.Peer;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.LoopIds;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.AdminMessage;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.Envelope;

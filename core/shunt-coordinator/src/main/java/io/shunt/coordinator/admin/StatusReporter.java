@@ -2,10 +2,10 @@ package io.shunt.coordinator.admin;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.shunt.protocol.Component;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.AdminMessage;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.Envelope;

@@ -2,7 +2,7 @@ package io.shunt.coordinator.admin;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.shunt.protocol.RateLimiter;
+import io.shunt.protocol.runtime.RateLimiter;
 import io.shunt.protocol.wire.QueryRecord;
 import io.shunt.protocol.wire.TracesRequest;
 import java.util.ArrayDeque;

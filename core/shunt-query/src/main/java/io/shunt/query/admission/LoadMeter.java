@@ -3,7 +3,7 @@ package io.shunt.query.admission;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.query.cost.SchedulerConfig;
 
 /**

@@ -1,9 +1,9 @@
 package io.shunt.query.admission;
 
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EventLoop;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.VersionPinner;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -3,7 +3,7 @@ package io.shunt.query.execution;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.ErrorCode;
-import io.shunt.protocol.Failures;
+import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.query.cost.Lane;

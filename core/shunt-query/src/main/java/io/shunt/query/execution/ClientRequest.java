@@ -3,9 +3,9 @@ package io.shunt.query.execution;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import io.shunt.protocol.Peer;
-import io.shunt.protocol.Tokens;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.auth.Tokens;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.CoordinatorStatus;
 import io.shunt.protocol.wire.Envelope;

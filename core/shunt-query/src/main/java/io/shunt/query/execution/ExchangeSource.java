@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.protocol.CoordinatorRouting;
-import io.shunt.protocol.ResultPages;
+import io.shunt.protocol.codec.ResultPages;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.protocol.wire.Request;

@@ -7,7 +7,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.RowKey;
 import io.shunt.api.ShuntException;
-import io.shunt.protocol.Failures;
+import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.ReplicaGroup;

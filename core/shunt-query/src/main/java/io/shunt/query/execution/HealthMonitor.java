@@ -2,11 +2,11 @@ package io.shunt.query.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.Member;

@@ -9,7 +9,7 @@ import io.shunt.api.Limits;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.ShuntException;
 import io.shunt.api.Verdict;
-import io.shunt.protocol.CatalogCodec;
+import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.query.admission.MemoryBudget;
 import io.shunt.rules.DeltaIndex;

@@ -1,7 +1,7 @@
 package io.shunt.query.execution;
 
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;

@@ -3,10 +3,10 @@ package io.shunt.query.execution;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.FailedRows;
-import io.shunt.protocol.PackedRuleCounts;
-import io.shunt.protocol.ResultPages;
-import io.shunt.protocol.RowVerdictCodec;
+import io.shunt.protocol.codec.FailedRows;
+import io.shunt.protocol.codec.PackedRuleCounts;
+import io.shunt.protocol.codec.ResultPages;
+import io.shunt.protocol.codec.RowVerdictCodec;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.RowVerdict;
 import io.shunt.query.plan.Snapshot;

@@ -1,8 +1,8 @@
 package io.shunt.query.execution;
 
 import io.shunt.api.ErrorCode;
-import io.shunt.protocol.Failures;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.PartQuery;
 import io.shunt.protocol.wire.SweepQuery;

@@ -1,9 +1,9 @@
 package io.shunt.query.execution;
 
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.Peer;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.SweepQuery;

@@ -3,8 +3,8 @@ package io.shunt.query.execution;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.shunt.protocol.LoopIds;
-import io.shunt.protocol.ResultPages;
+import io.shunt.protocol.codec.ResultPages;
+import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.CoordinatorStatus;
 import io.shunt.protocol.wire.Envelope;

@@ -1,7 +1,7 @@
 package io.shunt.query.execution;
 
 import io.shunt.protocol.Pin;
-import io.shunt.protocol.ScanParser;
+import io.shunt.protocol.codec.ScanParser;
 import io.shunt.query.admission.MemoryBudget;
 import io.shunt.query.plan.Plan;
 import io.shunt.query.plan.Planner;

@@ -6,9 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.Failures;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Progress;

@@ -2,10 +2,10 @@ package io.shunt.query.execution;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.Peer;
-import io.shunt.protocol.RowVerdictCodec;
+import io.shunt.protocol.codec.RowVerdictCodec;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CoordinatorStatus;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;

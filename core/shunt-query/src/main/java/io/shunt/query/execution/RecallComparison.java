@@ -2,7 +2,7 @@ package io.shunt.query.execution;
 
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
-import io.shunt.protocol.ScanFields;
+import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.wire.RecallQuery;
 import io.shunt.rules.DeltaIndex;
 import java.util.List;

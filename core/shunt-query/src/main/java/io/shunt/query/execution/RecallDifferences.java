@@ -1,6 +1,6 @@
 package io.shunt.query.execution;
 
-import io.shunt.protocol.ScanParser;
+import io.shunt.protocol.codec.ScanParser;
 import io.shunt.rules.DeltaIndex;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -3,9 +3,9 @@ package io.shunt.query.execution;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.Failures;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Request;
 import io.shunt.query.admission.PinRounds;

@@ -3,9 +3,9 @@ package io.shunt.query.execution;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.FailedRows;
+import io.shunt.protocol.codec.FailedRows;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Response;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.shunt.api.RowKey;
 import io.shunt.api.RuleMatcher;
-import io.shunt.protocol.ScanFields;
+import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.wire.ScanRecord;
 import io.shunt.rules.DeltaIndex;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package io.shunt.query.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import io.shunt.protocol.Metrics;
+import io.shunt.protocol.metrics.Metrics;
 import io.shunt.query.plan.Fragment;
 import io.shunt.query.replan.Trigger;
 import java.util.EnumMap;

@@ -3,9 +3,9 @@ package io.shunt.query.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.FailedRow;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.FailedRows;
 import io.shunt.protocol.ScoreStage;
+import io.shunt.protocol.codec.FailedRows;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.FailedRowRecord;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.query.cost.NodeModel;

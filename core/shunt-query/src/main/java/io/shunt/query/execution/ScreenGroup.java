@@ -1,6 +1,6 @@
 package io.shunt.query.execution;
 
-import io.shunt.protocol.EncodedScan;
+import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.query.plan.Plan;
 import java.util.ArrayList;

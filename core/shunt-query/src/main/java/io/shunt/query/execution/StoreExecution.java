@@ -2,11 +2,11 @@ package io.shunt.query.execution;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.Failures;
 import io.shunt.protocol.Pin;
-import io.shunt.protocol.ScanParser;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.codec.ScanParser;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.StoreRequest;

@@ -1,7 +1,7 @@
 package io.shunt.query.execution;
 
-import io.shunt.protocol.Peer;
-import io.shunt.protocol.ResultPages;
+import io.shunt.protocol.codec.ResultPages;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.NodeRole;

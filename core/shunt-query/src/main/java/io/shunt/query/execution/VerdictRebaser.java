@@ -1,8 +1,8 @@
 package io.shunt.query.execution;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.ScanFields;
-import io.shunt.protocol.ScanParser;
+import io.shunt.protocol.codec.ScanFields;
+import io.shunt.protocol.codec.ScanParser;
 import io.shunt.query.plan.Snapshot;
 import io.shunt.rules.DeltaIndex;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.shunt.query.scoring;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.RowKey;
-import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.ScoreFailure;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;

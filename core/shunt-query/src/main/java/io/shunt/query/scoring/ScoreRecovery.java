@@ -3,11 +3,11 @@ package io.shunt.query.scoring;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.RowKey;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.Component;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.Peer;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.RowSuspicion;

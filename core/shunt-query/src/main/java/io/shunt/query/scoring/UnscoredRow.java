@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.FailedRow;
 import io.shunt.api.RowKey;
 import io.shunt.api.Scan;
-import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.ScoreStage;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.ScoreFailure;
 import java.util.List;
 

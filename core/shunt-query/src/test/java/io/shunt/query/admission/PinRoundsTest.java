@@ -5,9 +5,9 @@ import static io.shunt.query.Fixtures.createTopology;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Cancellable;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.VersionPinner;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.VirtualScheduler;
 import java.time.Duration;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Scan;
-import io.shunt.protocol.EncodedScan;
-import io.shunt.protocol.ScanParser;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.query.Fixtures;

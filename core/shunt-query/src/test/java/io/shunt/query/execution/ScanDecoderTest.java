@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.Scan;
-import io.shunt.protocol.ScanCodec;
-import io.shunt.protocol.ScanParser;
+import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.protocol.codec.ScanParser;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.shunt.api.Conditions;
 import io.shunt.api.ShuntException;
-import io.shunt.protocol.RuleCodec;
-import io.shunt.protocol.ScanCodec;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.RuleCodec;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.SweepQuery;
 import io.shunt.protocol.wire.Task;

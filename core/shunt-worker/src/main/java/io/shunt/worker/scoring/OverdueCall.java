@@ -1,10 +1,10 @@
 package io.shunt.worker.scoring;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.Processor;
 import io.shunt.protocol.ScoreStage;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.Processor;
 import io.shunt.protocol.wire.ScoreFailure;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,8 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.Scan;
-import io.shunt.protocol.Processor;
-import io.shunt.protocol.ScanParser;
+import io.shunt.protocol.codec.ScanParser;
+import io.shunt.protocol.runtime.Processor;
 import io.shunt.protocol.wire.ScoreFailure;
 import java.util.Arrays;
 import java.util.List;

@@ -6,12 +6,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.Scorer;
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.Metrics;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.Processor;
 import io.shunt.protocol.ScoreStage;
+import io.shunt.protocol.metrics.Metrics;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Processor;
 import io.shunt.protocol.wire.RowSuspicion;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.worker.scoring.StageProfile.ControlOutcome;

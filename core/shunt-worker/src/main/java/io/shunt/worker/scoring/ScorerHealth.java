@@ -3,8 +3,8 @@ package io.shunt.worker.scoring;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shunt.protocol.Cancellable;
-import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.ScoreFailure;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,7 +1,7 @@
 package io.shunt.node.config;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.shunt.protocol.LoopIds;
+import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import java.util.List;

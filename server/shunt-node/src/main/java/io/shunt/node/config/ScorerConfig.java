@@ -1,7 +1,7 @@
 package io.shunt.node.config;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Sha256;
+import io.shunt.protocol.codec.Sha256;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

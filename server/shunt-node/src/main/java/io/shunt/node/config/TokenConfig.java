@@ -1,7 +1,7 @@
 package io.shunt.node.config;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.Tokens;
+import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import java.util.HexFormat;

@@ -1,10 +1,10 @@
 package io.shunt.node.fault;
 
-import io.shunt.catalog.RuleSubscription;
-import io.shunt.protocol.Component;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.Peer;
+import io.shunt.catalog.distribution.RuleSubscription;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Envelope;
 import java.util.SplittableRandom;
 import java.util.TreeMap;

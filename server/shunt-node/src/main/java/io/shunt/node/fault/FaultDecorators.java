@@ -1,10 +1,10 @@
 package io.shunt.node.fault;
 
 import io.shunt.api.Scorer;
-import io.shunt.protocol.Component;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.Processor;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Processor;
 import io.shunt.worker.ThrottledProcessor;
 import java.lang.management.ManagementFactory;
 import java.util.function.LongSupplier;

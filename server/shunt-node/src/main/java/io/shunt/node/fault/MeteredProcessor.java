@@ -1,7 +1,7 @@
 package io.shunt.node.fault;
 
-import io.shunt.protocol.ForwardingProcessor;
-import io.shunt.protocol.Processor;
+import io.shunt.protocol.runtime.ForwardingProcessor;
+import io.shunt.protocol.runtime.Processor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;

@@ -1,6 +1,6 @@
 package io.shunt.node.fault;
 
-import io.shunt.protocol.Processor;
+import io.shunt.protocol.runtime.Processor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

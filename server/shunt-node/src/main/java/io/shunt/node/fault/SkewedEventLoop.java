@@ -1,7 +1,7 @@
 package io.shunt.node.fault;
 
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.ForwardingEventLoop;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.ForwardingEventLoop;
 import java.util.function.Supplier;
 
 /** Offsets the wall clock, and leaves the monotonic clock as it is. */

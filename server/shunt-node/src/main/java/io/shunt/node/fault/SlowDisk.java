@@ -1,6 +1,6 @@
 package io.shunt.node.fault;
 
-import io.shunt.storage.Disk;
+import io.shunt.storage.disk.Disk;
 import java.io.IOException;
 import java.util.List;
 

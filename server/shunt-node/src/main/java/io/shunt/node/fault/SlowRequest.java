@@ -3,7 +3,7 @@ package io.shunt.node.fault;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.Request;
 import io.shunt.query.execution.EndedQuery;
 import io.shunt.query.execution.QueryObserver;

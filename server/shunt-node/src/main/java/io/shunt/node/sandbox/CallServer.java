@@ -2,7 +2,7 @@ package io.shunt.node.sandbox;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.shunt.api.Scorer;
-import io.shunt.protocol.ScanParser;
+import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.worker.SuspendableThread;
 import io.shunt.worker.ThreadThrottle;

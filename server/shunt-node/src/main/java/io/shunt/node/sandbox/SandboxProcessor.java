@@ -1,7 +1,7 @@
 package io.shunt.node.sandbox;
 
-import io.shunt.protocol.ForwardingProcessor;
-import io.shunt.protocol.Processor;
+import io.shunt.protocol.runtime.ForwardingProcessor;
+import io.shunt.protocol.runtime.Processor;
 import org.jspecify.annotations.Nullable;
 
 /** Extends the CPU clock and the throttling of a worker's threads to the calls that they make to scorer processes. */

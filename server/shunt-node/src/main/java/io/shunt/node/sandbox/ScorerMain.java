@@ -4,7 +4,7 @@ import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
 import io.shunt.node.Scorers;
 import io.shunt.node.config.ScorerConfig;
-import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.worker.SuspendableThread;
 import java.io.Closeable;
 import java.io.EOFException;

@@ -55,13 +55,13 @@ final class CompilerDirectives {
     /** A recall or a large result runs these for each row, so they repay their compilation within a second, and are never excluded. */
     private static final List<String> ROW_PATTERNS = List.of(
             "io/shunt/json/*.*",
-            "io/shunt/storage/PageReader.*",
-            "io/shunt/storage/Rows.*",
-            "io/shunt/storage/RowFilter.*",
+            "io/shunt/storage/store/PageReader.*",
+            "io/shunt/storage/row/Rows.*",
+            "io/shunt/storage/row/RowFilter.*",
             "io/shunt/worker/Slice*.*",
             "io/shunt/query/execution/Recall*.*",
-            "io/shunt/protocol/RowKeySet.*",
-            "io/shunt/protocol/ScanParser.*",
+            "io/shunt/protocol/codec/RowKeySet.*",
+            "io/shunt/protocol/codec/ScanParser.*",
             "io/shunt/rules/DeltaIndex.isCandidate",
             "io/shunt/rules/RuleIndex.*atch*",
             "io/shunt/rules/RuleIndex.loadFeatures",

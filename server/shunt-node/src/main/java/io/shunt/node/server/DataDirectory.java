@@ -1,8 +1,8 @@
 package io.shunt.node.server;
 
-import io.shunt.protocol.DurableFiles;
-import io.shunt.protocol.MarkerFile;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.file.DurableFiles;
+import io.shunt.protocol.file.MarkerFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

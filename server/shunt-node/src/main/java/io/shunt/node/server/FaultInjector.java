@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.MemberConfig;
 import io.shunt.node.fault.FaultSettings;
-import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.transport.NettyNetwork;
 import io.shunt.transport.TransportFaults;

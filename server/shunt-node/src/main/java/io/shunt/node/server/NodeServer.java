@@ -9,7 +9,7 @@ import io.shunt.http.LoopBackends;
 import io.shunt.node.config.Address;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.MemberConfig;
-import io.shunt.protocol.Metrics;
+import io.shunt.protocol.metrics.Metrics;
 import io.shunt.transport.NodeCredentials;
 import io.shunt.transport.TlsFiles;
 import java.io.IOException;

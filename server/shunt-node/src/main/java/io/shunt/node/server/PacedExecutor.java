@@ -2,7 +2,7 @@ package io.shunt.node.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.shunt.protocol.BackgroundExecutor;
+import io.shunt.protocol.runtime.BackgroundExecutor;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;

@@ -3,7 +3,7 @@ package io.shunt.node.server;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.shunt.protocol.Metrics;
+import io.shunt.protocol.metrics.Metrics;
 import io.shunt.transport.TlsFiles;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,7 +1,7 @@
 package io.shunt.node.server;
 
 import io.shunt.node.fault.SlowRequest;
-import io.shunt.protocol.BackgroundExecutor;
+import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.query.execution.QueryObserver;
 import java.io.ByteArrayOutputStream;
 import java.io.FileOutputStream;

@@ -1,8 +1,8 @@
 package io.shunt.node.server;
 
 import io.shunt.node.NodeResources;
-import io.shunt.protocol.BackgroundExecutor;
-import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.transport.BackgroundThread;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;

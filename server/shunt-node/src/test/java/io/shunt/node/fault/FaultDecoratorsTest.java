@@ -3,11 +3,11 @@ package io.shunt.node.fault;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.catalog.RuleSubscription;
-import io.shunt.protocol.Component;
-import io.shunt.protocol.EventLoop;
-import io.shunt.protocol.NodeContext;
-import io.shunt.protocol.Peer;
+import io.shunt.catalog.distribution.RuleSubscription;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.VersionId;

@@ -13,7 +13,7 @@ import io.shunt.api.RowKey;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleSet;
 import io.shunt.api.Verdict;
-import io.shunt.protocol.RuleCodec;
+import io.shunt.protocol.codec.RuleCodec;
 import io.shunt.protocol.wire.RuleRecord;
 import io.shunt.workload.generator.Query;
 import io.shunt.workload.generator.ScanGenerator;

@@ -11,7 +11,7 @@ import io.shunt.api.ResultRow;
 import io.shunt.api.RowKey;
 import io.shunt.api.Rule;
 import io.shunt.api.Verdict;
-import io.shunt.protocol.RuleCodec;
+import io.shunt.protocol.codec.RuleCodec;
 import io.shunt.workload.generator.Query;
 import io.shunt.workload.generator.ScanGenerator;
 import io.shunt.workload.history.HistoryFormat.RowEncoding;

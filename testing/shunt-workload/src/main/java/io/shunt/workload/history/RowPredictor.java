@@ -4,7 +4,7 @@ import io.shunt.api.Conditions;
 import io.shunt.api.ResultRow;
 import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
-import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.workload.generator.ScanGenerator;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.shunt.workload.load;
 
-import io.shunt.protocol.EventLoop;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.workload.history.Event;
 import java.util.function.Consumer;
 

@@ -6,7 +6,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
 import io.shunt.api.Verdict;
 import io.shunt.node.fault.SlowRequest;
-import io.shunt.protocol.ScanCodec;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.workload.Workload;
 import io.shunt.workload.generator.Query;
 import io.shunt.workload.generator.ScanGenerator;

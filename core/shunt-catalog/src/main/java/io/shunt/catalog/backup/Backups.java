@@ -1,0 +1,297 @@
+package io.shunt.catalog.backup;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
+import io.shunt.catalog.CatalogState;
+import io.shunt.catalog.TopologyChanges;
+import io.shunt.catalog.history.ContentHashes;
+import io.shunt.catalog.history.HistoryLimits;
+import io.shunt.catalog.recovery.Lineages;
+import io.shunt.catalog.recovery.RevokedTokens;
+import io.shunt.catalog.scorer.ScorerUsage;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.codec.Sha256;
+import io.shunt.protocol.wire.BackupPage;
+import io.shunt.protocol.wire.BackupSummary;
+import io.shunt.protocol.wire.CatalogCommand;
+import io.shunt.protocol.wire.CatalogLineage;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.RestoreOptions;
+import io.shunt.protocol.wire.StoredVersion;
+import io.shunt.protocol.wire.TokenRole;
+import io.shunt.protocol.wire.VersionInfo;
+import java.util.Collections;
+import java.util.List;
+
+/** Splits the catalog into backup pages, and turns pages into commands. */
+public final class Backups {
+    private static final int TARGET_PAGE_BYTES = 4 << 20;
+    private static final int FIRST_CHECKSUM_FORMAT_VERSION = 3;
+
+    /** Far below the largest integer that JSON readers represent exactly. */
+    private static final long MAX_SKIPPED_VERSION_COUNT = 1_000_000_000_000L;
+
+    private Backups() {}
+
+    /** Returns the versions after {@code afterVersion}, up to {@code lastVersion} or the page size, and at least one. */
+    public static BackupPage createPage(CatalogState state, long afterVersion, long lastVersion) {
+        if (afterVersion < 0 || afterVersion >= lastVersion) {
+            throw ShuntException.invalidArgument(
+                    "after_version=%d, expected less than the active version %d".formatted(afterVersion, lastVersion));
+        }
+        BackupPage.Builder page = BackupPage.newBuilder()
+                .setFormatVersion(CatalogState.FORMAT_VERSION)
+                .setTopology(state.topology());
+        long byteCount = 0;
+        for (StoredVersion stored : state.listVersions(afterVersion, lastVersion)) {
+            byteCount += stored.getSerializedSize();
+            if (byteCount > TARGET_PAGE_BYTES && page.getVersionsCount() > 0) {
+                return page.build();
+            }
+            page.addVersions(stored);
+        }
+        return page.setIsLast(true).build();
+    }
+
+    /** Skips the versions that the catalog already has, so an interrupted restore can start again at its first page. */
+    public static CatalogCommand.Builder createRestoreCommand(
+            CatalogState state, HistoryLimits limits, RestoreOptions options, BackupPage page, long wallTimeMillis) {
+        CatalogState.checkFormatVersion(page.getFormatVersion());
+        List<String> scorerNames = page.getTopology().getScorerNamesList();
+        if (!state.topology().getScorerNamesList().containsAll(scorerNames)) {
+            ScorerUsage.checkVersions(page.getVersionsList(), state.topology().getScorerNamesList());
+        }
+        if (page.getVersionsCount() == 0) {
+            throw ShuntException.invalidArgument("the backup page has no version");
+        }
+        long abandonedVersion = findFirstAbandonedVersion(state, page);
+        if (abandonedVersion > 0) {
+            return createRestoreCommand(state.discardVersions(abandonedVersion), limits, options, page, wallTimeMillis)
+                    .setFirstDiscardedVersion(abandonedVersion);
+        }
+        CatalogCommand.Builder command = CatalogState.createCommand().setRestoring(!page.getIsLast());
+        VersionInfo head = state.getVersion(state.headVersion()).getInfo();
+        for (StoredVersion stored : page.getVersionsList()) {
+            VersionInfo info = stored.getInfo();
+            long version = info.getVersion();
+            if (version >= 1
+                    && state.hasVersion(version)
+                    && info.equals(state.getVersion(version).getInfo())) {
+                continue;
+            }
+            if (state.activeVersion() > 0 || (state.headVersion() > 0 && !state.restoring())) {
+                throw new ShuntException(
+                        ErrorCode.VERSION_CONFLICT,
+                        "the catalog has version %d; a restore needs a new catalog".formatted(state.headVersion()));
+            }
+            checkNumbersUnused(state.topology(), page.getTopology());
+            checkFollows(stored, head);
+            head = info;
+            command.addVersions(stored);
+        }
+        if (command.getVersionsCount() > 0) {
+            if (options.hasSummary()) {
+                checkSummary(state.topology(), limits, options);
+            }
+            limits.checkRestore(state.history(), command.getVersionsList());
+        }
+        VersionInfo backupHead = page.getVersionsList().getLast().getInfo();
+        if (page.getIsLast() && command.getVersionsCount() == 0) {
+            checkAlreadyRestored(state, options, backupHead.getVersion());
+        } else if (page.getIsLast()) {
+            command.setTopology(restoreTopology(state.topology(), page.getTopology(), head.getVersion(), options))
+                    .setActivatedVersion(head.getVersion());
+            Lineages.republishIfSuperseded(command, backupHead, wallTimeMillis);
+        } else if (command.getVersionsCount() > 0
+                && !options.hasVersionFloor()
+                && !hasSurvivors(state.topology(), page.getTopology().getEpoch(), head.getVersion())) {
+            throw createMissingFloorError();
+        }
+        return command;
+    }
+
+    /** Returns {@code page} as a file stores it. A version's content hash covers only its rules. */
+    public static BackupPage addChecksum(BackupPage page) {
+        return page.toBuilder().setChecksum(Sha256.hash(page.toByteString())).build();
+    }
+
+    /** Reverses {@link #addChecksum}, or throws {@link ShuntException}. */
+    public static BackupPage removeChecksum(BackupPage stored) {
+        BackupPage page = stored.toBuilder().clearChecksum().build();
+        boolean hasChecksum = stored.getFormatVersion() >= FIRST_CHECKSUM_FORMAT_VERSION
+                || !stored.getChecksum().isEmpty();
+        if (hasChecksum && !stored.getChecksum().equals(Sha256.hash(page.toByteString()))) {
+            throw ShuntException.invalidArgument("the backup is corrupt: a page does not match its checksum");
+        }
+        return page;
+    }
+
+    /** Throws {@link ShuntException} unless {@code stored} is intact and directly follows {@code previous}. */
+    public static void checkFollows(StoredVersion stored, VersionInfo previous) {
+        VersionInfo info = stored.getInfo();
+        if (info.getVersion() <= previous.getVersion()
+                || CatalogCodec.getPreviousVersion(info) != previous.getVersion()
+                || !ContentHashes.extend(previous.getContentHash(), stored.getDelta())
+                        .equals(info.getContentHash())) {
+            throw ShuntException.invalidArgument("version=%d of the backup is corrupt or does not follow version %d"
+                    .formatted(info.getVersion(), previous.getVersion()));
+        }
+    }
+
+    /** Returns the version from which {@code page} replaces the incomplete restore of another backup, or 0. */
+    private static long findFirstAbandonedVersion(CatalogState state, BackupPage page) {
+        if (!state.restoring()) {
+            return 0;
+        }
+        List<VersionInfo> present = state
+                .listVersions(
+                        CatalogCodec.getPreviousVersion(page.getVersions(0).getInfo()), state.headVersion())
+                .stream()
+                .limit(page.getVersionsCount())
+                .map(StoredVersion::getInfo)
+                .toList();
+        boolean isPrefix = present.equals(page.getVersionsList().stream()
+                .limit(present.size())
+                .map(StoredVersion::getInfo)
+                .toList());
+        // The last page must append a version, with which it ends the restore.
+        return !isPrefix || (page.getIsLast() && present.size() == page.getVersionsCount())
+                ? present.getFirst().getVersion()
+                : 0;
+    }
+
+    private static void checkNumbersUnused(ClusterState current, ClusterState backup) {
+        long highestVersion = current.getLineage().getHighestVersion();
+        if (highestVersion > 0 && Lineages.getOriginalCatalogId(current) != Lineages.getOriginalCatalogId(backup)) {
+            throw new ShuntException(
+                    ErrorCode.VERSION_CONFLICT,
+                    "the backup is of another catalog, and this cluster has used the versions up to %d for other rules; restore it into a new cluster, and export its rules there"
+                            .formatted(highestVersion));
+        }
+    }
+
+    private static void checkAlreadyRestored(CatalogState state, RestoreOptions options, long backupVersion) {
+        VersionInfo head = state.getVersion(state.headVersion()).getInfo();
+        boolean isRepublished = head.getAuthor().equals(Lineages.RECOVERY_AUTHOR)
+                && CatalogCodec.getPreviousVersion(head) == backupVersion;
+
+        if (head.getVersion() != backupVersion && !isRepublished) {
+            throw new ShuntException(
+                    ErrorCode.VERSION_CONFLICT,
+                    "the catalog has version %d, which follows the backup; to return to the backup's rules, run: shunt rules rollback %d"
+                            .formatted(head.getVersion(), backupVersion));
+        }
+        if (options.hasNewToken() && !state.topology().getTokensList().contains(options.getNewToken())) {
+            throw new ShuntException(
+                    ErrorCode.VERSION_CONFLICT, "the backup is already restored, so the tokens were not replaced");
+        }
+    }
+
+    /** Throws the {@link ShuntException} that a later page would, because an incomplete restore blocks rule changes. */
+    private static void checkSummary(ClusterState current, HistoryLimits limits, RestoreOptions options) {
+        BackupSummary summary = options.getSummary();
+        summary.getScorerUsesList().forEach(use -> ScorerUsage.checkUse(use, current.getScorerNamesList()));
+        limits.checkRestoredSize(summary.getHistoryBytes());
+        if (options.hasVersionFloor()) {
+            checkFloor(options.getVersionFloor(), summary.getLastVersion());
+        } else if (!hasSurvivors(current, summary.getEpoch(), summary.getLastVersion())) {
+            throw createMissingFloorError();
+        }
+    }
+
+    private static void checkFloor(long floor, long backupVersion) {
+        if (floor < backupVersion || floor > backupVersion + MAX_SKIPPED_VERSION_COUNT) {
+            throw ShuntException.invalidArgument("version_floor=%d, expected from the backup's version %d to %d"
+                    .formatted(floor, backupVersion, backupVersion + MAX_SKIPPED_VERSION_COUNT));
+        }
+    }
+
+    private static boolean hasSurvivors(ClusterState current, long backupEpoch, long backupVersion) {
+        CatalogLineage lineage = current.getLineage();
+        return backupVersion <= lineage.getHighestVersion() && backupEpoch <= lineage.getHighestEpoch();
+    }
+
+    private static ShuntException createMissingFloorError() {
+        return new ShuntException(
+                ErrorCode.CONFIRMATION_REQUIRED,
+                "no surviving node knows which versions and revocations followed the backup; pass --version-floor with at least the highest version that its cluster ever published, which also replaces every token");
+    }
+
+    /** The backup's tokens are never restored, because any of them may have been revoked since. */
+    private static ClusterState restoreTopology(
+            ClusterState current, ClusterState backup, long backupVersion, RestoreOptions options) {
+        CatalogLineage lineage = current.getLineage();
+        if (hasSurvivors(current, backup.getEpoch(), backupVersion)
+                && options.equals(RestoreOptions.getDefaultInstance())) {
+            // A new epoch makes the replicas announce the version at once.
+            return current.toBuilder().setEpoch(current.getEpoch() + 1).build();
+        }
+        if (!options.hasVersionFloor() || !options.getNewToken().getRolesList().contains(TokenRole.OPERATOR)) {
+            throw createMissingFloorError();
+        }
+        long floor = options.getVersionFloor();
+        checkFloor(floor, backupVersion);
+        ClusterState.Builder topology = current.toBuilder();
+        RevokedTokens.revoke(topology, _ -> true);
+        if (lineage.getAwaitsRestore()) {
+            topology.setRetentionMillis(backup.getRetentionMillis());
+        }
+        if (!retiresStations(current, backup)) {
+            restoreStations(topology, backup);
+        }
+        Lineages.continueLineage(topology, backup, floor);
+        return TopologyChanges.apply(
+                topology.build(),
+                CatalogRequest.newBuilder()
+                        .setCreateToken(options.getNewToken())
+                        .build());
+    }
+
+    /**
+     * Returns whether {@code current} is a new cluster that omits stations of {@code backup} on purpose. An outdated cluster
+     * file has a token of the backup, and lacks only added stations, each of which has a group of its own.
+     */
+    private static boolean retiresStations(ClusterState current, ClusterState backup) {
+        Topology configured = new Topology(current);
+        List<ReplicaGroup> incompleteGroups = backup.getGroupsList().stream()
+                .filter(group -> group.getStationsList().stream().anyMatch(id -> configured.findMember(id) == null))
+                .toList();
+        CatalogLineage lineage = current.getLineage();
+        if (incompleteGroups.isEmpty() || lineage.getHighestEpoch() > 0 || lineage.getAwaitsRestore()) {
+            return false;
+        }
+        List<Long> tokenIds = RevokedTokens.listIds(current.getTokensList());
+        return incompleteGroups.stream().anyMatch(group -> group.getStationsCount() > 1)
+                || (Collections.disjoint(tokenIds, RevokedTokens.listIds(backup.getTokensList()))
+                        && Collections.disjoint(tokenIds, backup.getRevokedTokenIdsList()));
+    }
+
+    /** A cluster file has the groups of the first stations only. On other machines, the backup's groups hold no scans. */
+    private static void restoreStations(ClusterState.Builder topology, ClusterState backup) {
+        List<Member> intakeNodes = new Topology(backup).getMembers(NodeRole.INTAKE);
+        Topology current = new Topology(topology.build());
+        List<Member> missingNodes = intakeNodes.stream()
+                .filter(node -> current.findMember(node.getId()) == null)
+                .toList();
+        boolean hasSameNodes = missingNodes.isEmpty() || !Collections.disjoint(intakeNodes, topology.getMembersList());
+        boolean awaitsRestore = topology.getLineage().getAwaitsRestore();
+        // A group never loses replicas. On new disks, it gains them again one at a time.
+        List<ReplicaGroup> groups = backup.getGroupsList().stream()
+                .map(stored -> topology.getGroupsList().stream()
+                        .filter(group -> Topology.isGrownGroup(group, stored)
+                                || (!awaitsRestore && Topology.isGrownGroup(stored, group)))
+                        .findFirst()
+                        .orElse(stored))
+                .toList();
+        // Surviving disks have the backup's groups even if the cluster file's were generated again.
+        if (hasSameNodes && (awaitsRestore || groups.containsAll(topology.getGroupsList()))) {
+            topology.addAllMembers(missingNodes).clearGroups().addAllGroups(groups);
+        }
+        TopologyChanges.placeNewStations(topology);
+    }
+}

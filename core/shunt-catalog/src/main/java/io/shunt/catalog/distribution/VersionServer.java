@@ -1,0 +1,108 @@
+package io.shunt.catalog.distribution;
+
+import com.google.protobuf.ByteString;
+import io.shunt.catalog.CatalogMessages;
+import io.shunt.catalog.CatalogState;
+import io.shunt.catalog.ReplicaContext;
+import io.shunt.catalog.history.ContentHashes;
+import io.shunt.catalog.history.RuleTable;
+import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.Blob;
+import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.CompiledDelta;
+import io.shunt.protocol.wire.FetchVersion;
+import io.shunt.protocol.wire.StoredVersion;
+import io.shunt.protocol.wire.VersionId;
+import io.shunt.protocol.wire.VersionTransfer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends a join worker the deltas that follow its newest version, or a whole version if it is far behind or at a gap. */
+public final class VersionServer {
+    /** One fetch is answered with up to this many deltas, so that the delays of a slow link do not add up. */
+    static final int MAX_OFFER_COUNT = 8;
+
+    private static final Logger LOG = LoggerFactory.getLogger(VersionServer.class);
+    private static final int MAX_DELTA_LAG = 8;
+
+    private final ReplicaContext replica;
+
+    /** The workers that wait for the encoding of the active version, which is computed once for all of them. */
+    private final Map<String, Peer> waitingWorkerById = new LinkedHashMap<>();
+
+    public VersionServer(ReplicaContext replica) {
+        this.replica = replica;
+    }
+
+    public void onFetch(Peer worker, FetchVersion held) {
+        CatalogState state = replica.getState();
+        long version = held.getVersion();
+        if (version < 0 || version >= state.getPublishedVersion() || !worker.isWritable()) {
+            return;
+        }
+        long lag = state.activeVersion() - version;
+        if (state.hasVersion(version)
+                && state.hasVersion(version + 1)
+                && held.getContentHash().equals(state.getContentHash(version))
+                && lag <= (version == 0 ? 1 : MAX_DELTA_LAG)) {
+            long lastVersion = Math.min(state.getPublishedVersion(), version + MAX_OFFER_COUNT);
+            for (long next = version + 1; next <= lastVersion && state.hasVersion(next); next++) {
+                send(worker, offerDelta(state.getVersion(next), held.getCompiledFormat()));
+            }
+        } else if (selectFullVersion(state) > version) {
+            if (waitingWorkerById.isEmpty()) {
+                replica.background().submit(this::encodeFullVersion, this::sendFullVersion, exception -> {
+                    LOG.error("cannot encode the active rule version", exception);
+                    waitingWorkerById.clear();
+                });
+            }
+            waitingWorkerById.put(worker.getId(), worker);
+        }
+    }
+
+    private VersionTransfer.Builder offerDelta(StoredVersion stored, String compiledFormat) {
+        ByteString hash = stored.getInfo().getContentHash();
+        VersionTransfer.Builder transfer = VersionTransfer.newBuilder()
+                .setId(VersionId.newBuilder()
+                        .setVersion(stored.getInfo().getVersion())
+                        .setContentHash(hash));
+        CompiledDelta compiled = replica.stateMachine().getCompiledDelta();
+        if (compiled.getContentHash().equals(hash) && compiled.getFormat().equals(compiledFormat)) {
+            return transfer.setCompiledChecksum(compiled.getChecksum())
+                    .setDelta(replica.blobs().offer(CompiledDeltas.getBlobId(compiled), compiled.getContent()));
+        }
+        return transfer.setDelta(offer(hash, stored.getDelta()));
+    }
+
+    /** Returns the active version, or a later one that no delta leads to. */
+    private static long selectFullVersion(CatalogState state) {
+        long firstAboveFloor = state.topology().getLineage().getVersionFloor() + 1;
+        return Math.max(state.activeVersion(), state.hasVersion(firstAboveFloor) ? firstAboveFloor : 0);
+    }
+
+    private RuleTable.Encoded encodeFullVersion() {
+        CatalogState state = replica.getState();
+        return replica.table().getTable(state, selectFullVersion(state)).encode(state);
+    }
+
+    private void sendFullVersion(RuleTable.Encoded encoded) {
+        VersionTransfer.Builder transfer = VersionTransfer.newBuilder()
+                .setId(encoded.id())
+                .setDelta(offer(encoded.checksum(), encoded.rules()))
+                .setFullChecksum(encoded.checksum());
+        waitingWorkerById.values().forEach(worker -> send(worker, transfer));
+        waitingWorkerById.clear();
+    }
+
+    private Blob offer(ByteString hash, ByteString content) {
+        return replica.blobs().offer(ContentHashes.toBlobId(hash), content);
+    }
+
+    private void send(Peer worker, VersionTransfer.Builder transfer) {
+        transfer.clearScorerNames()
+                .addAllScorerNames(replica.getState().topology().getScorerNamesList());
+        CatalogMessages.send(worker, CatalogMessage.newBuilder().setVersionTransfer(transfer));
+    }
+}

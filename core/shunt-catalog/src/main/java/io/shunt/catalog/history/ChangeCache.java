@@ -1,0 +1,105 @@
+package io.shunt.catalog.history;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.ShuntException;
+import io.shunt.catalog.CatalogState;
+import io.shunt.protocol.wire.CatalogCommand;
+import io.shunt.protocol.wire.ClusterState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the evaluations of one rule change have computed, so that no later one compiles a rule again. One thread at a time
+ * uses it. See journal/slow-change-blocks-ban.md.
+ */
+public final class ChangeCache {
+    /** The encoded bytes of rules that a change may read or compile while other writes wait for it. */
+    static final int MAX_INLINE_BYTES = 64 << 10;
+
+    private final Map<ByteString, Long> compiledBytesByUpsert = new HashMap<>();
+    private final Map<ByteString, Long> compiledBytesByStoredRule = new HashMap<>();
+    private long remainingBytes = MAX_INLINE_BYTES;
+    private volatile boolean isInterrupted;
+    private @Nullable Base base;
+    private @Nullable CatalogCommand command;
+    private @Nullable ShuntException refusal;
+
+    /** The change needs more than {@link #MAX_INLINE_BYTES}, and {@link #removeLimit} was not called, or it is interrupted. */
+    public static final class InlineLimitException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    /** Everything in a state that a change's command depends on. */
+    private record Base(long version, ByteString contentHash, boolean isRestoring, ClusterState topology) {
+        List<String> getScorerNames() {
+            return topology.getScorerNamesList();
+        }
+    }
+
+    public void removeLimit() {
+        remainingBytes = Long.MAX_VALUE;
+    }
+
+    /** While it is set, an evaluation ends before the next rule that it would compile. Any thread may call it. */
+    public void setInterrupted(boolean newIsInterrupted) {
+        isInterrupted = newIsInterrupted;
+    }
+
+    void checkLimit(int encodedBytes) {
+        if (encodedBytes > remainingBytes || isInterrupted) {
+            throw new InlineLimitException();
+        }
+    }
+
+    /** Returns or throws what {@code createCommand} does, which runs only if {@code state} has another base than before. */
+    CatalogCommand.Builder getCommand(CatalogState state, Supplier<CatalogCommand.Builder> createCommand) {
+        long head = state.headVersion();
+        var newBase = new Base(head, state.getContentHash(head), state.restoring(), state.topology());
+        if (!newBase.equals(base)) {
+            if (base != null && !base.getScorerNames().equals(newBase.getScorerNames())) {
+                // An upsert may name a removed scorer.
+                compiledBytesByUpsert.clear();
+            }
+            base = null;
+            command = null;
+            refusal = null;
+            try {
+                command = createCommand.get().build();
+            } catch (ShuntException e) {
+                refusal = e;
+            }
+            base = newBase;
+        }
+        if (refusal != null) {
+            throw refusal;
+        }
+        return requireNonNull(command).toBuilder();
+    }
+
+    boolean hasUpsert(ByteString rule) {
+        return compiledBytesByUpsert.containsKey(rule);
+    }
+
+    /** Returns the compiled size of {@code rule}, which {@code compile} also validates. */
+    long measureUpsert(ByteString rule, LongSupplier compile) {
+        return measureRule(compiledBytesByUpsert, rule, compile);
+    }
+
+    long measureStoredRule(ByteString rule, LongSupplier compile) {
+        return measureRule(compiledBytesByStoredRule, rule, compile);
+    }
+
+    private long measureRule(Map<ByteString, Long> compiledBytesByRule, ByteString rule, LongSupplier compile) {
+        return compiledBytesByRule.computeIfAbsent(rule, _ -> {
+            checkLimit(rule.size());
+            remainingBytes -= rule.size();
+            return compile.getAsLong();
+        });
+    }
+}

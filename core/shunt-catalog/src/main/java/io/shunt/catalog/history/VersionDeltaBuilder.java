@@ -1,0 +1,90 @@
+package io.shunt.catalog.history;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
+import io.shunt.api.ShuntException;
+import io.shunt.catalog.CatalogState;
+import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.wire.GetDelta;
+import io.shunt.protocol.wire.RuleDelta;
+import io.shunt.protocol.wire.RuleForm;
+import io.shunt.protocol.wire.StoredVersion;
+import io.shunt.protocol.wire.VersionDelta;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Combines the changes between two versions into one {@link VersionDelta}. */
+public final class VersionDeltaBuilder {
+    private final GetDelta request;
+    private final RuleTable firstTable;
+    private final VersionDelta.Builder delta = VersionDelta.newBuilder();
+
+    /** The newest form of each changed rule, whose encoding is empty while the rule does not exist. */
+    private final Map<String, RuleForm.Builder> openFormById = new LinkedHashMap<>();
+
+    private long byteCount;
+
+    private VersionDeltaBuilder(GetDelta request, RuleTable firstTable) {
+        this.request = request;
+        this.firstTable = firstTable;
+    }
+
+    /** Throws {@link ShuntException} if a version does not exist, or if the forms exceed the request's limit. */
+    public static VersionDelta buildDelta(CatalogState state, RuleTable table, GetDelta request, ByteString proposal) {
+        long toVersion = request.getToVersion();
+        if (request.getFromVersion() < 1 || request.getFromVersion() > toVersion || toVersion > state.activeVersion()) {
+            throw ShuntException.invalidArgument(
+                    "from_version=%d and to_version=%d, expected an ascending pair from 1 to %d"
+                            .formatted(request.getFromVersion(), toVersion, state.activeVersion()));
+        }
+        state.checkNotSkipped(request.getFromVersion());
+        state.checkNotSkipped(toVersion);
+        var builder = new VersionDeltaBuilder(request, table.getTable(state, request.getFromVersion()));
+        for (StoredVersion version : state.listVersions(request.getFromVersion(), toVersion)) {
+            builder.addChange(version.getDelta(), version.getInfo().getVersion());
+        }
+        builder.addChange(proposal, toVersion + 1);
+        builder.openFormById.values().forEach(form -> builder.closeForm(form, toVersion + 1));
+        return builder.delta
+                .setFromVersion(request.getFromVersion())
+                .setToVersion(toVersion)
+                .setContentHash(state.getContentHash(toVersion))
+                .setRuleCount(state.getVersion(toVersion).getInfo().getRuleCount())
+                .build();
+    }
+
+    private void addChange(ByteString encodedChange, long version) {
+        RuleDelta change = CatalogCodec.parse(RuleDelta.parser(), encodedChange);
+        change.getDeletedIdsList().forEach(id -> replaceForm(id, ByteString.EMPTY, version));
+        change.getUpsertsList()
+                .forEach(rule -> replaceForm(CatalogCodec.decodeRule(rule).id(), rule, version));
+    }
+
+    private void replaceForm(String id, ByteString rule, long version) {
+        RuleForm.Builder previous =
+                openFormById.put(id, RuleForm.newBuilder().setRule(rule).setFirstVersion(version));
+        closeForm(
+                previous != null
+                        ? previous
+                        : RuleForm.newBuilder()
+                                .setRule(firstTable.findRule(id))
+                                .setFirstVersion(request.getFromVersion()),
+                version - 1);
+    }
+
+    private void closeForm(RuleForm.Builder form, long lastVersion) {
+        byteCount += form.getRule().size();
+        if (byteCount > Math.min(request.getMaxBytes(), Limits.MAX_REQUEST_BYTES)) {
+            throw new ShuntException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the rules that changed after version=%d have over %d bytes; use a later version, or a sweep"
+                            .formatted(
+                                    request.getFromVersion(),
+                                    byteCount - form.getRule().size()));
+        }
+        if (!form.getRule().isEmpty()) {
+            delta.addForms(form.setLastVersion(lastVersion));
+        }
+    }
+}

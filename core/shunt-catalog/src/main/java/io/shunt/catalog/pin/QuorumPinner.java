@@ -1,0 +1,286 @@
+package io.shunt.catalog.pin;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.catalog.CatalogMessages;
+import io.shunt.protocol.Pin;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.CatalogPosition;
+import io.shunt.protocol.wire.PinReply;
+import io.shunt.protocol.wire.PinRequest;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the active version and the topology as a quorum register with write-back, which needs neither the leader nor a
+ * clock. A round takes the maximum of a majority's replies, and ends when a majority is known to report at least that.
+ * A replica that reports less is told the maximum, which is safe because it is committed. See models/pin.pml.
+ */
+public final class QuorumPinner {
+    /** An older round also asks the replicas that have answered it, which may know new addresses of the others. */
+    private static final long STALLED_ROUND_NANOS = SECONDS.toNanos(1);
+
+    private final NodeContext context;
+    private final EventLoop loop;
+    private final Consumer<Topology> onNewTopology;
+    private final int majority;
+    private final LongAdder hedgeCounter;
+    private final LongAdder writeBackCounter;
+
+    /** A round first asks the leading majority. Replicas that answer a hedged round move to the front. */
+    private final List<Replica> replicas = new ArrayList<>();
+
+    private final Deque<Round> rounds = new ArrayDeque<>();
+    private final HedgeDelay hedgeDelay = new HedgeDelay();
+    private long sequence;
+
+    /** The maximum that any replica reported. */
+    private Pin highest;
+
+    /** The maximum that a majority reported. */
+    private Pin stable;
+
+    private boolean hasSeenOtherCatalog;
+
+    private static final class Replica {
+        final Peer peer;
+        int addressHash;
+        long askedSequence;
+        long askedNanos;
+        long answeredSequence;
+        long version;
+        long epoch;
+
+        Replica(Peer peer) {
+            this.peer = peer;
+        }
+    }
+
+    private final class Round implements Cancellable {
+        private final long roundSequence = ++sequence;
+        private final long startNanos = loop.nanoTime();
+        private final Consumer<Pin> onPinned;
+        private Cancellable timer = () -> {};
+        private int retryCount;
+
+        /** Present once a majority has answered. */
+        private @Nullable Pin target;
+
+        private Round(Consumer<Pin> onPinned) {
+            this.onPinned = onPinned;
+        }
+
+        @Override
+        public void cancel() {
+            timer.cancel();
+            rounds.remove(this);
+        }
+
+        private boolean isSatisfiedBy(Replica replica) {
+            return target == null
+                    ? replica.answeredSequence >= roundSequence
+                    : Positions.covers(replica.version, replica.epoch, target);
+        }
+    }
+
+    public QuorumPinner(NodeContext context, Topology topology, Consumer<Topology> onNewTopology) {
+        this.context = context;
+        this.onNewTopology = onNewTopology;
+        loop = context.loop();
+        highest = Positions.withTopology(Positions.EMPTY, topology);
+        stable = highest;
+        CatalogMessages.getReplicaIds(topology)
+                .forEach(id -> replicas.add(new Replica(context.network().getPeer(id))));
+        Collections.shuffle(replicas, loop.random());
+        majority = replicas.size() / 2 + 1;
+        updateAddresses();
+        hedgeCounter = context.metrics().getCounter("pin_hedges_total");
+        writeBackCounter = context.metrics().getCounter("pin_write_backs_total");
+    }
+
+    public Cancellable startRound(Consumer<Pin> onPinned) {
+        return startRound(majority, onPinned);
+    }
+
+    private Round startRound(int minReplicaCount, Consumer<Pin> onPinned) {
+
+        Round round = new Round(onPinned);
+        rounds.add(round);
+
+        replicas.stream().limit(minReplicaCount).forEach(this::ask);
+        scheduleRetry(round, hedgeDelay.getDelayNanos());
+        return round;
+    }
+
+    /** Establishes {@code position} on a majority. It asks every replica, so that a slow one delays no acknowledgement. */
+    public Cancellable startWriteBack(CatalogPosition position, Consumer<Pin> onPinned) {
+        raise(position);
+        return startRound(replicas.size(), onPinned);
+    }
+
+    /** Makes later rounds establish {@code position}, which a replica has applied, on a majority. */
+    private void raise(CatalogPosition position) {
+        long previousEpoch = highest.topology().getEpoch();
+        highest = Positions.merge(highest, position);
+        if (highest.topology().getEpoch() > previousEpoch) {
+            updateAddresses();
+        }
+    }
+
+    public Pin getStablePin() {
+        return stable;
+    }
+
+    /** Takes over what another coordinator has pinned. Returns false if that is a position of another catalog. */
+    boolean adoptPinned(CatalogPosition position) {
+        hasSeenOtherCatalog = !Positions.isSameCatalog(highest.topology(), position);
+        if (!hasSeenOtherCatalog) {
+            raise(position);
+            raiseStable(Positions.merge(stable, position));
+        }
+        return !hasSeenOtherCatalog;
+    }
+
+    public boolean hasSeenOtherCatalog() {
+        return hasSeenOtherCatalog;
+    }
+
+    void onReply(Peer sender, PinReply reply) {
+        CatalogPosition position = reply.getPosition();
+        hasSeenOtherCatalog = !Positions.isSameCatalog(highest.topology(), position);
+        Replica replica = findReplica(sender);
+        if (replica == null || hasSeenOtherCatalog) {
+            return;
+        }
+        raise(position);
+        if (reply.getAddressHash() == replica.addressHash) {
+            replica.answeredSequence = Math.max(replica.answeredSequence, reply.getSequence());
+            replica.version = Math.max(replica.version, position.getActiveVersion());
+            replica.epoch = Math.max(replica.epoch, position.getEpoch());
+            advanceRounds();
+        }
+    }
+
+    public void onDisconnect(Peer peer) {
+        Replica replica = findReplica(peer);
+        if (replica != null) {
+            replica.askedSequence = 0;
+            replicas.remove(replica);
+            replicas.add(replica);
+        }
+    }
+
+    private void advanceRounds() {
+        for (Round round : rounds) {
+            if (round.target == null && hasMajority(round)) {
+                setTarget(round);
+            }
+        }
+        // Targets rise from round to round, so rounds end in order. A callback may start or cancel other rounds.
+        for (Round round = rounds.peek();
+                round != null && round.target != null && hasMajority(round);
+                round = rounds.peek()) {
+            round.cancel();
+            raiseStable(round.target);
+            round.onPinned.accept(stable);
+        }
+    }
+
+    private void raiseStable(Pin pin) {
+        Pin previous = stable;
+        stable = Positions.merge(previous, pin);
+        if (stable.topology().getEpoch() > previous.topology().getEpoch()) {
+            onNewTopology.accept(stable.topology());
+        }
+    }
+
+    private void setTarget(Round round) {
+        hedgeDelay.recordLatency(loop.nanoTime() - round.startNanos);
+        if (round.retryCount > 0) {
+            replicas.sort(Comparator.comparing(replica -> !round.isSatisfiedBy(replica)));
+        }
+        round.target = highest;
+        if (!hasMajority(round)) {
+            writeBackCounter.increment();
+            replicas.stream().filter(replica -> !round.isSatisfiedBy(replica)).forEach(this::ask);
+        }
+    }
+
+    private boolean hasMajority(Round round) {
+        int count = 0;
+        for (Replica replica : replicas) {
+            count += round.isSatisfiedBy(replica) ? 1 : 0;
+        }
+        return count >= majority;
+    }
+
+    private void scheduleRetry(Round round, long delayNanos) {
+        round.timer = loop.schedule(delayNanos, () -> {
+            if (round.retryCount++ == 0) {
+                hedgeCounter.increment();
+            }
+            boolean isStalled = loop.nanoTime() - round.startNanos >= STALLED_ROUND_NANOS;
+            for (Replica replica : replicas) {
+                // A replica that is only slow would get slower with each repeated request.
+                long waitNanos = replica.answeredSequence < replica.askedSequence
+                        ? HedgeDelay.MAX_RETRY_DELAY_NANOS
+                        : delayNanos;
+                boolean wasJustAsked = replica.askedSequence >= round.roundSequence
+                        && loop.nanoTime() - replica.askedNanos < waitNanos;
+                if ((isStalled || !round.isSatisfiedBy(replica)) && !wasJustAsked) {
+                    ask(replica);
+                }
+            }
+            scheduleRetry(round, Math.min(2 * delayNanos, HedgeDelay.MAX_RETRY_DELAY_NANOS));
+        });
+    }
+
+    /** The newest sequence number lets the reply serve every round so far. */
+    private void ask(Replica replica) {
+        if (!replica.peer.isWritable()) {
+            return;
+        }
+        replica.askedSequence = sequence;
+        replica.askedNanos = loop.nanoTime();
+        // The topology is large, so it is written back only while no majority is known to have it.
+        long assumedEpoch = Math.max(replica.epoch, stable.topology().getEpoch());
+        PinRequest.Builder request = PinRequest.newBuilder()
+                .setSequence(sequence)
+                .setPosition(Positions.encode(highest, replica.version, assumedEpoch));
+        CatalogMessages.send(replica.peer, CatalogMessage.newBuilder().setPinRequest(request));
+    }
+
+    /** A replaced replica may be needed for the majority that makes its own new address stable. */
+    private void updateAddresses() {
+
+        for (Replica replica : replicas) {
+            String address = CatalogMessages.getAddress(highest.topology(), replica.peer.getId());
+            if (address.hashCode() != replica.addressHash) {
+                context.network().setAddress(replica.peer.getId(), address);
+                replica.addressHash = address.hashCode();
+                replica.answeredSequence = 0;
+            }
+        }
+    }
+
+    private @Nullable Replica findReplica(Peer peer) {
+        for (Replica replica : replicas) {
+            if (replica.peer.equals(peer)) {
+                return replica;
+            }
+        }
+        return null;
+    }
+}

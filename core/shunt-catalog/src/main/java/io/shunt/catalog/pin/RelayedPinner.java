@@ -1,0 +1,153 @@
+package io.shunt.catalog.pin;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shunt.catalog.CatalogMessages;
+import io.shunt.protocol.Pin;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.PinReply;
+import io.shunt.protocol.wire.PinRequest;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/**
+ * Pins through a {@link PinRelay} on the level above in the {@link PinTree}. A late round moves to the next relay, and
+ * the replicas are asked directly only while all its relays are silent. A root always asks them directly.
+ */
+public final class RelayedPinner {
+    /** How often a coordinator that has left its parent tries it again, so that the relays' load stays even. */
+    private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+    private final NodeContext context;
+    private final EventLoop loop;
+    private final QuorumPinner quorumPinner;
+    private final HedgeDelay hedgeDelay = new HedgeDelay();
+    private final LongAdder hedgeCounter;
+    private final Deque<Round> rounds = new ArrayDeque<>();
+    private List<Peer> relays = List.of();
+    private int relayIndex;
+    private long sequence;
+
+    /** The hedges since the last reply of any relay. */
+    private int silentRelayCount;
+
+    private long hedgedNanos;
+    private long probedNanos;
+    private long probeSequence;
+    private Cancellable hedgeTimer = () -> {};
+    private boolean hasDirectRound;
+
+    private record Round(long sequence, long startNanos, Consumer<Pin> onPinned) {}
+
+    public RelayedPinner(NodeContext context, QuorumPinner quorumPinner) {
+        this.context = context;
+        this.quorumPinner = quorumPinner;
+        loop = context.loop();
+        hedgeCounter = context.metrics().getCounter("pin_hedges_total");
+    }
+
+    public void onTopology(Topology topology) {
+        PinTree.Placement placement = PinTree.placeCoordinator(topology, context.nodeId(), loop.random());
+        hedgeDelay.setPacingNanos(placement.level() * PinRelay.MIN_ROUND_INTERVAL_NANOS);
+        relays = placement.relayIds().stream().map(context.network()::getPeer).toList();
+        relayIndex = 0;
+        // Opens the connections before a hedge needs them.
+        relays.forEach(this::sendRequest);
+    }
+
+    public Cancellable startRound(Consumer<Pin> onPinned) {
+        if (relays.isEmpty()) {
+            return quorumPinner.startRound(onPinned);
+        }
+        Round round = new Round(++sequence, loop.nanoTime(), onPinned);
+        rounds.add(round);
+        sendRequest(relays.get(relayIndex));
+        if (relayIndex > 0 && round.startNanos() - probedNanos >= PROBE_INTERVAL_NANOS) {
+            probedNanos = round.startNanos();
+            probeSequence = sequence;
+            sendRequest(relays.getFirst());
+        }
+        superviseRounds();
+        return () -> {
+            if (rounds.remove(round)) {
+                superviseRounds();
+            }
+        };
+    }
+
+    public void onReply(Peer sender, PinReply reply) {
+        int senderIndex = relays.indexOf(sender);
+        if (senderIndex < 0) {
+            quorumPinner.onReply(sender, reply);
+        } else if (quorumPinner.adoptPinned(reply.getPosition())) {
+            silentRelayCount = 0;
+            boolean isFirstAnswer = !rounds.isEmpty() && rounds.getFirst().sequence() <= reply.getSequence();
+            if (isFirstAnswer) {
+                hedgeDelay.recordLatency(loop.nanoTime() - rounds.getFirst().startNanos());
+            }
+            if (senderIndex == 0
+                    && reply.getSequence() == probeSequence
+                    && loop.nanoTime() - probedNanos < hedgeDelay.getDelayNanos()) {
+                relayIndex = 0;
+            }
+            finishRounds(reply.getSequence(), quorumPinner.getStablePin());
+        }
+    }
+
+    private void finishRounds(long lastSequence, Pin pin) {
+        // A callback may start or cancel other rounds.
+        while (!rounds.isEmpty() && rounds.getFirst().sequence() <= lastSequence) {
+            rounds.remove().onPinned().accept(pin);
+        }
+        superviseRounds();
+    }
+
+    private void superviseRounds() {
+        hedgeTimer.cancel();
+        if (rounds.isEmpty()) {
+            return;
+        }
+        boolean needsDirectRound = silentRelayCount >= relays.size();
+        // One at a time, because during an outage of the catalog every coordinator gets here.
+        if (needsDirectRound && !hasDirectRound) {
+            long lastSequence = sequence;
+            hasDirectRound = true;
+            quorumPinner.startRound(pin -> {
+                hasDirectRound = false;
+                finishRounds(lastSequence, pin);
+            });
+        }
+        long dueNanos = Math.max(rounds.getFirst().startNanos(), hedgedNanos)
+                + (needsDirectRound ? HedgeDelay.MAX_RETRY_DELAY_NANOS : hedgeDelay.getDelayNanos());
+        hedgeTimer = loop.schedule(Math.max(0, dueNanos - loop.nanoTime()), this::hedgeRounds);
+    }
+
+    private void hedgeRounds() {
+        hedgedNanos = loop.nanoTime();
+        if (!relays.isEmpty()) {
+            hedgeCounter.increment();
+            silentRelayCount++;
+            relayIndex = (relayIndex + 1) % relays.size();
+            sendRequest(relays.get(relayIndex));
+        }
+        superviseRounds();
+    }
+
+    /** The newest sequence number lets the reply serve every round so far. */
+    private void sendRequest(Peer relay) {
+        if (relay.isWritable()) {
+            PinRequest.Builder request = PinRequest.newBuilder()
+                    .setSequence(sequence)
+                    .setPosition(Positions.encode(quorumPinner.getStablePin(), Long.MAX_VALUE, Long.MAX_VALUE));
+            CatalogMessages.send(relay, CatalogMessage.newBuilder().setPinRequest(request));
+        }
+    }
+}

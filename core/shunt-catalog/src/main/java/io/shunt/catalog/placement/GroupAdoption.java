@@ -1,0 +1,123 @@
+package io.shunt.catalog.placement;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shunt.catalog.CatalogMessages;
+import io.shunt.catalog.CatalogState;
+import io.shunt.catalog.ReplicatedLog;
+import io.shunt.catalog.pin.Positions;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.ReplicaGroup;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
+/**
+ * On the leader, records that a replica group has started once a read quorum of it is ready. An empty disk cannot tell a
+ * new group from a lost one without this record. See journal/empty-disks-vouch.md. It also adds replicas to undersized groups.
+ */
+public final class GroupAdoption implements Component {
+    /** Lets the groups of a new cluster share a few epochs, because every node fetches and stores each topology. */
+    private static final long MIN_APPEND_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+    /** A node whose last report is older may have stopped. */
+    private static final long MAX_REPORT_AGE_NANOS = MILLISECONDS.toNanos(300);
+
+    private final NodeContext context;
+    private final ReplicatedLog log;
+    private final BooleanSupplier canPropose;
+    private final Map<String, List<Integer>> readyGroupIdsByNodeId = new HashMap<>();
+    private final Map<String, Long> reportNanosByNodeId = new HashMap<>();
+    private Topology topology = Positions.EMPTY.topology();
+    private boolean isAppending;
+
+    public GroupAdoption(NodeContext context, ReplicatedLog log, BooleanSupplier canPropose) {
+        this.canPropose = canPropose;
+        this.context = context;
+        this.log = log;
+    }
+
+    @Override
+    public void onTopology(Topology newTopology) {
+        topology = newTopology;
+    }
+
+    @Override
+    public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
+        CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
+        if (!message.hasGroupReport()) {
+            return;
+        }
+        readyGroupIdsByNodeId.put(sender.getId(), message.getGroupReport().getReadyGroupIdsList());
+        reportNanosByNodeId.put(sender.getId(), context.loop().nanoTime());
+        if (canPropose.getAsBoolean() && topology.getEpoch() > 0 && !isAppending) {
+            updateGroups();
+        }
+    }
+
+    private void updateGroups() {
+        List<Integer> groupIds = topology.getState().getGroupsList().stream()
+                .filter(group -> !topology.isGroupStarted(group.getId()) && hasReadQuorum(group))
+                .map(ReplicaGroup::getId)
+                .toList();
+        List<ReplicaGroup> undersizedGroups =
+                ReplicaPlacement.listUndersizedGroups(topology.getState().getGroupsList());
+        List<ReplicaGroup> groups = topology.getState().getGroupsList().stream()
+                .map(group -> undersizedGroups.contains(group) && canGrow(group)
+                        ? ReplicaPlacement.addReplica(topology, group, this::hasRecentReport)
+                        : group)
+                .toList();
+        if (groupIds.isEmpty() && groups.equals(topology.getState().getGroupsList())) {
+            return;
+        }
+        ClusterState.Builder next = topology.getState().toBuilder()
+                .setEpoch(topology.getEpoch() + 1)
+                .clearGroups()
+                .addAllGroups(groups)
+                .addAllStartedGroupIds(groupIds)
+                .clearEmptyGroupIds();
+        topology.getState().getEmptyGroupIdsList().stream()
+                .filter(groupId -> !groupIds.contains(groupId))
+                .forEach(next::addEmptyGroupIds);
+        isAppending = true;
+        // The command has no effect if another has taken its epoch. The replicas then report again.
+        log.append(
+                CatalogState.createCommand()
+                        .setBaseState(CatalogState.identifyTopology(topology.getState()))
+                        .setTopology(next)
+                        .build()
+                        .toByteString(),
+                _ -> context.loop().schedule(MIN_APPEND_INTERVAL_NANOS, () -> isAppending = false));
+    }
+
+    /** The new replica counts as a lost disk until it has recovered, so no other may be missing. */
+    private boolean canGrow(ReplicaGroup group) {
+        return topology.isGroupStarted(group.getId())
+                && group.getReplicasList().stream()
+                        .allMatch(nodeId -> hasRecentReport(nodeId) && isReady(nodeId, group));
+    }
+
+    /** A node reports only while it is ready in some group. */
+    private boolean hasRecentReport(String nodeId) {
+        Long reportNanos = reportNanosByNodeId.get(nodeId);
+        return reportNanos != null && context.loop().nanoTime() - reportNanos <= MAX_REPORT_AGE_NANOS;
+    }
+
+    private boolean isReady(String nodeId, ReplicaGroup group) {
+        return readyGroupIdsByNodeId.getOrDefault(nodeId, List.of()).contains(group.getId());
+    }
+
+    private boolean hasReadQuorum(ReplicaGroup group) {
+        long readyCount = group.getReplicasList().stream()
+                .filter(nodeId -> isReady(nodeId, group))
+                .count();
+        return readyCount >= group.getReadQuorum();
+    }
+}

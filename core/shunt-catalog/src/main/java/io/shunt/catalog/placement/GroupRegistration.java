@@ -1,0 +1,83 @@
+package io.shunt.catalog.placement;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shunt.catalog.CatalogMessages;
+import io.shunt.catalog.pin.Positions;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.GroupReport;
+import io.shunt.protocol.wire.ReplicaGroup;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the catalog which replicas of an intake node are ready, until {@link GroupAdoption} has started and grown their groups. */
+public final class GroupRegistration implements Component {
+    private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+    private final NodeContext context;
+    private final IntPredicate isGroupReady;
+    private Topology topology = Positions.EMPTY.topology();
+    private List<Integer> pendingGroupIds = List.of();
+    private List<ReplicaGroup> undersizedGroups = List.of();
+    private Cancellable timer = () -> {};
+
+    public GroupRegistration(NodeContext context, IntPredicate isGroupReady) {
+        this.context = context;
+        this.isGroupReady = isGroupReady;
+    }
+
+    @Override
+    public void onTopology(Topology newTopology) {
+        topology = newTopology;
+        List<ReplicaGroup> groups = topology.getState().getGroupsList();
+        undersizedGroups = ReplicaPlacement.listUndersizedGroups(groups);
+        pendingGroupIds = groups.stream()
+                .filter(group -> group.getReplicasList().contains(context.nodeId()))
+                .filter(group -> !topology.isGroupStarted(group.getId())
+                        || undersizedGroups.contains(group)
+                        || (!undersizedGroups.isEmpty() && group.equals(groups.getLast())))
+                .map(ReplicaGroup::getId)
+                .toList();
+        timer.cancel();
+        if (topology.getEpoch() > 0 && !pendingGroupIds.isEmpty()) {
+            sendReport();
+        }
+    }
+
+    @Override
+    public @Nullable String getUnreadyReason() {
+        ReplicaGroup ownGroup = topology.findGroup(context.nodeId());
+        if (ownGroup == null) {
+            return null;
+        }
+        if (!topology.isGroupStarted(ownGroup.getId())) {
+            return "waiting for the catalog to record the start of group " + ownGroup.getId();
+        }
+        // When the addition of a second station ends, no scan has only one copy.
+        return undersizedGroups.stream()
+                .filter(group -> group.getReplicasCount() == 1
+                        && ownGroup.equals(topology.getState().getGroupsList().getLast()))
+                .findFirst()
+                .map(group -> "waiting for a second replica of group %d, which needs %s to be ready"
+                        .formatted(group.getId(), group.getReplicas(0)))
+                .orElse(null);
+    }
+
+    private void sendReport() {
+        GroupReport.Builder report = GroupReport.newBuilder();
+        pendingGroupIds.stream().filter(isGroupReady::test).forEach(report::addReadyGroupIds);
+        if (report.getReadyGroupIdsCount() > 0) {
+            for (String replicaId : CatalogMessages.getReplicaIds(topology)) {
+                CatalogMessages.send(
+                        context.network().getPeer(replicaId),
+                        CatalogMessage.newBuilder().setGroupReport(report));
+            }
+        }
+        timer = context.loop().schedule(REPORT_INTERVAL_NANOS, this::sendReport);
+    }
+}

@@ -1,0 +1,152 @@
+package io.shunt.catalog.witness;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.codec.Sha256;
+import io.shunt.protocol.file.DurableFiles;
+import io.shunt.protocol.wire.WitnessRecord;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A file with the SHA-256 hash of an encoded {@link WitnessRecord}, its length, the record and reserved space. It is
+ * overwritten in place, which a full disk permits, and has a copy against torn writes.
+ */
+public record WitnessFile(Path path) implements WitnessStore {
+    private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
+    /** Format 2 adds fields, so a record of format 1 is valid in it. */
+    private static final int FORMAT_VERSION = 2;
+
+    private static final int HASH_BYTES = 32;
+    private static final int RESERVE_BYTES = 64 << 10;
+
+    /**
+     * Gives the disk a record if it has no readable one. A node calls it before it writes anything to
+     * {@code dataDirectories}, so that files in those without a record prove an earlier cluster.
+     */
+    public static WitnessFile open(Path path, List<Path> dataDirectories) throws IOException {
+        WitnessFile file = new WitnessFile(path);
+        if (file.readRecord().getFormatVersion() == 0) {
+            try {
+                boolean wasUsed = Files.exists(path);
+                for (Path directory : dataDirectories) {
+                    wasUsed |= containsFile(directory);
+                }
+                file.writeRecord(WitnessRecord.newBuilder()
+                        .setHasUnrecordedHistory(wasUsed)
+                        .build());
+            } catch (IOException e) {
+                LOG.warn("cannot create {}", path, e);
+            }
+        } else {
+            // The previous process may have ended between a write and its sync.
+            for (Path unsynced : List.of(path, file.getCopyPath(), path.resolveSibling("."))) {
+                try {
+                    DurableFiles.sync(unsynced);
+                } catch (IOException e) {
+                    if (Files.exists(unsynced)) {
+                        LOG.warn("cannot sync {}", unsynced, e);
+                    }
+                }
+            }
+        }
+        return file;
+    }
+
+    private static boolean containsFile(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            return false;
+        }
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.anyMatch(Files::isRegularFile);
+        }
+    }
+
+    @Override
+    public WitnessRecord readRecord() throws IOException {
+        if (Files.notExists(path) && Files.notExists(getCopyPath())) {
+            return WitnessRecord.getDefaultInstance();
+        }
+        ByteString encodedRecord = readEncodedRecord(path);
+        if (encodedRecord == null) {
+            encodedRecord = readEncodedRecord(getCopyPath());
+        }
+        if (encodedRecord == null) {
+            LOG.warn("{} and its copy are corrupt or unreadable; the catalog leader will replace them", path);
+            return WitnessRecord.getDefaultInstance();
+        }
+        WitnessRecord record = WitnessRecord.parseFrom(encodedRecord);
+        if (record.getFormatVersion() < 1 || record.getFormatVersion() > FORMAT_VERSION) {
+            throw new IOException("%s has format_version=%d, expected 1 to %d"
+                    .formatted(path, record.getFormatVersion(), FORMAT_VERSION));
+        }
+        return record;
+    }
+
+    /** Returns null if {@code file} is unreadable or corrupt. */
+    private static @Nullable ByteString readEncodedRecord(Path file) {
+        ByteString content;
+        try {
+            content = ByteString.copyFrom(Files.readAllBytes(file));
+        } catch (IOException e) {
+            LOG.warn("cannot read {}", file, e);
+            return null;
+        }
+        ByteString body = content.substring(Math.min(HASH_BYTES, content.size()));
+        if (body.size() >= Integer.BYTES) {
+            int length = Math.clamp(body.asReadOnlyByteBuffer().getInt(), 0, body.size() - Integer.BYTES);
+            ByteString encodedRecord = body.substring(Integer.BYTES, Integer.BYTES + length);
+            if (content.startsWith(Sha256.hash(encodedRecord))) {
+                return encodedRecord;
+            }
+        }
+        // Format 1 has no length and no reserve.
+        return content.startsWith(Sha256.hash(body)) ? body : null;
+    }
+
+    @Override
+    public void writeRecord(WitnessRecord record) throws IOException {
+        ByteString encodedRecord =
+                record.toBuilder().setFormatVersion(FORMAT_VERSION).build().toByteString();
+        byte[] content = ByteBuffer.allocate(HASH_BYTES + Integer.BYTES + encodedRecord.size())
+                .put(Sha256.hash(encodedRecord).asReadOnlyByteBuffer())
+                .putInt(encodedRecord.size())
+                .put(encodedRecord.asReadOnlyByteBuffer())
+                .array();
+        // One file is intact at any time, so a torn one is written first.
+        boolean isIntact = Files.exists(path) && readEncodedRecord(path) != null;
+        for (Path file : isIntact ? List.of(getCopyPath(), path) : List.of(path, getCopyPath())) {
+            writeFile(file, content);
+        }
+    }
+
+    /** Prefers a new file to one that is nearly full or faulty. */
+    private static void writeFile(Path file, byte[] content) throws IOException {
+        long spareBytes = (Files.exists(file) ? Files.size(file) : 0) - content.length;
+        if (spareBytes < RESERVE_BYTES / 2 || !Files.isWritable(file) || readEncodedRecord(file) == null) {
+            try {
+                DurableFiles.replace(file, Arrays.copyOf(content, content.length + RESERVE_BYTES));
+                return;
+            } catch (IOException e) {
+                if (spareBytes < 0) {
+                    throw e;
+                }
+                LOG.warn("cannot replace {}, which has spare_bytes={}: {}", file, spareBytes, e.toString());
+            }
+        }
+        Files.write(file, content, StandardOpenOption.WRITE);
+        DurableFiles.sync(file);
+    }
+
+    private Path getCopyPath() {
+        return path.resolveSibling(path.getFileName() + ".copy");
+    }
+}

@@ -1,7 +1,0 @@
-package io.shunt.protocol;
-
-/** A pending callback. Cancelling it twice, or after it ran, has no effect. */
-@FunctionalInterface
-public interface Cancellable {
-    void cancel();
-}

@@ -1,4 +1,0 @@
-package io.shunt.protocol;
-
-/** What a server or the simulator supplies to the state machines of one node. */
-public record NodeContext(String nodeId, EventLoop loop, Network network, Metrics metrics) {}

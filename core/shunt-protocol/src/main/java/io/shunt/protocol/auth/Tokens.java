@@ -1,0 +1,49 @@
+package io.shunt.protocol.auth;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.Sha256;
+import io.shunt.protocol.wire.TokenGrant;
+import io.shunt.protocol.wire.TokenRole;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+
+/** Bearer tokens. The cluster stores only their hashes. */
+public final class Tokens {
+    public static final List<TokenRole> ROLES =
+            List.of(TokenRole.CONTROLLER, TokenRole.ANALYST, TokenRole.OPERATOR, TokenRole.MONITOR);
+
+    /** Precedes the id of the replica in the name of a token that a recovery of the catalog created. */
+    public static final String RECOVERY_NAME_PREFIX = "recovery:";
+
+    private static final int TOKEN_BYTES = 32;
+
+    private Tokens() {}
+
+    /** Returns 256 random bits in hexadecimal. */
+    public static String generateToken() {
+        byte[] bytes = new byte[TOKEN_BYTES];
+        new SecureRandom().nextBytes(bytes);
+        return HexFormat.of().formatHex(bytes);
+    }
+
+    public static ByteString hashToken(String token) {
+        return Sha256.hash(ByteString.copyFromUtf8(token));
+    }
+
+    /** Throws {@code UNAUTHENTICATED} if {@code topology} has no token with {@code tokenHash}. */
+    public static TokenGrant requireGrant(Topology topology, ByteString tokenHash) {
+        TokenGrant grant = topology.findGrant(tokenHash);
+        if (grant == null) {
+            throw createUnknownTokenError();
+        }
+        return grant;
+    }
+
+    public static ShuntException createUnknownTokenError() {
+        return new ShuntException(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked");
+    }
+}

@@ -1,0 +1,5 @@
+/** Bearer tokens and their rate limits. */
+@NullMarked
+package io.shunt.protocol.auth;
+
+import org.jspecify.annotations.NullMarked;

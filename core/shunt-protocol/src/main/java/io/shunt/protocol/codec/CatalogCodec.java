@@ -1,0 +1,131 @@
+package io.shunt.protocol.codec;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import io.shunt.api.Rule;
+import io.shunt.api.RuleChange;
+import io.shunt.api.RuleSet;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.CatalogResponse;
+import io.shunt.protocol.wire.ChangeRules;
+import io.shunt.protocol.wire.RuleDelta;
+import io.shunt.protocol.wire.RuleRecord;
+import io.shunt.protocol.wire.VersionInfo;
+import java.util.AbstractList;
+import java.util.HexFormat;
+import java.util.List;
+
+/** Classifies catalog requests, and builds and reads their payloads. No event loop does the latter, which is O(rules). */
+public final class CatalogCodec {
+    private static final int MAX_STREAMED_BYTES = 4 << 10;
+
+    private CatalogCodec() {}
+
+    public static boolean isWrite(CatalogRequest request) {
+        return request.hasChangeRules() || request.hasRestoreBackupPage() || isTopologyChange(request);
+    }
+
+    public static boolean changesTokens(CatalogRequest request) {
+        return request.hasCreateToken()
+                || request.hasRevokeToken()
+                || request.getRestoreBackupPage().hasNewToken();
+    }
+
+    public static boolean isTopologyChange(CatalogRequest request) {
+        return switch (request.getKindCase()) {
+            case ADD_MEMBER,
+                    SET_DRAINING,
+                    REMOVE_MEMBER,
+                    REPLACE_MEMBER,
+                    CREATE_TOKEN,
+                    REVOKE_TOKEN,
+                    ACTIVATE_SCORERS -> true;
+            case CHANGE_RULES,
+                    RESTORE_BACKUP_PAGE,
+                    GET_RULES,
+                    GET_HISTORY,
+                    GET_TOPOLOGY,
+                    GET_BACKUP_PAGE,
+                    GET_DELTA,
+                    GET_ACTIVE_VERSION,
+                    KIND_NOT_SET -> false;
+        };
+    }
+
+    /** Returns the version that {@code info} changed, or 0 if it is the first. */
+    public static long getPreviousVersion(VersionInfo info) {
+        return info.getVersion() - info.getSkippedVersionCount() - 1;
+    }
+
+    /** Returns the digest by which an export tells its version from another history's version with the same number. */
+    public static String formatDigest(ByteString contentHash) {
+        return HexFormat.of().formatHex(contentHash.toByteArray(), 0, Math.min(contentHash.size(), Long.BYTES));
+    }
+
+    public static CatalogRequest encodeChange(RuleChange change) {
+        ChangeRules.Builder options = ChangeRules.newBuilder()
+                .setReplaceAll(change.replaceAll())
+                .setComment(change.comment())
+                .setAllowMassDelete(change.allowMassDelete());
+        if (change.baseVersion() != null) {
+            options.setBaseVersion(change.baseVersion());
+        }
+        if (change.idempotencyKey() != null) {
+            options.setIdempotencyKey(change.idempotencyKey());
+        }
+        RuleDelta.Builder delta = RuleDelta.newBuilder().addAllDeletedIds(change.delete());
+        change.upsert().forEach(rule -> delta.addUpserts(RuleCodec.encode(rule).toByteString()));
+        return CatalogRequest.newBuilder()
+                .setChangeRules(options)
+                .setPayload(delta.build().toByteString())
+                .build();
+    }
+
+    /** Reads the response to a {@code get_rules} request. */
+    public static RuleSet decodeRuleSet(CatalogResponse response) {
+        return new RuleSet(response.getVersion(), decodeUpserts(parse(RuleDelta.parser(), response.getPayload())));
+    }
+
+    public static List<Rule> decodeUpserts(RuleDelta delta) {
+        return List.copyOf(viewUpserts(delta));
+    }
+
+    /** Returns a list that decodes a rule on each access, so that one pass over a large change retains no garbage. */
+    public static List<Rule> viewUpserts(RuleDelta delta) {
+        return new AbstractList<>() {
+            @Override
+            public Rule get(int index) {
+                return decodeRule(delta.getUpserts(index));
+            }
+
+            @Override
+            public int size() {
+                return delta.getUpsertsCount();
+            }
+        };
+    }
+
+    public static Rule decodeRule(ByteString encodedRule) {
+        Rule rule = CanonicalRuleParser.parse(encodedRule);
+        return rule != null ? rule : RuleCodec.decode(parse(RuleRecord.parser(), encodedRule));
+    }
+
+    /** Parses a message whose byte fields share the memory of {@code bytes}. Malformed input is INVALID_ARGUMENT. */
+    public static <T> T parse(Parser<T> parser, ByteString bytes) {
+        // A concatenation would be read as a stream, which copies each field several times.
+        boolean isConcatenation = bytes.size() > MAX_STREAMED_BYTES
+                && bytes.asReadOnlyByteBufferList().size() > 1;
+        CodedInputStream input =
+                (isConcatenation ? UnsafeByteOperations.unsafeWrap(bytes.toByteArray()) : bytes).newCodedInput();
+        input.enableAliasing(true);
+        try {
+            return parser.parseFrom(input);
+        } catch (InvalidProtocolBufferException e) {
+            throw ShuntException.invalidArgument("malformed catalog payload: " + e.getMessage());
+        }
+    }
+}

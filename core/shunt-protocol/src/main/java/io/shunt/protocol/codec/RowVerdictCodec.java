@@ -1,0 +1,108 @@
+package io.shunt.protocol.codec;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.RowKey;
+import io.shunt.api.RuleMatcher;
+import io.shunt.api.ShuntException;
+import io.shunt.api.Verdict;
+import io.shunt.protocol.wire.RowVerdict;
+import io.shunt.protocol.wire.ScanRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** Encodes a {@link RowVerdict} from the bytes of its scan, without a message or a string. Not thread-safe. */
+public final class RowVerdictCodec {
+    /** A tag and the longest length or score. */
+    private static final int MAX_FIELD_OVERHEAD_BYTES = 6;
+
+    private static final int MAX_FIXED_BYTES = 64;
+    private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
+
+    private final ScanParser parser = new ScanParser();
+    private final byte[] scratch = new byte[4 << 10];
+
+    public ByteString encode(
+            RowKey key, ByteString payload, int[] scores, RuleMatcher.Match match, boolean includesScan) {
+        List<String> ruleIds = match.ruleIds();
+        int maxSize = MAX_FIXED_BYTES + 2 * payload.size() + MAX_FIELD_OVERHEAD_BYTES * scores.length;
+        for (int index = 0; index < ruleIds.size(); index++) {
+            maxSize += MAX_FIELD_OVERHEAD_BYTES
+                    + MAX_UTF8_BYTES_PER_CHAR * ruleIds.get(index).length();
+        }
+        byte[] buffer = maxSize <= scratch.length ? scratch : new byte[maxSize];
+        CodedOutputStream output = CodedOutputStream.newInstance(buffer);
+        ScanFields scan = parser.locateFields(payload);
+        try {
+            output.writeFixed64(RowVerdict.KEY_HIGH_FIELD_NUMBER, key.high());
+            output.writeFixed64(RowVerdict.KEY_LOW_FIELD_NUMBER, key.low());
+            copyText(scan, ScanRecord.STATION_FIELD_NUMBER, output, RowVerdict.STATION_FIELD_NUMBER);
+            copyText(scan, ScanRecord.ID_FIELD_NUMBER, output, RowVerdict.ID_FIELD_NUMBER);
+            copyText(scan, ScanRecord.PARCEL_FIELD_NUMBER, output, RowVerdict.PARCEL_FIELD_NUMBER);
+            if (match.verdict() == Verdict.BLOCK) {
+                output.writeBool(RowVerdict.BLOCKED_FIELD_NUMBER, true);
+            }
+            for (int index = 0; index < ruleIds.size(); index++) {
+                output.writeString(RowVerdict.RULE_IDS_FIELD_NUMBER, ruleIds.get(index));
+            }
+            for (int score : scores) {
+                output.writeSInt32(RowVerdict.SCORES_FIELD_NUMBER, score);
+            }
+            if (includesScan) {
+                output.writeBytes(RowVerdict.SCAN_FIELD_NUMBER, payload);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return ByteString.copyFrom(buffer, 0, output.getTotalBytesWritten());
+    }
+
+    public static ByteString addPreviousVerdict(ByteString row, Verdict verdict) {
+        return row.concat(RowVerdict.newBuilder()
+                .setPreviousVerdict(verdict.name())
+                .build()
+                .toByteString());
+    }
+
+    public static RowVerdict decode(ByteString row) {
+        try {
+            return RowVerdict.parseFrom(row);
+        } catch (InvalidProtocolBufferException e) {
+            throw new ShuntException(ErrorCode.INTERNAL, "malformed result row: " + e.getMessage());
+        }
+    }
+
+    /** Returns whether a row is flagged, without decoding its text. */
+    public static boolean hasRuleIds(ByteString row) {
+        try {
+            CodedInputStream input = row.newCodedInput();
+            for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+                if (WireFormat.getTagFieldNumber(tag) == RowVerdict.RULE_IDS_FIELD_NUMBER) {
+                    return true;
+                }
+                input.skipField(tag);
+            }
+            return false;
+        } catch (IOException e) {
+            throw new ShuntException(ErrorCode.INTERNAL, "malformed result row: " + e.getMessage());
+        }
+    }
+
+    public static RuleMatcher.Match decodeMatch(RowVerdict row) {
+        return row.getRuleIdsCount() == 0
+                ? RuleMatcher.Match.CLEAR
+                : new RuleMatcher.Match(
+                        row.getBlocked() ? Verdict.BLOCK : Verdict.INSPECT, List.copyOf(row.getRuleIdsList()));
+    }
+
+    private static void copyText(ScanFields scan, int scanFieldNumber, CodedOutputStream output, int fieldNumber)
+            throws IOException {
+        int start = scan.getStart(scanFieldNumber);
+        output.writeByteArray(fieldNumber, scan.getBytes(), start, scan.getEnd(scanFieldNumber) - start);
+    }
+}

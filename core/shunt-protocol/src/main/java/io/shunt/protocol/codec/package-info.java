@@ -1,0 +1,5 @@
+/** Conversions between the API's types and their wire and stored forms. */
+@NullMarked
+package io.shunt.protocol.codec;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,68 @@
+package io.shunt.protocol.file;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** Writes files and directories that survive power loss once a call returns. Calls block. */
+public final class DurableFiles {
+    private DurableFiles() {}
+
+    /** Produces the content of a file. */
+    @FunctionalInterface
+    public interface ContentWriter {
+        /** Fills {@code temporaryFile}, which is empty and has mode 0600. */
+        void writeContent(Path temporaryFile) throws IOException;
+    }
+
+    /** Replaces {@code file} atomically with one that only its owner can read. */
+    public static void replace(Path file, String content) throws IOException {
+        replace(file, content.getBytes(UTF_8));
+    }
+
+    /** Replaces {@code file} atomically with one that only its owner can read. */
+    public static void replace(Path file, byte[] content) throws IOException {
+        replace(file, temporaryFile -> Files.write(temporaryFile, content));
+    }
+
+    /** Replaces {@code file} atomically. If {@code writer} throws, {@code file} is unchanged. */
+    public static void replace(Path file, ContentWriter writer) throws IOException {
+        Path directory = getParent(file);
+        Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
+        try {
+            writer.writeContent(temporaryFile);
+            sync(temporaryFile);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+        sync(directory);
+    }
+
+    /** Creates {@code directory} and its missing ancestors with mode 0700. */
+    public static void createDirectories(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            createDirectories(getParent(directory));
+            Files.createDirectories(
+                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            sync(getParent(directory));
+        }
+    }
+
+    /** Makes the content of a file, or the entries of a directory, durable. */
+    public static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+
+    private static Path getParent(Path path) {
+        return requireNonNull(path.toAbsolutePath().getParent());
+    }
+}

@@ -1,0 +1,89 @@
+package io.shunt.storage.retention;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.TimeRange;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of {@code scanned_at} that a node accepts. It consults two clocks, the wall clock and the wall time at
+ * start plus the monotonic time since, and accepts what either accepts. A clock step thus refuses no valid scan.
+ */
+public final class RetentionWindow {
+    /** How far {@code scanned_at} may be ahead of the present. A later scan would pin its segment for too long. */
+    public static final long MAX_FUTURE_MILLIS = 15 * 60_000;
+
+    private static final int RETENTION_TO_GRACE_RATIO = 128;
+
+    private final EventLoop loop;
+    private final long startOffsetMillis;
+    private long retentionMillis;
+
+    public RetentionWindow(EventLoop loop) {
+        this.loop = loop;
+        this.startOffsetMillis = loop.wallTimeMillis() - NANOSECONDS.toMillis(loop.nanoTime());
+    }
+
+    public void update(Topology topology) {
+        long millis = topology.getState().getRetentionMillis();
+        if (millis <= 0) {
+            throw new IllegalArgumentException("retention_millis=" + millis + ", expected a positive value");
+        }
+        retentionMillis = millis;
+    }
+
+    /** Returns false until the first {@link #update}. The cluster file's retention may have been edited, and is never used. */
+    public boolean isFromCatalog() {
+        return retentionMillis > 0;
+    }
+
+    public long getRetentionMillis() {
+        return retentionMillis;
+    }
+
+    /** Returns how long scans stay readable after their retention, so that a sweep of the whole retention can finish. */
+    public long getReadGraceMillis() {
+        return Math.min(retentionMillis / RETENTION_TO_GRACE_RATIO, Limits.MAX_DEADLINE.toMillis());
+    }
+
+    /** Returns the wall time at start plus the monotonic time since. */
+    public long getSteadyMillis() {
+        return startOffsetMillis + NANOSECONDS.toMillis(loop.nanoTime());
+    }
+
+    public TimeRange getRange() {
+        long wallMillis = loop.wallTimeMillis();
+        long steadyMillis = getSteadyMillis();
+        return TimeRange.newBuilder()
+                .setFromNanos(MILLISECONDS.toNanos(Math.min(wallMillis, steadyMillis) - retentionMillis))
+                .setToNanos(MILLISECONDS.toNanos(Math.max(wallMillis, steadyMillis) + MAX_FUTURE_MILLIS))
+                .build();
+    }
+
+    public static boolean contains(TimeRange range, long epochNanos) {
+        return epochNanos >= range.getFromNanos() && epochNanos < range.getToNanos();
+    }
+
+    /** Returns the refusal of scans with these extreme times, or null if {@code range} contains both. */
+    public static @Nullable Failure check(TimeRange range, long minEpochNanos, long maxEpochNanos) {
+        long epochNanos = contains(range, minEpochNanos) ? maxEpochNanos : minEpochNanos;
+        if (contains(range, epochNanos)) {
+            return null;
+        }
+        return Failures.create(
+                ErrorCode.OUTSIDE_RETENTION,
+                "scanned_at=%s is outside retention, expected a time from %s to %s"
+                        .formatted(
+                                Instant.EPOCH.plusNanos(epochNanos),
+                                Instant.EPOCH.plusNanos(range.getFromNanos()),
+                                Instant.EPOCH.plusNanos(range.getToNanos())));
+    }
+}

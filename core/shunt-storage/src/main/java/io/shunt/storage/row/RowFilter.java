@@ -1,0 +1,78 @@
+package io.shunt.storage.row;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.protocol.wire.RowQuery;
+import io.shunt.protocol.wire.ScanRecord;
+import java.util.Arrays;
+
+/** The predicate of a {@link RowQuery}. Immutable, so any thread may use it. */
+public final class RowFilter {
+    public final int groupId;
+    private final long fromNanos;
+    private final long toNanos;
+    private final long partitionMask;
+    private final long partitionIndex;
+    private final int[] stationIndexes;
+    private final long[] seconds;
+    /** The bytes with which the payloads of each station start. */
+    private final byte[][] payloadPrefixes;
+
+    /** Also excludes the rows before {@code firstSecond}, which earlier pages have covered. */
+    public RowFilter(int groupId, RowQuery query, long firstSecond) {
+        this.groupId = groupId;
+        this.fromNanos = Math.max(query.getRange().getFromNanos(), SECONDS.toNanos(firstSecond));
+        this.toNanos = query.getRange().getToNanos();
+        this.partitionMask = query.getPartitionMask();
+        this.partitionIndex = query.getPartitionIndex();
+        this.stationIndexes = new int[query.getStationIndexesCount()];
+        Arrays.setAll(stationIndexes, query::getStationIndexes);
+        Arrays.sort(stationIndexes);
+        this.seconds = new long[query.getSecondsCount()];
+        Arrays.setAll(seconds, query::getSeconds);
+        this.payloadPrefixes = new byte[query.getStationNamesCount()][];
+        Arrays.setAll(
+                payloadPrefixes,
+                index -> ScanRecord.newBuilder()
+                        .setStation(query.getStationNames(index))
+                        .build()
+                        .toByteArray());
+    }
+
+    /** Returns whether any second from {@code minSecond} to {@code maxSecond} is selected. */
+    public boolean overlapsSeconds(long minSecond, long maxSecond) {
+        int index = Arrays.binarySearch(seconds, minSecond);
+        int nextIndex = index < 0 ? -index - 1 : index;
+        return overlaps(SECONDS.toNanos(minSecond), SECONDS.toNanos(maxSecond + 1) - 1)
+                && (seconds.length == 0 || (nextIndex < seconds.length && seconds[nextIndex] <= maxSecond));
+    }
+
+    /** Returns whether the time range includes any time from {@code minEpochNanos} to {@code maxEpochNanos}. */
+    public boolean overlaps(long minEpochNanos, long maxEpochNanos) {
+        return maxEpochNanos >= fromNanos && minEpochNanos < toNanos;
+    }
+
+    public boolean matches(byte[] rows, int offset) {
+        long epochNanos = Rows.getEpochNanos(rows, offset);
+        return epochNanos >= fromNanos
+                && epochNanos < toNanos
+                && Rows.getGroupId(rows, offset) == groupId
+                && (Rows.getKeyLow(rows, offset) & partitionMask) == partitionIndex
+                && (seconds.length == 0 || Arrays.binarySearch(seconds, Rows.toEpochSecond(epochNanos)) >= 0)
+                && (stationIndexes.length == 0
+                        || Arrays.binarySearch(stationIndexes, Rows.getStationIndex(rows, offset)) >= 0)
+                && (payloadPrefixes.length == 0 || hasOwnStationIndex(rows, offset));
+    }
+
+    /** Rows that another definition of the group stored stay on the disk after their loss is accepted. */
+    private boolean hasOwnStationIndex(byte[] rows, int offset) {
+        int stationIndex = Rows.getStationIndex(rows, offset);
+        if (stationIndex >= payloadPrefixes.length) {
+            return false;
+        }
+        byte[] prefix = payloadPrefixes[stationIndex];
+        int start = offset + Rows.HEADER_BYTES;
+        int end = Math.min(start + prefix.length, offset + Rows.getLength(rows, offset));
+        return Arrays.equals(rows, start, end, prefix, 0, prefix.length);
+    }
+}

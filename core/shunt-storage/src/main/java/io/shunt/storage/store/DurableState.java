@@ -1,0 +1,201 @@
+package io.shunt.storage.store;
+
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.wire.GroupState;
+import io.shunt.protocol.wire.StoreState;
+import io.shunt.storage.IncarnationHistory;
+import io.shunt.storage.RollbackQuorum;
+import io.shunt.storage.retention.Watermark;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The purge watermark, the manifest of the segments and the incarnations of each group. Each change is saved at once. */
+public final class DurableState {
+    private static final Logger LOG = LoggerFactory.getLogger(DurableState.class);
+
+    /** Whoever changes it calls {@link #markDirty}. */
+    final SegmentManifest manifest = new SegmentManifest();
+
+    /** Whoever changes it calls {@link #markDirty}. */
+    final Watermark watermark = new Watermark();
+
+    private final EventLoop loop;
+    private final StateFiles files;
+    private final BackgroundExecutor writeExecutor;
+    private final Runnable onSaved;
+    private final Map<Integer, IncarnationHistory> historyByGroupId = new TreeMap<>();
+    private final Map<Integer, RollbackQuorum> rollbacksByGroupId = new TreeMap<>();
+    private final Set<Integer> groupIdsWithLostRows = new HashSet<>();
+    /** A subset of {@link #groupIdsWithLostRows}. */
+    private final Set<Integer> joiningGroupIds = new HashSet<>();
+    /** The end of the log at the earliest start that has not been compared with the witnesses' reports, or -1. */
+    private long uncheckedStartPosition = -1;
+
+    private boolean isCheckSaved;
+    private boolean isRestored;
+    private boolean dirty;
+    private boolean saving;
+    private @Nullable String failure;
+
+    /** Calls {@code onSaved} whenever every change has become durable. */
+    DurableState(EventLoop loop, StateFiles files, BackgroundExecutor writeExecutor, Runnable onSaved) {
+        this.loop = loop;
+        this.files = files;
+        this.writeExecutor = writeExecutor;
+        this.onSaved = onSaved;
+    }
+
+    /** Merges the copies that {@link StateFiles#read} returned, and rewrites both. At a reload, they have nothing new. */
+    void restore(List<StoreState> copies) {
+        for (StoreState copy : isRestored ? List.<StoreState>of() : copies) {
+            watermark.merge(copy);
+            manifest.merge(copy);
+            for (GroupState group : copy.getGroupsList()) {
+                getHistory(group.getGroupId()).merge(group);
+                getRollbacks(group.getGroupId()).merge(group);
+                if (group.getIsJoining()) {
+                    setJoining(group.getGroupId());
+                } else if (group.getLostRows()) {
+                    setLostRows(group.getGroupId(), true);
+                }
+            }
+        }
+        // If only one copy has the position, the process that wrote it had either no commit yet, or a finished check.
+        if (!isRestored && copies.stream().allMatch(StoreState::hasUncheckedStartPosition)) {
+            copies.forEach(copy ->
+                    uncheckedStartPosition = Math.max(uncheckedStartPosition, copy.getUncheckedStartPosition()));
+        }
+        isRestored = true;
+        markDirty();
+    }
+
+    public boolean isSaved() {
+        return !dirty && !saving;
+    }
+
+    /** Returns why the last save failed, or null if it succeeded. */
+    @Nullable
+    String getFailure() {
+        return failure;
+    }
+
+    /** Returns the epoch second before which this node may lack confirmed rows. */
+    public long getWatermarkSecond() {
+        return watermark.getSecond();
+    }
+
+    /** Whoever changes the result calls {@link #markDirty}. */
+    public IncarnationHistory getHistory(int groupId) {
+        return historyByGroupId.computeIfAbsent(groupId, _ -> new IncarnationHistory());
+    }
+
+    public RollbackQuorum getRollbacks(int groupId) {
+        return rollbacksByGroupId.computeIfAbsent(
+                groupId, _ -> new RollbackQuorum(getHistory(groupId), this::markDirty));
+    }
+
+    /** Returns the groups of which this disk has been a replica, whether or not the topology has them. */
+    Set<Integer> getGroupIds() {
+        return historyByGroupId.keySet();
+    }
+
+    public boolean hasLostRows(int groupId) {
+        return groupIdsWithLostRows.contains(groupId);
+    }
+
+    public void setLostRows(int groupId, boolean lostRows) {
+        boolean wasJoining = joiningGroupIds.remove(groupId);
+        if ((lostRows ? groupIdsWithLostRows.add(groupId) : groupIdsWithLostRows.remove(groupId)) || wasJoining) {
+            markDirty();
+        }
+    }
+
+    /** Returns whether the lack of state is the only evidence of {@link #hasLostRows}. */
+    public boolean isJoining(int groupId) {
+        return joiningGroupIds.contains(groupId);
+    }
+
+    /** Records that this disk has no state of a started group, because it is either empty or new to the group. */
+    public void setJoining(int groupId) {
+        if (groupIdsWithLostRows.add(groupId)) {
+            joiningGroupIds.add(groupId);
+            markDirty();
+        }
+    }
+
+    /** Returns the position of {@link #setUncheckedStart}, which lasts across restarts, or -1. */
+    long getUncheckedStartPosition() {
+        return uncheckedStartPosition;
+    }
+
+    void setUncheckedStart(long position) {
+        if (position != uncheckedStartPosition) {
+            uncheckedStartPosition = position;
+            markDirty();
+        }
+    }
+
+    public void clearUncheckedStart() {
+        setUncheckedStart(-1);
+    }
+
+    /** Returns false once {@link #clearUncheckedStart} is durable. */
+    public boolean mayHaveUncheckedStart() {
+        return !isCheckSaved;
+    }
+
+    public void markDirty() {
+        if (isSaved()) {
+            loop.execute(this::save);
+        }
+        dirty = true;
+    }
+
+    private void save() {
+        dirty = false;
+        saving = true;
+        StoreState.Builder builder = StoreState.newBuilder().setFormatVersion(StateFiles.FORMAT_VERSION);
+        historyByGroupId.forEach((groupId, history) -> history.writeTo(builder.addGroupsBuilder()
+                .setGroupId(groupId)
+                .setLostRows(hasLostRows(groupId))
+                .setRollback(getRollbacks(groupId).createState())
+                .setIsJoining(isJoining(groupId))));
+        watermark.writeTo(builder);
+        manifest.writeTo(builder);
+        if (uncheckedStartPosition >= 0) {
+            builder.setUncheckedStartPosition(uncheckedStartPosition);
+        }
+        StoreState state = builder.build();
+        writeExecutor.submit(
+                () -> {
+                    files.write(state);
+                    return state;
+                },
+                this::finishSave,
+                exception -> {
+                    if (failure == null) {
+                        LOG.error("Cannot write the state files; retrying", exception);
+                    }
+                    failure = "cannot write the state files: " + exception.getMessage();
+                    loop.schedule(ScanStore.DISK_RETRY_NANOS, this::save);
+                });
+    }
+
+    private void finishSave(StoreState state) {
+        isCheckSaved = !state.hasUncheckedStartPosition();
+        saving = false;
+        failure = null;
+        if (dirty) {
+            save();
+        } else {
+            onSaved.run();
+        }
+    }
+}

@@ -1,0 +1,331 @@
+package io.shunt.storage.store;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.SliceSource;
+import io.shunt.protocol.metrics.Metrics;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import io.shunt.protocol.wire.RowCursor;
+import io.shunt.protocol.wire.RowPage;
+import io.shunt.protocol.wire.RowQuery;
+import io.shunt.storage.disk.Disk;
+import io.shunt.storage.row.RowBuffer;
+import io.shunt.storage.row.RowFilter;
+import io.shunt.storage.row.RowSet;
+import io.shunt.storage.row.Rows;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one bounded page of a {@link RowQuery}: from the cache within the call, or else from the segments. */
+public final class PageReader {
+    private static final int TARGET_PAGE_BYTES = 256 << 10;
+
+    /** A visited page is not retained, so it can be larger, which saves wake-ups of the event loop. */
+    private static final int TARGET_VISITED_BYTES = 3 * TARGET_PAGE_BYTES;
+
+    private static final int MAX_READS_PER_PAGE = 8;
+    /** What a read costs even if it has no blocks. */
+    private static final int READ_OVERHEAD_BYTES = 4 << 10;
+    /** Bounds the heap: a page takes memory from the start of its read until the event loop has handled it. */
+    private static final int MAX_RUNNING_BYTES = 1 << 20;
+    /** Bounds the wait for the disk. Further pages are refused, and first pages from half of it, so that started lists finish. */
+    private static final int MAX_QUEUED_BYTES = 64 << 20;
+
+    private record SegmentRange(Segment segment, int startOffset, int endOffset) {}
+
+    private record DiskRead(
+            List<SegmentRange> ranges,
+            int byteCount,
+            RowFilter filter,
+            SliceSource.@Nullable RowVisitor visitor,
+            RowPage.Builder page,
+            Consumer<@Nullable RowPage> onPage) {}
+
+    private static final class CorruptionException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        final transient Segment segment;
+
+        CorruptionException(Segment segment, IOException cause) {
+            super(cause);
+            this.segment = segment;
+        }
+    }
+
+    private final ScanStore store;
+    private final Disk disk;
+    private final BackgroundExecutor executor;
+    private final LongAdder cachePageCounter;
+    private final LongAdder diskPageCounter;
+    /** Collects a page from the cache, so that no page needs a growing buffer of its own. */
+    private final RowBuffer cachePage = new RowBuffer();
+
+    private final Deque<DiskRead> queuedReads = new ArrayDeque<>();
+
+    /** Only the executor's thread uses it. */
+    private byte[] readBuffer = {};
+
+    private int queuedBytes;
+    private int runningBytes;
+
+    public PageReader(ScanStore store, Disk disk, BackgroundExecutor executor, Metrics metrics) {
+        this.store = store;
+        this.disk = disk;
+        this.executor = executor;
+        this.cachePageCounter = metrics.getCounter("storage_pages_read_total{source=\"cache\"}");
+        this.diskPageCounter = metrics.getCounter("storage_pages_read_total{source=\"disk\"}");
+    }
+
+    /**
+     * Calls {@code onPage} once, with null if the page cannot be read. The pages of a query hold every selected row that
+     * was durable before the first one, unless the watermark has passed the row or the store was reopened meanwhile.
+     * With a {@code visitor}, the rows are passed to it on the executor's thread, and the page need not have them.
+     */
+    public void read(
+            int groupId, RowQuery query, SliceSource.@Nullable RowVisitor visitor, Consumer<@Nullable RowPage> onPage) {
+        readPage(groupId, query, visitor, /* isForMerge= */ false, onPage);
+    }
+
+    /** A merge has one page in flight. It precedes those of queries and has a higher limit, so that they cannot starve it. */
+    public void readForMerge(int groupId, RowQuery query, Consumer<@Nullable RowPage> onPage) {
+        readPage(groupId, query, null, /* isForMerge= */ true, onPage);
+    }
+
+    private void readPage(
+            int groupId,
+            RowQuery query,
+            SliceSource.@Nullable RowVisitor visitor,
+            boolean isForMerge,
+            Consumer<@Nullable RowPage> onPage) {
+        RowCursor cursor = query.getCursor();
+        long firstSecond =
+                Math.max(cursor.getSecond(), Rows.toEpochSecond(query.getRange().getFromNanos()));
+        long lastSecond = Rows.toEpochSecond(query.getRange().getToNanos() - 1);
+        if (firstSecond > lastSecond) {
+            onPage.accept(RowPage.getDefaultInstance());
+            return;
+        }
+        NavigableMap<Long, Bucket> buckets =
+                store.index.getBuckets(groupId).subMap(firstSecond, true, lastSecond, true);
+        var filter = new RowFilter(groupId, query, firstSecond);
+        RowPage cachedPage = readMemory(buckets, query, filter);
+        if (cachedPage != null) {
+            cachePageCounter.increment();
+            if (visitor == null) {
+                onPage.accept(cachedPage);
+            } else {
+                executor.submit(
+                        Executors.callable(
+                                () -> Rows.visitRows(cachedPage.getRows().toByteArray(), visitor)),
+                        _ -> onPage.accept(cachedPage),
+                        _ -> onPage.accept(null));
+            }
+        } else if (isForMerge ? queuedBytes < 2 * MAX_QUEUED_BYTES : !isBusy(query)) {
+            diskPageCounter.increment();
+            long position = cursor.hasLogPosition() || query.getTailBytes() == 0
+                    ? cursor.getLogPosition()
+                    : findTailPosition(filter, query.getTailBytes());
+            DiskRead read = planDiskRead(filter, firstSecond, position, visitor, onPage);
+            if (isForMerge) {
+                endAtPosition(read.page(), cursor.hasLogPosition() ? cursor.getEndLogPosition() : getEndPosition());
+                queuedReads.addFirst(read);
+            } else {
+                queuedReads.addLast(read);
+            }
+            queuedBytes += read.byteCount();
+            startReads();
+        } else {
+            onPage.accept(null);
+        }
+    }
+
+    private long getEndPosition() {
+        Map.Entry<Integer, Segment> last = store.getSegments().lastEntry();
+        return last == null ? 0 : Segment.toPosition(last.getKey(), last.getValue().length);
+    }
+
+    /** Replicas that merge from each other would otherwise follow each other's logs without end. */
+    private static void endAtPosition(RowPage.Builder page, long endPosition) {
+        if (page.hasNextCursor() && page.getNextCursor().getLogPosition() < endPosition) {
+            page.getNextCursorBuilder().setEndLogPosition(endPosition);
+        } else {
+            page.clearNextCursor();
+        }
+    }
+
+    /** Returns whether a page of {@code query} that needs the disk would be refused now. */
+    public boolean isBusy(RowQuery query) {
+        return queuedBytes >= (query.hasCursor() ? MAX_QUEUED_BYTES : MAX_QUEUED_BYTES / 2);
+    }
+
+    /** Lists unwritten rows first, so that one that is committed between two pages is not missed. Returns null if the page needs the disk. */
+    private @Nullable RowPage readMemory(NavigableMap<Long, Bucket> buckets, RowQuery query, RowFilter filter) {
+        RowCursor cursor = query.getCursor();
+        if (cursor.hasLogPosition() || query.getTailBytes() > 0) {
+            return null;
+        }
+        if (query.hasCursor() ? !cursor.hasUnwrittenPosition() : !store.writer.hasUnwrittenRowsToRead()) {
+            return readCache(buckets, cursor, filter);
+        }
+        cachePage.clear();
+        long nextPosition =
+                store.writer.copyUnwrittenMatches(filter, cursor.getUnwrittenPosition(), cachePage, TARGET_PAGE_BYTES);
+        RowCursor.Builder nextCursor = RowCursor.newBuilder();
+        return RowPage.newBuilder()
+                .setNextCursor(nextPosition < 0 ? nextCursor : nextCursor.setUnwrittenPosition(nextPosition))
+                .setRows(ByteString.copyFrom(cachePage.getArray(), 0, cachePage.getSize()))
+                .build();
+    }
+
+    /** Returns null if the page needs a second that is not cached. */
+    private @Nullable RowPage readCache(NavigableMap<Long, Bucket> buckets, RowCursor cursor, RowFilter filter) {
+        cachePage.clear();
+        RowPage.Builder page = RowPage.newBuilder();
+        for (Map.Entry<Long, Bucket> entry : buckets.entrySet()) {
+            long second = entry.getKey();
+            RowSet rows = entry.getValue().cachedRows;
+            if (!filter.overlapsSeconds(second, second)) {
+                continue;
+            }
+            if (rows == null) {
+                return null;
+            }
+            int startPosition = second == cursor.getSecond() ? cursor.getCacheOffset() : 0;
+            int nextPosition = rows.copyMatches(filter, startPosition, cachePage, TARGET_PAGE_BYTES);
+            if (nextPosition >= 0) {
+                page.setNextCursor(RowCursor.newBuilder().setSecond(second).setCacheOffset(nextPosition));
+                break;
+            }
+        }
+        return page.setRows(ByteString.copyFrom(cachePage.getArray(), 0, cachePage.getSize()))
+                .build();
+    }
+
+    /** Reads in log order, so that a query reads each block once, in whatever order its rows arrived. */
+    private DiskRead planDiskRead(
+            RowFilter filter,
+            long firstSecond,
+            long position,
+            SliceSource.@Nullable RowVisitor visitor,
+            Consumer<@Nullable RowPage> onPage) {
+        List<SegmentRange> ranges = new ArrayList<>();
+        RowPage.Builder page = RowPage.newBuilder();
+        int byteCount = READ_OVERHEAD_BYTES;
+        for (Segment segment :
+                store.getSegments().tailMap(Segment.getId(position)).values()) {
+            int offset = segment.id == Segment.getId(position) ? Segment.getOffset(position) : 0;
+            for (ExtentIndex.Extent extent : segment.findExtents(filter)) {
+                int startOffset = Math.max(offset, extent.startOffset);
+                if (startOffset >= extent.endOffset) {
+                    continue;
+                }
+                if (byteCount >= (visitor == null ? TARGET_PAGE_BYTES : TARGET_VISITED_BYTES)
+                        || ranges.size() == MAX_READS_PER_PAGE) {
+                    page.setNextCursor(RowCursor.newBuilder()
+                            .setSecond(firstSecond)
+                            .setLogPosition(Segment.toPosition(segment.id, startOffset)));
+                    return new DiskRead(ranges, byteCount, filter, visitor, page, onPage);
+                }
+                byteCount += extent.endOffset - startOffset;
+                if (!ranges.isEmpty()
+                        && ranges.getLast().segment().equals(segment)
+                        && ranges.getLast().endOffset() == startOffset) {
+                    startOffset = ranges.removeLast().startOffset();
+                }
+                offset = extent.endOffset;
+                ranges.add(new SegmentRange(segment, startOffset, offset));
+            }
+        }
+        return new DiskRead(ranges, byteCount, filter, visitor, page, onPage);
+    }
+
+    /** Returns the position from which the extents of {@code filter} have {@code tailBytes}, or 0 if they have fewer. */
+    private long findTailPosition(RowFilter filter, int tailBytes) {
+        int byteCount = 0;
+        for (Segment segment : store.getSegments().sequencedValues().reversed()) {
+            int offset = segment.length;
+            List<ExtentIndex.Extent> extents = new ArrayList<>(segment.findExtents(filter));
+            extents.sort(Comparator.comparingInt(extent -> -extent.endOffset));
+            for (ExtentIndex.Extent extent : extents) {
+                byteCount += Math.max(0, Math.min(offset, extent.endOffset) - extent.startOffset);
+                offset = Math.min(offset, extent.startOffset);
+                if (byteCount >= tailBytes) {
+                    return Segment.toPosition(segment.id, offset);
+                }
+            }
+        }
+        return 0;
+    }
+
+    private void startReads() {
+        while (runningBytes < MAX_RUNNING_BYTES && !queuedReads.isEmpty()) {
+            DiskRead read = queuedReads.remove();
+            queuedBytes -= read.byteCount();
+            runningBytes += read.byteCount();
+            executor.submit(
+                    () -> readRanges(read.ranges(), read.filter(), read.visitor()),
+                    rows -> finishRead(read, read.page().setRows(rows).build()),
+                    exception -> {
+                        if (exception instanceof CorruptionException corruption) {
+                            store.reportReadFailure(corruption.segment, exception);
+                        }
+                        finishRead(read, null);
+                    });
+        }
+    }
+
+    private void finishRead(DiskRead read, @Nullable RowPage page) {
+        runningBytes -= read.byteCount();
+        startReads();
+        read.onPage().accept(page);
+    }
+
+    /** Runs on the executor's thread. */
+    private ByteString readRanges(List<SegmentRange> ranges, RowFilter filter, SliceSource.@Nullable RowVisitor visitor)
+            throws CorruptionException {
+        var output = new RowBuffer();
+        ObjIntConsumer<byte[]> onRow =
+                visitor == null ? output::append : (rows, offset) -> Rows.visitRow(rows, offset, visitor);
+        for (SegmentRange range : ranges) {
+            try {
+                readRange(range, filter, onRow);
+            } catch (IOException exception) {
+                throw new CorruptionException(range.segment(), exception);
+            }
+        }
+        return output.asByteString();
+    }
+
+    private void readRange(SegmentRange range, RowFilter filter, ObjIntConsumer<byte[]> onRow) throws IOException {
+        Segment segment = range.segment();
+        int length = range.endOffset() - range.startOffset();
+        if (readBuffer.length < length) {
+            readBuffer = new byte[length + length / 8];
+        }
+        byte[] data = readBuffer;
+        int readLength = disk.readInto(Segment.formatFileName(segment.id), range.startOffset(), length, data);
+        for (int end = 0; end < length; ) {
+            int start = Blocks.findBlock(data, end, readLength);
+            if (start != end
+                    && (start < 0 || !segment.isKnownGap(range.startOffset() + end, range.startOffset() + start))) {
+                throw new IOException("no intact block at offset=" + (range.startOffset() + end));
+            }
+            end = start + Blocks.getLength(data, start);
+            for (int offset = Blocks.getRowsOffset(data, start); offset < end; offset += Rows.getLength(data, offset)) {
+                if (filter.matches(data, offset)) {
+                    onRow.accept(data, offset);
+                }
+            }
+        }
+    }
+}

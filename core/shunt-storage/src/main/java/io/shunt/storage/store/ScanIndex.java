@@ -1,0 +1,161 @@
+package io.shunt.storage.store;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.storage.row.CacheMemory;
+import io.shunt.storage.row.RowBuffer;
+import io.shunt.storage.row.RowSet;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The buckets of every group, and the cache of their rows. A bucket is cached from its creation until it is evicted, and
+ * never again, so a cached bucket holds all its rows. The cache also removes duplicates before they reach the log.
+ */
+public final class ScanIndex {
+    public static final long MAX_CACHE_BYTES = 32 << 20;
+    public static final long MAX_CACHE_IDLE_NANOS = SECONDS.toNanos(30);
+
+    private final EventLoop loop;
+    public final CacheMemory memory = new CacheMemory();
+    private final Map<Integer, NavigableMap<Long, Bucket>> bucketsByGroup = new TreeMap<>();
+    private final NavigableMap<Bucket.Id, Bucket> cachedBuckets =
+            new TreeMap<>(Comparator.comparingLong(Bucket.Id::epochSecond).thenComparingInt(Bucket.Id::groupId));
+    private long cacheBytes;
+    private long rowCount;
+
+    /** Only keeps {@link #prefetch} from being optimized away. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchedSum;
+
+    public ScanIndex(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    /** Returns the buckets of a group by epoch second. */
+    public NavigableMap<Long, Bucket> getBuckets(int groupId) {
+        return bucketsByGroup.computeIfAbsent(groupId, _ -> new TreeMap<>());
+    }
+
+    /** Returns the seconds from {@code fromSecond} and before {@code toSecond} in which any group has rows. */
+    SortedSet<Long> listSeconds(long fromSecond, long toSecond) {
+        SortedSet<Long> seconds = new TreeSet<>();
+        bucketsByGroup
+                .values()
+                .forEach(buckets ->
+                        seconds.addAll(buckets.subMap(fromSecond, toSecond).keySet()));
+        return seconds;
+    }
+
+    long getRowCount() {
+        return rowCount;
+    }
+
+    public long getCacheBytes() {
+        return cacheBytes;
+    }
+
+    /** Returns the bucket for a new row of {@code groupId} at {@code epochSecond}, and marks it as written. */
+    public Bucket openBucket(int groupId, long epochSecond) {
+        NavigableMap<Long, Bucket> buckets = getBuckets(groupId);
+        Bucket bucket = buckets.get(epochSecond);
+        if (bucket == null) {
+            bucket = new Bucket();
+            Bucket previous = isNearPresent(epochSecond) ? buckets.get(epochSecond - 1) : null;
+            bucket.cachedRows = new RowSet(
+                    memory, previous == null || previous.cachedRows == null ? 0 : previous.cachedRows.getRowCount());
+            cacheBytes += bucket.cachedRows.getMemoryBytes();
+            buckets.put(epochSecond, bucket);
+            cachedBuckets.put(new Bucket.Id(epochSecond, groupId), bucket);
+        }
+        bucket.lastWriteNanos = loop.nanoTime();
+        return bucket;
+    }
+
+    /** Prepares {@code bucket} for {@link #addRow} with each of {@code rows}. */
+    void prefetch(Bucket bucket, RowBuffer rows) {
+        if (bucket.cachedRows != null) {
+            prefetchedSum += bucket.cachedRows.prefetchSlots(rows);
+        }
+    }
+
+    /** Caches a row if its bucket is cached. Returns false if the bucket is known to have the row already. */
+    public boolean addRow(Bucket bucket, byte[] rows, int offset) {
+        RowSet cachedRows = bucket.cachedRows;
+        if (cachedRows == null) {
+            return true;
+        }
+        cacheBytes -= cachedRows.getMemoryBytes();
+        boolean added = cachedRows.add(rows, offset);
+        cacheBytes += cachedRows.getMemoryBytes();
+        while (cacheBytes > MAX_CACHE_BYTES) {
+            // Sweeps read near the present, so a backfill or a scanner with a fast clock must not displace it.
+            long nowSecond = MILLISECONDS.toSeconds(loop.wallTimeMillis());
+            Bucket.Id first = cachedBuckets.firstKey();
+            Bucket.Id last = cachedBuckets.lastKey();
+            evict(nowSecond - first.epochSecond() >= last.epochSecond() - nowSecond ? first : last);
+        }
+        memory.limitFreeBytes(MAX_CACHE_BYTES - cacheBytes);
+        return added;
+    }
+
+    /**
+     * Indexes durable rows at or after {@code watermarkSecond}.
+     *
+     * @param loaded whether the rows come from an earlier start, and so have not passed through the cache
+     */
+    void apply(IndexDelta delta, long watermarkSecond, boolean loaded) {
+        delta.buckets().forEach((id, deltaBucket) -> {
+            if (id.epochSecond() >= watermarkSecond) {
+                getBuckets(id.groupId())
+                        .computeIfAbsent(id.epochSecond(), _ -> new Bucket())
+                        .merge(deltaBucket);
+                rowCount += deltaBucket.rowCount;
+                if (loaded) {
+                    evict(id);
+                }
+            }
+        });
+    }
+
+    void evictIdleBuckets() {
+        memory.shrink();
+        long nowNanos = loop.nanoTime();
+        cachedBuckets.entrySet().stream()
+                .filter(entry -> nowNanos - entry.getValue().lastWriteNanos > MAX_CACHE_IDLE_NANOS)
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::evict);
+    }
+
+    public void removeBefore(long epochSecond) {
+        bucketsByGroup.forEach((groupId, buckets) -> {
+            while (!buckets.isEmpty() && buckets.firstKey() < epochSecond) {
+                Map.Entry<Long, Bucket> entry = buckets.pollFirstEntry();
+                rowCount -= entry.getValue().rowCount;
+                evict(new Bucket.Id(entry.getKey(), groupId));
+            }
+        });
+    }
+
+    private boolean isNearPresent(long epochSecond) {
+        return Math.abs(epochSecond - MILLISECONDS.toSeconds(loop.wallTimeMillis())) <= 1;
+    }
+
+    private void evict(Bucket.Id id) {
+        Bucket bucket = cachedBuckets.remove(id);
+        if (bucket != null) {
+            RowSet rows = requireNonNull(bucket.cachedRows);
+            bucket.cachedRows = null;
+            cacheBytes -= rows.getMemoryBytes();
+            rows.release();
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package io.shunt.storage.store;
+
+import io.shunt.protocol.wire.ByteRanges;
+import io.shunt.storage.row.RowFilter;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/** One append-only file of {@link Blocks}. A log position is a segment id in the high 32 bits and an offset. */
+public final class Segment {
+    private static final Pattern FILE_NAME = Pattern.compile("0\\d{9}\\.segment");
+
+    final int id;
+    /** The end of the last intact block. */
+    int length;
+    /** The end offset of each damaged range that precedes an intact block, by its start offset. Set only by loading. */
+    final NavigableMap<Integer, Integer> gaps = new TreeMap<>();
+    /** The total length of the intact blocks with rows. */
+    int intactBytes;
+    /** A lower bound on the end of the completed commits. Power loss can leave gaps only after it. */
+    int committedLength;
+
+    boolean sealed;
+    /** Whether bytes other than zeros follow the last intact block. */
+    boolean hasTrailingGarbage;
+
+    final ExtentIndex extents = new ExtentIndex();
+    final Set<StoredStation> stations = new LinkedHashSet<>();
+    long minEpochSecond = Long.MAX_VALUE;
+    public long maxEpochSecond = Long.MIN_VALUE;
+    public long lastUptimeMillis;
+    /** The store's uptime at which the newest {@code scanned_at} is the present. */
+    public long newestRowUptimeMillis;
+
+    Segment(int id) {
+        this.id = id;
+    }
+
+    /** Adds the metadata of blocks that were appended to this segment. */
+    void extend(Segment tail) {
+        length = Math.max(length, tail.length);
+        intactBytes += tail.intactBytes;
+        extents.addAll(tail.extents);
+        stations.addAll(tail.stations);
+        minEpochSecond = Math.min(minEpochSecond, tail.minEpochSecond);
+        maxEpochSecond = Math.max(maxEpochSecond, tail.maxEpochSecond);
+        lastUptimeMillis = Math.max(lastUptimeMillis, tail.lastUptimeMillis);
+        newestRowUptimeMillis = Math.max(newestRowUptimeMillis, tail.newestRowUptimeMillis);
+    }
+
+    List<ExtentIndex.Extent> findExtents(RowFilter filter) {
+        return filter.overlapsSeconds(minEpochSecond, maxEpochSecond) ? extents.findExtents(filter) : List.of();
+    }
+
+    boolean lacksCommittedBlocks() {
+        return length < committedLength || gaps.lowerKey(committedLength) != null;
+    }
+
+    ByteRanges listIntactRanges() {
+        ByteRanges.Builder ranges = ByteRanges.newBuilder().addOffsets(0);
+        gaps.forEach((startOffset, endOffset) -> ranges.addOffsets(startOffset).addOffsets(endOffset));
+        return ranges.addOffsets(length).build();
+    }
+
+    /** Sizes cannot tell that, because one block can become readable again while another is damaged. */
+    boolean isIntactIn(ByteRanges ranges) {
+        for (int index = 0; index < ranges.getOffsetsCount(); index += 2) {
+            int startOffset = ranges.getOffsets(index);
+            int endOffset = ranges.getOffsets(index + 1);
+            Map.Entry<Integer, Integer> gap = gaps.lowerEntry(endOffset);
+            if (endOffset > length || (gap != null && gap.getValue() > startOffset)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean isKnownGap(int startOffset, int endOffset) {
+        return gaps.getOrDefault(startOffset, -1) == endOffset;
+    }
+
+    public static String formatFileName(int id) {
+        String digits = Integer.toString(id);
+        return "0".repeat(10 - digits.length()) + digits + ".segment";
+    }
+
+    /** Returns the ids of the segments among {@code fileNames}. */
+    public static List<Integer> parseIds(List<String> fileNames) {
+        return fileNames.stream()
+                .filter(FILE_NAME.asMatchPredicate())
+                .map(name -> Integer.valueOf(name.substring(0, name.indexOf('.'))))
+                .toList();
+    }
+
+    static long toPosition(int id, int offset) {
+        return ((long) id << 32) | offset;
+    }
+
+    static int getId(long position) {
+        return (int) (position >>> 32);
+    }
+
+    static int getOffset(long position) {
+        return (int) position;
+    }
+}

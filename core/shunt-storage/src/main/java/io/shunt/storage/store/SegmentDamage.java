@@ -1,0 +1,104 @@
+package io.shunt.storage.store;
+
+import io.shunt.protocol.metrics.Metrics;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The segments that lack committed rows which have not been copied from peers yet. */
+final class SegmentDamage {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentDamage.class);
+
+    /** The end of the log when the store was last opened. */
+    SegmentLog.Tail tail = new SegmentLog.Tail(0, 0);
+    /** The segment whose read failed, as it was before. The failure may have been transient. */
+    Segment suspectSegment = new Segment(0);
+
+    private final DurableState state;
+    private final LongAdder corruptionCounter;
+    private final LongAdder tornCommitCounter;
+    private final NavigableSet<Integer> damagedIds = new TreeSet<>();
+    /** Those of {@link #damagedIds} against which there is only a read error. */
+    private final NavigableSet<Integer> unreadableIds = new TreeSet<>();
+
+    SegmentDamage(DurableState state, Metrics metrics) {
+        this.state = state;
+        this.corruptionCounter = metrics.getCounter("storage_corruptions_total");
+        this.tornCommitCounter = metrics.getCounter("storage_torn_commits_total");
+    }
+
+    boolean contains(int segmentId) {
+        return damagedIds.contains(segmentId);
+    }
+
+    @Nullable
+    String findFileName() {
+        return damagedIds.isEmpty() ? null : Segment.formatFileName(damagedIds.first());
+    }
+
+    @Nullable
+    Integer findUnreadableId() {
+        return unreadableIds.isEmpty() ? null : unreadableIds.first();
+    }
+
+    /** Judges a segment that was just loaded. */
+    void checkIntegrity(Segment segment) {
+        if (unreadableIds.remove(segment.id)) {
+            damagedIds.remove(segment.id);
+        }
+        if (state.manifest.recordRegainedRows(segment, state.getWatermarkSecond())) {
+            state.markDirty();
+        }
+        boolean isTail = segment.id == tail.segmentId();
+        if (isTail) {
+            segment.committedLength = Math.max(segment.committedLength, tail.committedLength());
+        }
+        if (segment.lacksCommittedBlocks()
+                || (!isTail && !segment.sealed && state.manifest.requiresSeal(segment.id))
+                || (segment.id == suspectSegment.id && segment.intactBytes < suspectSegment.intactBytes)) {
+            if (!state.manifest.isRepaired(segment)) {
+                recordDamage(
+                        segment.id, "is corrupt: intact_length=%d, gaps=%s".formatted(segment.length, segment.gaps));
+            }
+        } else if (isTail && (segment.hasTrailingGarbage || !segment.gaps.isEmpty())) {
+            LOG.warn(
+                    "Segment {} has an incomplete commit after offset={}, which the journal does not record",
+                    Segment.formatFileName(segment.id),
+                    segment.committedLength);
+            tornCommitCounter.increment();
+        }
+    }
+
+    void recordUnreadable(int segmentId) {
+        if (!contains(segmentId) && !state.manifest.isRepaired(new Segment(segmentId))) {
+            unreadableIds.add(segmentId);
+            recordDamage(segmentId, "is unreadable");
+        }
+    }
+
+    void recordDamage(int segmentId, String description) {
+        if (damagedIds.add(segmentId)) {
+            LOG.error("Segment {} {}", Segment.formatFileName(segmentId), description);
+            corruptionCounter.increment();
+        }
+    }
+
+    /** Records the damage in the manifest, so that it does not count at a later start. */
+    void markRepaired(Map<Integer, Segment> segmentById) {
+        for (int id : damagedIds) {
+            Segment segment = segmentById.get(id);
+            if (segment == null) {
+                state.manifest.markRemoved(id);
+            } else {
+                state.manifest.markRepaired(segment);
+            }
+            state.markDirty();
+        }
+        damagedIds.clear();
+        unreadableIds.clear();
+    }
+}

@@ -1,0 +1,172 @@
+package io.shunt.storage.store;
+
+import io.shunt.storage.disk.Disk;
+import io.shunt.storage.disk.OverlayDisk;
+import io.shunt.storage.row.RowBuffer;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Appends commits to the segment files, and never writes to a page that has the durable copy of an earlier commit. A
+ * small commit is durable in the {@link Journal}. Any other syncs the segment, and pads it to a page boundary. Either
+ * ends with a journal entry, so damage to the end of the last segment is distinguishable from an interrupted commit. An
+ * earlier segment ends with a seal for that purpose. Only the write thread uses it. See journal/scan-durability.md.
+ */
+final class SegmentLog {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
+
+    /** The last segment, or 0, and the length up to which its commits may have been acknowledged. */
+    record Tail(int segmentId, int committedLength) {}
+
+    private final OverlayDisk overlayDisk;
+    private final Disk disk;
+    private final Journal journal;
+    /** The segment that has no seal yet, or 0. */
+    private int segmentId;
+
+    private int committedLength;
+    private int nextOffset;
+    /** After a failed sync, the kernel may have discarded any page that was written since the previous one. */
+    private boolean needsReplay;
+
+    SegmentLog(OverlayDisk overlayDisk) {
+        this.overlayDisk = overlayDisk;
+        this.disk = overlayDisk.getBaseDisk();
+        this.journal = new Journal(disk);
+    }
+
+    /**
+     * Restores the last segment from the journal, and syncs it. The next commit must start another. Returns null, and
+     * changes nothing, if the journal is unreadable and {@code mayDiscardJournal} is false.
+     */
+    @Nullable
+    Tail recover(boolean mayDiscardJournal) throws IOException {
+        List<Journal.Entry> entries = List.of();
+        try {
+            entries = journal.open();
+        } catch (Journal.UnreadableException exception) {
+            if (!mayDiscardJournal) {
+                return null;
+            }
+            LOG.error("Discarding the unreadable journal", exception);
+            journal.delete();
+        }
+        List<Integer> ids = Segment.parseIds(disk.listFiles());
+        segmentId = ids.isEmpty() ? 0 : ids.getLast();
+        committedLength = 0;
+        if (!entries.isEmpty() && entries.getLast().segmentId() >= segmentId) {
+            Journal.Entry last = entries.getLast();
+            segmentId = last.segmentId();
+            committedLength = last.segmentOffset() + last.blocks().length;
+        }
+        var tail = new Tail(segmentId, committedLength);
+        String fileName = Segment.formatFileName(segmentId);
+        try {
+            replay(entries);
+            if (disk.listFiles().contains(fileName)) {
+                // A killed process can leave its last commit in the page cache, and the index must hold durable rows
+                // only.
+                disk.sync(fileName);
+                nextOffset = Blocks.alignToPage(Math.max(committedLength, disk.getLength(fileName)));
+            } else {
+                segmentId = 0;
+            }
+        } catch (IOException exception) {
+            if (listUnsyncedEntries(entries).isEmpty()) {
+                throw exception;
+            }
+            LOG.error("Cannot restore segment {} from the journal; reading it from memory", fileName, exception);
+            restoreInMemory(fileName, entries);
+            return tail;
+        }
+        overlayDisk.clearOverlay();
+        if (!entries.isEmpty()) {
+            try {
+                journal.appendCheckpoint(tail.segmentId(), committedLength);
+            } catch (IOException exception) {
+                // The segment is synced, so the checkpoint only spares the next start the replay.
+                LOG.error("Cannot write a checkpoint to file {}", Journal.FILE_NAME, exception);
+            }
+        }
+        return tail;
+    }
+
+    /** Makes {@code rows} durable in segment {@code id}. After a failure, the same rows must be appended again. */
+    IndexDelta append(int id, RowBuffer rows, Blocks.Timestamp timestamp, int journalCopyCount) throws IOException {
+        if (needsReplay) {
+            replay(journal.readEntries());
+        }
+        needsReplay = true;
+        if (id != segmentId) {
+            sealSegment();
+            overlayDisk.clearOverlay();
+            segmentId = id;
+            committedLength = 0;
+            nextOffset = 0;
+        }
+        int offset = nextOffset;
+        String fileName = Segment.formatFileName(id);
+        boolean isJournaled = journal.hasCapacity(rows.getSize(), journalCopyCount);
+        byte[] blocks = Blocks.encodeRows(rows, offset, timestamp, /* padded= */ !isJournaled);
+        disk.write(fileName, offset, blocks);
+        if (isJournaled) {
+            journal.append(id, offset, blocks, journalCopyCount);
+        } else {
+            disk.sync(fileName);
+            journal.appendCheckpoint(id, offset + blocks.length);
+        }
+        needsReplay = false;
+        nextOffset = offset + blocks.length;
+        committedLength = nextOffset;
+        return IndexDelta.compute(id, offset, blocks);
+    }
+
+    void deleteSegment(int id) throws IOException {
+        if (id == segmentId) {
+            journal.delete();
+            segmentId = 0;
+        }
+        overlayDisk.delete(Segment.formatFileName(id));
+    }
+
+    private void sealSegment() throws IOException {
+        if (segmentId != 0) {
+            String fileName = Segment.formatFileName(segmentId);
+            disk.write(fileName, nextOffset, Blocks.encodeSeal(committedLength));
+            disk.sync(fileName);
+        }
+    }
+
+    /** Power loss can take back a segment's pages, and others can then fill the disk. The next commit repeats the replay. */
+    private void restoreInMemory(String fileName, List<Journal.Entry> entries) throws IOException {
+        // A killed process can leave its last entry in the page cache.
+        disk.sync(Journal.FILE_NAME);
+        int fileLength = disk.listFiles().contains(fileName) ? disk.getLength(fileName) : 0;
+        byte[] content =
+                Arrays.copyOf(fileLength == 0 ? new byte[0] : disk.read(fileName, 0, committedLength), committedLength);
+        for (Journal.Entry entry : listUnsyncedEntries(entries)) {
+            System.arraycopy(entry.blocks(), 0, content, entry.segmentOffset(), entry.blocks().length);
+        }
+        overlayDisk.setOverlay(fileName, content);
+        nextOffset = Blocks.alignToPage(Math.max(committedLength, fileLength));
+        needsReplay = true;
+    }
+
+    /** Writes the commits since the segment's last sync again. */
+    private void replay(List<Journal.Entry> entries) throws IOException {
+        for (Journal.Entry entry : listUnsyncedEntries(entries)) {
+            disk.write(Segment.formatFileName(segmentId), entry.segmentOffset(), entry.blocks());
+        }
+    }
+
+    /** Returns the newest entry first. */
+    private List<Journal.Entry> listUnsyncedEntries(List<Journal.Entry> entries) {
+        return entries.reversed().stream()
+                .takeWhile(entry -> !entry.isCheckpoint() && entry.segmentId() == segmentId)
+                .toList();
+    }
+}
