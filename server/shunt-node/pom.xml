@@ -76,7 +76,7 @@
       <groupId>io.opentelemetry</groupId>
       <artifactId>opentelemetry-exporter-sender-jdk</artifactId>
     </dependency>
-    <!-- A TLS handshake costs a third of the CPU that it does in the JDK: see journal/transport.md. -->
+    <!-- A TLS handshake costs a third of the CPU that it does in the JDK: see journal/decisions/transport.md. -->
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-tcnative-boringssl-static</artifactId>

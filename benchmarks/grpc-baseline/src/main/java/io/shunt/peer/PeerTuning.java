@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The parameters of the peer stack, from {@code SHUNT_PEER_TUNING}, which the nodes inherit. journal/peer-stack.md has
+ * The parameters of the peer stack, from {@code SHUNT_PEER_TUNING}, which the nodes inherit. journal/decisions/peer-stack.md has
  * the runs behind the defaults.
  */
 enum PeerTuning {

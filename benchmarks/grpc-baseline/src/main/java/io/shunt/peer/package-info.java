@@ -1,4 +1,4 @@
-/** Scatter-gather on grpc-java with event-ruler, to which Shunt is compared. See journal/peer-stack.md. */
+/** Scatter-gather on grpc-java with event-ruler, to which Shunt is compared. See journal/decisions/peer-stack.md. */
 @NullMarked
 package io.shunt.peer;
 

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** One CPU cgroup for each node, under a new cgroup of this run, in a hierarchy of version 1 or 2. */
 final class Cgroups {
-    /** The shortest period that delivered its quota accurately; see journal/cpu-limits.md. */
+    /** The shortest period that delivered its quota accurately; see journal/decisions/cpu-limits.md. */
     private static final long PERIOD_MICROS = 10_000;
 
     private static final long KERNEL_MIN_QUOTA_MICROS = 1_000;

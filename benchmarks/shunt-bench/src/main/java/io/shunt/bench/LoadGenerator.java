@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class LoadGenerator implements AutoCloseable {
     /** Real-time threads must leave most processors to the nodes, even when they are always busy. */
     private static final int MIN_PROCESSORS_PER_REAL_TIME_THREAD = 3;
-    /** One thread sustains several times this rate and this many clients; see journal/load-generator.md. */
+    /** One thread sustains several times this rate and this many clients; see journal/decisions/load-generator.md. */
     private static final double SCANS_PER_SECOND_PER_THREAD = 12_000;
 
     private static final double CLIENTS_PER_THREAD = 100;
@@ -97,7 +97,7 @@ final class LoadGenerator implements AutoCloseable {
 
     /**
      * Keeps busy nodes on this host from delaying the clients, which then run as they would on a host of their own.
-     * Returns false if they keep their ordinary priority. See journal/load-generator.md.
+     * Returns false if they keep their ordinary priority. See journal/decisions/load-generator.md.
      */
     boolean raisePriority() {
         return allowsRealTimePriority(
@@ -110,7 +110,7 @@ final class LoadGenerator implements AutoCloseable {
 
     /**
      * Linux leaves a node's thread waiting behind a real-time one, even while other processors are idle. So threads that
-     * are busy most of the time keep their ordinary priority. See journal/engine-overhead.md.
+     * are busy most of the time keep their ordinary priority. See journal/decisions/engine-overhead.md.
      */
     static boolean allowsRealTimePriority(int threadCount, double scansPerSecond, int processorCount) {
         return threadCount * MIN_PROCESSORS_PER_REAL_TIME_THREAD <= processorCount

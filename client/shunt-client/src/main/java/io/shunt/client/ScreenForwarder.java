@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client inside a coordinator, which routes the small screens of HTTP callers as a Java client would. Such callers choose
  * random coordinators, so otherwise every coordinator would write to every replica group in every flush. It uses the
- * node's own connections, and opens them with its first screen. See journal/http-forwarding.md.
+ * node's own connections, and opens them with its first screen. See journal/decisions/http-forwarding.md.
  */
 public final class ScreenForwarder implements Component {
     private final NodeContext context;

@@ -91,7 +91,7 @@ class DeadlineTest {
         assertThat(getErrorCode(second)).isEqualTo(ErrorCode.DEADLINE_EXCEEDED);
     }
 
-    /** Known issue: a timeout is as late as the client's only thread. See journal/late-responses.md. */
+    /** Known issue: a timeout is as late as the client's only thread. See journal/bugs/late-responses.md. */
     @Test
     void expiresCallOnTimeWhileTheClientsThreadIsBusy() {
         cluster.setHandler(_ -> {});

@@ -57,7 +57,7 @@ class RoutingTest {
                 .allMatch(count -> count < 2_000 / 0.8);
     }
 
-    /** Known issue. See journal/restored-checks.md. */
+    /** Known issue. See journal/bugs/restored-checks.md. */
     @ParameterizedTest
     @CsvSource({"1, 4100", "2, 3300", "4, 2500"})
     void spreadsFewActiveGroupsOfManyOverAllCoordinatorsWhenTheyAreBusy(int activeGroupCount, int knownMaxCount) {

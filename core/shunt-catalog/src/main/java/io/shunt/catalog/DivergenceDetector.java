@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Compares this replica's state with its peers' by content, as a second defense against faults of the log. A replica
  * serves only after a majority has confirmed its state: at its start, and after it has rejected a command. A leader also
- * needs that before its first proposal. A replica that a majority contradicts stops. See journal/catalog-divergence.md.
+ * needs that before its first proposal. A replica that a majority contradicts stops. See journal/bugs/catalog-divergence.md.
  */
 final class DivergenceDetector {
     static final String DIVERGED_REASON =

@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes a leader step down when its event loop stalls repeatedly. Such a leader still sends enough heartbeats to prevent
- * an election, but takes over a second for each change. See journal/rule-distribution.md.
+ * an election, but takes over a second for each change. See journal/decisions/rule-distribution.md.
  */
 final class SlowLeaderDetector {
     private static final Logger LOG = LoggerFactory.getLogger(SlowLeaderDetector.class);

@@ -49,7 +49,7 @@ class DecisionsTest {
                         && message.getResponse().getResult().getFlaggedScansCount() == 0);
     }
 
-    /** Such a sweep was measured to retain 1,800 bytes in the log. See journal/small-sweeps-in-log-backlog.md. */
+    /** Such a sweep was measured to retain 1,800 bytes in the log. See journal/bugs/small-sweeps-in-log-backlog.md. */
     @Test
     void countsTheFixedMemoryOfASweepWithOneFlaggedRow() {
         cluster.storeEverywhere(createScans(2));
@@ -77,7 +77,7 @@ class DecisionsTest {
         assertThat(cluster.loggedDecisions).isEmpty();
     }
 
-    /** Known issue: the log cannot know that a result arrived too late. See journal/decision-gaps.md. */
+    /** Known issue: the log cannot know that a result arrived too late. See journal/bugs/decision-gaps.md. */
     @Test
     void logsNothingForAResultThatMissesItsCallersDeadline() {
         cluster.network.hold((_, _, envelope) -> envelope.getClient().hasResponse());

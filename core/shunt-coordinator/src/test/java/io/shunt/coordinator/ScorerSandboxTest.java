@@ -228,7 +228,7 @@ class ScorerSandboxTest {
         assertThat(countHarmfulSharedCalls()).isGreaterThan(1);
     }
 
-    /** Known issue. See journal/standby-scorer-process.md. */
+    /** Known issue. See journal/bugs/standby-scorer-process.md. */
     @ParameterizedTest
     @ValueSource(strings = {SimulatedSandbox.CRASHES, SimulatedSandbox.HOLDS_LOCK})
     void answersOtherQueriesWhileTwoQueriesHarmEverySharedProcess(String description) {
@@ -242,7 +242,7 @@ class ScorerSandboxTest {
         expectTimeout(cluster.await(cluster.screen(HEALTHY_SCANS, 150)));
     }
 
-    /** Known issue. See journal/standby-scorer-process.md. */
+    /** Known issue. See journal/bugs/standby-scorer-process.md. */
     @Test
     void answersAQueryWhoseRowWasRunningAtTheCrashOfAnother() {
         enableStandbys(SECONDS.toNanos(2));

@@ -137,7 +137,7 @@ class SweepTest {
         assertExactResult(cluster.await(requestId), scans, 1);
     }
 
-    /** Known issue. See journal/partitioned-coordinator-sweeps.md. */
+    /** Known issue. See journal/bugs/partitioned-coordinator-sweeps.md. */
     @Test
     void unmovedPartFailsEarlyIfItsReplicasAreSilent() {
         List.of("intake-0", "intake-1", "intake-2")

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 /**
  * Lets a replica recover that has no space for the rows that it lacks. W of its peers merge from each other instead, and are then
  * a write quorum of every row that it has acknowledged. An instance has both roles, for one {@link Recovery}. Sets of peers are
- * bit masks of their indexes. See journal/full-disk-handoff.md.
+ * bit masks of their indexes. See journal/bugs/full-disk-handoff.md.
  */
 final class Handoff {
     private final ReplicaGroup group;

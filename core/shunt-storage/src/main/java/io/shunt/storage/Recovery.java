@@ -31,7 +31,7 @@ final class Recovery {
     private int mergedSuspectPeers;
     /**
      * Whether this is the third replica of a group with W=2, and has lost no row that it acknowledged. Every other confirmed
-     * row is then on both peers, and each remembers any earlier incarnation. See journal/disk-lost-during-growth.md.
+     * row is then on both peers, and each remembers any earlier incarnation. See journal/bugs/disk-lost-during-growth.md.
      */
     private boolean needsOnlyOnePeer;
     /** Whether the disk has had an earlier incarnation. It may then be old without knowing it, so every peer must be merged. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells the catalog replicas how far this node's log has come, and asks them and the coordinators at a start. No peer can
  * reveal that a disk was rolled back if all that confirmed a write were. P8 does not rely on this. See
- * journal/rolled-back-disks.md.
+ * journal/bugs/rolled-back-disks.md.
  */
 final class RollbackDetector {
     private static final long REPORT_INTERVAL_NANOS = SECONDS.toNanos(1);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether a replica that learns of its rollback only after it has recovered must count as lost. Its merges have restored
  * the rows, unless a whole write quorum was rolled back. The evidence is part of the {@link DurableState}, so a restart does not
- * change the decision. See journal/coordinator-knows-lost-commit.md.
+ * change the decision. See journal/bugs/coordinator-knows-lost-commit.md.
  */
 public final class RollbackQuorum {
     /** The number of earlier incarnations in an {@link IncarnationHistory}. */

@@ -13,7 +13,7 @@ import java.util.Set;
  * Finds the few rows by which two replicas differ in large seconds, without reading those seconds. A replica misses rows
  * that arrive together, whatever their {@code scanned_at}, so they are near the end of the other replica's log. The rows
  * there that the smaller replica's tail lacks are candidates, and a second's digests prove whether they are the whole
- * difference. See journal/scan-reads.md.
+ * difference. See journal/decisions/scan-reads.md.
  */
 final class TailComparison {
     static final int LARGER_TAIL_BYTES = 4 << 20;

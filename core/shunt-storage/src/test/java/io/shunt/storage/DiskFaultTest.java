@@ -331,7 +331,7 @@ class DiskFaultTest {
         assertThat(cluster.readKeys(1).equals(keys)).isTrue();
     }
 
-    /** The disk is old, so its answer and that of the stopped peer would omit confirmed rows. See journal/full-disk-handoff.md. */
+    /** The disk is old, so its answer and that of the stopped peer would omit confirmed rows. See journal/bugs/full-disk-handoff.md. */
     @Test
     void leavesReadsToItsPeersWhileAFullDiskLacksMoreRowsThanItsMemoryHolds() {
         cluster.get(3).node.crash();

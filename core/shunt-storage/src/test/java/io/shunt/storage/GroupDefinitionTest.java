@@ -92,7 +92,7 @@ class GroupDefinitionTest {
         assertThat(List.of(0, 1, 2, 3)).allMatch(index -> cluster.readStatus(index) == COMPLETE);
     }
 
-    /** Known issue: no running process knows of the added station. See journal/restore-hides-added-stations.md. */
+    /** Known issue: no running process knows of the added station. See journal/bugs/restore-hides-added-stations.md. */
     @Test
     void refusesReadsWhileEveryNodeWithMisplacedRowsIsDown() {
         cluster.addStation(4, 0);

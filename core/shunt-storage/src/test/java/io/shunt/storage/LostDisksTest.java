@@ -239,7 +239,7 @@ class LostDisksTest {
         assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
     }
 
-    /** Known issue: a disk records only its last eight incarnations. See journal/restart-ends-rollback-refusal.md. */
+    /** Known issue: a disk records only its last eight incarnations. See journal/bugs/restart-ends-rollback-refusal.md. */
     @Test
     void refusesReadsIfTheCoordinatorOfTheLostCommitReturnsAfterSevenFurtherRestarts() {
         restartAgainWithoutCoordinator(LOST_INDEXES, 7);
@@ -259,7 +259,7 @@ class LostDisksTest {
         assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
     }
 
-    /** Known issue: the running nodes know of only one rollback. See journal/stopped-node-prevents-rollback-refusal.md. */
+    /** Known issue: the running nodes know of only one rollback. See journal/bugs/stopped-node-prevents-rollback-refusal.md. */
     @Test
     void refusesReadsIfTheCoordinatorOfTheLostCommitReturnsAfterTwoNodesHaveStopped() {
         stopNodesWithoutCoordinator(3, List.of(1, 2));
@@ -453,7 +453,7 @@ class LostDisksTest {
         assertThat(cluster.readKeys(0)).hasSize(15);
     }
 
-    /** Nothing outside the disks has a record of the last commit. See journal/rolled-back-disks.md. */
+    /** Nothing outside the disks has a record of the last commit. See journal/bugs/rolled-back-disks.md. */
     @Test
     void refusesReadsAfterAllDisksLostTheLastCommitUnderLoadAndItsCoordinatorCrashed() {
         cluster.addWitness();

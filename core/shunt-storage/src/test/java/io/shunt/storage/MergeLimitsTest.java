@@ -115,7 +115,7 @@ class MergeLimitsTest {
         assertThat(intake.isReady()).isTrue();
     }
 
-    /** Known issue: each query of a merge reads every block with one of its late rows. See journal/late-scans-slow-recovery.md. */
+    /** Known issue: each query of a merge reads every block with one of its late rows. See journal/bugs/late-scans-slow-recovery.md. */
     @Test
     void readsALogWithLateScansOnceToLoadItAndOnceForEachMergedPeer() {
         for (int batchIndex = 0; batchIndex < 300; batchIndex++) {

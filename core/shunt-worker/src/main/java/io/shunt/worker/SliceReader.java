@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads the slices of recalls, one at a time. It filters their pages off the event loop, within the CPU time that
- * other queries leave idle. Only the event loop calls it. See journal/recall.md.
+ * other queries leave idle. Only the event loop calls it. See journal/decisions/recall.md.
  */
 public final class SliceReader {
     private static final Logger LOG = LoggerFactory.getLogger(SliceReader.class);

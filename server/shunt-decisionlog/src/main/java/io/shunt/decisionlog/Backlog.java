@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * in order of time, on which the bounds of every gap rely. Thread-safe.
  */
 final class Backlog {
-    /** Retaining small screens would make young collections the coordinator's largest cost. See journal/roofline.md. */
+    /** Retaining small screens would make young collections the coordinator's largest cost. See journal/decisions/roofline.md. */
     private static final int MAX_INLINE_ROW_COUNT = 32;
 
     /** What the writer does before its next write. No later record has a time before {@code endMillis}. */

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 /**
  * Paces the accepted connections of a saturated server. A caller that times out opens a new connection, which costs more
  * than an answer, so serving them all makes every caller time out. The newest go first, because their callers still wait
- * and will reuse them. See journal/http-reconnect-collapse.md. Only the listening socket's I/O thread calls it.
+ * and will reuse them. See journal/bugs/http-reconnect-collapse.md. Only the listening socket's I/O thread calls it.
  */
 final class AcceptQueue extends ChannelInboundHandlerAdapter {
     private static final int CONNECTIONS_PER_POLL = 16;

@@ -30,7 +30,7 @@ import java.util.List;
 
 /**
  * Loads and compiles the HTTP path, which would otherwise take a process's first queries past their deadline. It sends
- * requests to a temporary server on loopback, with a token of its own and fixed answers. See journal/http-server.md.
+ * requests to a temporary server on loopback, with a token of its own and fixed answers. See journal/decisions/http-server.md.
  */
 public final class HttpWarmUp {
     private static final int CONNECTION_COUNT = 50;

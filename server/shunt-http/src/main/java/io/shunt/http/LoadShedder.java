@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Decides, before a query is parsed, whether the server's own queues are too long for its deadline. Refusing those queries
- * keeps the queues short for the others. See journal/http-overload.md. Thread-safe.
+ * keeps the queues short for the others. See journal/decisions/http-overload.md. Thread-safe.
  */
 final class LoadShedder {
     static final Reply REFUSAL =

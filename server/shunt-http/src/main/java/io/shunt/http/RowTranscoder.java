@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 /**
  * Converts a result row from its wire form to the bytes that {@link io.shunt.json.ResultJson#writeRow} would write, without
  * creating a string. It declines a row that is long, has text to escape or includes its scan. See
- * journal/interface-timings.md. Not thread-safe.
+ * journal/decisions/interface-timings.md. Not thread-safe.
  */
 final class RowTranscoder {
     private static final int MAX_ROW_BYTES = 256;

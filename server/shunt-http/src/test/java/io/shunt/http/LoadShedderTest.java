@@ -57,7 +57,7 @@ class LoadShedderTest {
         assertThat(inTimeCount).isEqualTo(6_000);
     }
 
-    /** Known issue: once refusals are late, the callers' new connections keep them late. See journal/http-overload.md. */
+    /** Known issue: once refusals are late, the callers' new connections keep them late. See journal/decisions/http-overload.md. */
     @Test
     void recoversFromAPauseWhileRefusalsShareTheThreadOfTheAnswers() {
         offerQueriesToOneThread(2_200, 2);

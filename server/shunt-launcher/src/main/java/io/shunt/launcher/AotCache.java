@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The JVM's cache of loaded classes and method profiles, which lies beside the jar and has the jar's modification time.
- * {@code bin/shunt} uses it too. See journal/jvm-warm-up.md for what it gains.
+ * {@code bin/shunt} uses it too. See journal/decisions/jvm-warm-up.md for what it gains.
  */
 final class AotCache {
     private static final Logger LOG = LoggerFactory.getLogger(AotCache.class);

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
-/** The command line of a node's JVM. journal/jvm-warm-up.md has the measurements behind the flags. */
+/** The command line of a node's JVM. journal/decisions/jvm-warm-up.md has the measurements behind the flags. */
 public final class NodeCommandLine {
     static final String JAVA =
             Path.of(System.getProperty("java.home"), "bin", "java").toString();
@@ -115,7 +115,7 @@ public final class NodeCommandLine {
         boolean isLarge = cores > 1;
         return switch (role) {
             // The serial collector grows the old generation to -Xmx before it collects it, so -Xmx decides the RSS.
-            // The scan index needs up to 4 MiB for each hour of retention. See journal/scan-store.md.
+            // The scan index needs up to 4 MiB for each hour of retention. See journal/decisions/scan-store.md.
             case INTAKE ->
                 List.of("-Xmn16m", "-Xms80m", "-Xmx" + (124 + 4 * (long) Math.ceil(retentionS / 3_600)) + "m");
             case COORDINATOR ->
@@ -168,7 +168,7 @@ public final class NodeCommandLine {
         } else {
             // With the defaults, C2 is still compiling the code that runs once for each packet after a minute of
             // traffic.
-            // See journal/engine-overhead.md.
+            // See journal/decisions/engine-overhead.md.
             flags.addAll(List.of(
                     "-XX:Tier4InvocationThreshold=1000",
                     "-XX:Tier4MinInvocationThreshold=200",

@@ -162,7 +162,7 @@ class ProcessSandboxTest {
         }
     }
 
-    /** Known issue. See journal/damaged-scorer-copy.md. */
+    /** Known issue. See journal/bugs/damaged-scorer-copy.md. */
     @Test
     void runningProcessReadsNoDamagedFileThroughARetainedUrl() throws IOException {
         Path model = Files.write(directory.resolve("model.bin"), new byte[] {100});

@@ -139,7 +139,7 @@ class ScorerSystemClassLoaderTest {
         }
     }
 
-    /** Known issue. See journal/scorer-shared-threads.md. */
+    /** Known issue. See journal/bugs/scorer-shared-threads.md. */
     @Test
     void threadWithTheLoaderOfAnotherScorerGetsNoneOfItsLoadedClasses() throws Exception {
         try (ProcessSandbox sandbox = openSandbox(describeVersion(

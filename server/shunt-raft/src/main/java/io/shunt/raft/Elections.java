@@ -109,7 +109,7 @@ final class Elections {
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(
                 division.getRaftServer().getProperties(), timeout);
         try {
-            // Ratis reads this field at each use, but has no setter. See journal/slow-fsync-elections.md.
+            // Ratis reads this field at each use, but has no setter. See journal/bugs/slow-fsync-elections.md.
             Field field = division.properties().getClass().getDeclaredField("rpcTimeoutMax");
             field.setAccessible(true);
             field.set(division.properties(), timeout);

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a log closed that is known to lack a committed change, because its newer term would win an election against a
  * current disk. It is set aside when a peer has a log without such a marker. Only the event loop calls it. See
- * journal/current-disk-put-back.md.
+ * journal/bugs/current-disk-put-back.md.
  */
 final class OldLog {
     private static final Logger LOG = LoggerFactory.getLogger(OldLog.class);

@@ -97,7 +97,7 @@ final class RatisServer implements AutoCloseable {
 
     /**
      * Ratis 3.3.1 joins this thread while it closes the log, under a lock that the thread may be waiting for. Ratis also closes
-     * itself, so it must not know the thread any more. See journal/close-deadlock.md.
+     * itself, so it must not know the thread any more. See journal/bugs/close-deadlock.md.
      */
     private static @Nullable Thread detachCacheEvictionThread(RaftLog log) {
         try {
@@ -112,7 +112,7 @@ final class RatisServer implements AutoCloseable {
 
     /**
      * Returns a task that runs until the state machine's thread ends, and stops that thread if it has thrown. Ratis 3.3.1 checks
-     * that only before it joins the thread, which otherwise spins forever. See journal/close-spins-after-failure.md.
+     * that only before it joins the thread, which otherwise spins forever. See journal/bugs/close-spins-after-failure.md.
      */
     private static Runnable createUpdaterWatchdog(RaftServer.Division division) {
         try {

@@ -27,7 +27,7 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 /**
  * Passes the peers' requests to Ratis one at a time, and changes the log only after its previous change is durable. Raft
  * assumes both, but Ratis 3.3.1 checks a request and appends its entries in separate steps, and treats entries in its
- * cache as stored. See journal/ratis-review.md. Thread-safe, and every call can block.
+ * cache as stored. See journal/decisions/ratis-review.md. Thread-safe, and every call can block.
  */
 final class RequestSequencer {
     private static final long FLUSH_POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(250);

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The sessions that have joined this replica's log, and the one in which its disk last caught up. Only the event loop calls
- * it. See journal/old-disk-misses-report.md.
+ * it. See journal/bugs/old-disk-misses-report.md.
  */
 final class SessionIds {
     private static final Logger LOG = LoggerFactory.getLogger(SessionIds.class);

@@ -3,7 +3,7 @@ package io.shunt.simulator;
 import io.shunt.testkit.NetworkCosts;
 import java.util.random.RandomGenerator;
 
-/** The costs and delays of the simulated machines. journal/simulator.md says how they were calibrated. */
+/** The costs and delays of the simulated machines. journal/decisions/simulator.md says how they were calibrated. */
 final class Hardware {
     static final int PROCESSOR_COUNT = 2;
     static final long MAX_HEAP_BYTES = 4L << 30;

@@ -34,7 +34,7 @@ final class SimulatedConsensus {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
     private static final long MIN_ELECTION_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
     private static final long MAX_ELECTION_TIMEOUT_NANOS = MILLISECONDS.toNanos(900);
-    /** As measured with Ratis; see journal/rolling-restart.md. */
+    /** As measured with Ratis; see journal/decisions/rolling-restart.md. */
     private static final long TRANSFER_NANOS = MILLISECONDS.toNanos(100);
 
     private static final int MIN_SNAPSHOT_LAG = 4;

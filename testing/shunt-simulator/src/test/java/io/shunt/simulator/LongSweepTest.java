@@ -84,7 +84,7 @@ class LongSweepTest {
                 .isLessThan(40e6);
     }
 
-    /** Known issue. See journal/version-rebase.md. */
+    /** Known issue. See journal/decisions/version-rebase.md. */
     @Test
     void finishesWhileEachChangeReplacesATenthOfTheRules() {
         CompletableFuture<QueryResult> sweep = startSweep();
@@ -171,7 +171,7 @@ class LongSweepTest {
         assertThat(readRowCounts).isSorted().endsWith((long) ROW_COUNT);
     }
 
-    /** Known issue for recalls and large screens. See journal/repeated-queries.md. */
+    /** Known issue for recalls and large screens. See journal/bugs/repeated-queries.md. */
     @ParameterizedTest
     @ValueSource(strings = {"sweep", "recall", "screen"})
     void repeatUnderTheSameQueryIdSharesTheWork(String type) {

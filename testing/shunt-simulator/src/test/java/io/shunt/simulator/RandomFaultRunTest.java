@@ -37,7 +37,7 @@ class RandomFaultRunTest {
         assertThat(run.report().checked().queries()).isPositive();
     }
 
-    /** Known issue under the {@code hedge} baseline. See journal/feasible-sweeps-shed.md. */
+    /** Known issue under the {@code hedge} baseline. See journal/bugs/feasible-sweeps-shed.md. */
     @Test
     void answersFeasibleSweepsThatFillALoneWorker() {
         List<String> failures = RandomFaultRun.run(5007721).failures();

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Scheduling as reports and {@code explain} show it. journal/scheduler-tests.md has the mutation that fails each test. */
+/** Scheduling as reports and {@code explain} show it. journal/decisions/scheduler-tests.md has the mutation that fails each test. */
 class SchedulerBehaviorTest {
     private static final String WORKLOAD = """
             {"name": "test", "seed": 1, "warmup_s": 3, "duration_s": 8,

@@ -1,6 +1,6 @@
 package io.shunt.testkit;
 
-/** Marks a check as an expected failure, for a bug in the README's known issues. */
+/** Marks a check as an expected failure, for a bug in docs/known-issues.md. */
 public final class KnownIssue {
     private KnownIssue() {}
 
@@ -27,6 +27,6 @@ public final class KnownIssue {
             throw new AssertionError("The check failed without expectedMessage=\"" + expectedMessage + "\"", failure);
         }
         throw new AssertionError("The check no longer fails with expectedMessage=\"" + expectedMessage
-                + "\". Make it an ordinary test, and remove its entry from the README's known issues.");
+                + "\". Make it an ordinary test, and remove its entry from docs/known-issues.md.");
     }
 }

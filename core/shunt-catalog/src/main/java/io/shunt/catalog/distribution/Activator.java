@@ -26,7 +26,7 @@ import java.util.TreeMap;
 /**
  * The second step of a publication, on the leader: announces committed versions to the join workers, and activates a
  * version as soon as those that have built its index can carry the load. A new leader resumes from the replicated
- * state alone. See journal/rule-distribution.md.
+ * state alone. See journal/decisions/rule-distribution.md.
  */
 public final class Activator {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(20);

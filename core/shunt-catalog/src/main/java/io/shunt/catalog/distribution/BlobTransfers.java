@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 /**
  * Moves large byte strings between nodes. The receiver requests one chunk at a time, so a transfer neither blocks an
  * event loop nor queues more than one chunk ahead of a pin on the same connection. The sender serves its receivers
- * round-robin at a bounded rate, so a whole fleet can download at once; see journal/rule-distribution.md.
+ * round-robin at a bounded rate, so a whole fleet can download at once; see journal/decisions/rule-distribution.md.
  */
 public final class BlobTransfers {
     /** A blob up to this size travels whole in the message that offers it. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A large delta with its upserts compiled. The leader compiles them anyway when it validates them, and a worker that gets
  * the result needs about a third of the CPU. It is a cache: without it, a worker compiles the delta itself. See
- * journal/rule-distribution.md.
+ * journal/decisions/rule-distribution.md.
  */
 public final class CompiledDeltas {
     private static final int MIN_UPSERT_COUNT = 500;

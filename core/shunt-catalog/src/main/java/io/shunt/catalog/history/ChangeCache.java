@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the evaluations of one rule change have computed, so that no later one compiles a rule again. One thread at a time
- * uses it. See journal/slow-change-blocks-ban.md.
+ * uses it. See journal/bugs/slow-change-blocks-ban.md.
  */
 public final class ChangeCache {
     /** The encoded bytes of rules that a change may read or compile while other writes wait for it. */

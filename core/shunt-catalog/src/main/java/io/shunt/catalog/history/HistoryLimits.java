@@ -7,7 +7,7 @@ import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
 import java.util.List;
 
-/** Bounds the history, which every replica holds on its heap and writes into each snapshot. See journal/catalog-history-size.md. */
+/** Bounds the history, which every replica holds on its heap and writes into each snapshot. See journal/bugs/catalog-history-size.md. */
 public record HistoryLimits(long maxBytes) {
     /** A change of at most this many encoded bytes may use the reserve. */
     static final int MAX_SMALL_DELTA_BYTES = 4 << 10;

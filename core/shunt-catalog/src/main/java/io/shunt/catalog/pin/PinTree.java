@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /**
  * Arranges the coordinators in levels, in order of membership. Only the first level asks the catalog replicas; every
- * other coordinator asks one of the level above. See journal/pin-relay.md.
+ * other coordinator asks one of the level above. See journal/decisions/pin-relay.md.
  */
 final class PinTree {
     /** The parent and its substitutes. */

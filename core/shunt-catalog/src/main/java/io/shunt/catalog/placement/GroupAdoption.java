@@ -21,7 +21,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * On the leader, records that a replica group has started once a read quorum of it is ready. An empty disk cannot tell a
- * new group from a lost one without this record. See journal/empty-disks-vouch.md. It also adds replicas to undersized groups.
+ * new group from a lost one without this record. See journal/bugs/empty-disks-vouch.md. It also adds replicas to undersized groups.
  */
 public final class GroupAdoption implements Component {
     /** Lets the groups of a new cluster share a few epochs, because every node fetches and stores each topology. */

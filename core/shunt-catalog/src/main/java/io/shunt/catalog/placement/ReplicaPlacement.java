@@ -100,7 +100,7 @@ public final class ReplicaPlacement {
 
     /**
      * Returns an undersized group with one more replica, or unchanged if no replica of the last group is eligible. Only a step of
-     * one is safe, because the new replica recovers from a read quorum of the others. See journal/undersized-groups.md.
+     * one is safe, because the new replica recovers from a read quorum of the others. See journal/bugs/undersized-groups.md.
      */
     static ReplicaGroup addReplica(Topology topology, ReplicaGroup group, Predicate<String> isEligible) {
         Function<String, Integer> getRack =

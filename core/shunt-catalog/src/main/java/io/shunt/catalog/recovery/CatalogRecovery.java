@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a catalog that may have lost state from serving, until it has committed what the other nodes recorded of that
  * state. This applies to an empty catalog, which cannot tell its first start from the loss of every disk, and to a
  * log from a disk that the operator has declared trusted. It also stops a catalog whose recovery missed a node that knows
- * more. See journal/catalog-recovery.md.
+ * more. See journal/decisions/catalog-recovery.md.
  */
 public final class CatalogRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogRecovery.class);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stops every replica when a node that their start did not reach has recorded a change that they lack. See
- * journal/unverified-restart.md.
+ * journal/bugs/unverified-restart.md.
  */
 public final class LostStateDetector {
     private final ReplicaContext replica;

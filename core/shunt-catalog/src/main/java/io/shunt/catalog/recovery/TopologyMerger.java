@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Joins a topology that a recovery missed with that of the recovered catalog, whose changes are the later ones. See
- * journal/repeated-recovery-drops-members.md.
+ * journal/bugs/repeated-recovery-drops-members.md.
  */
 public final class TopologyMerger {
     private static final Logger LOG = LoggerFactory.getLogger(TopologyMerger.class);

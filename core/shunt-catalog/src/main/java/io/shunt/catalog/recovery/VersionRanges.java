@@ -9,7 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Compares rule histories by the processes that wrote them. See journal/split-found-too-late.md. */
+/** Compares rule histories by the processes that wrote them. See journal/bugs/split-found-too-late.md. */
 public final class VersionRanges {
     /** A replica reports this many ranges, and a witness keeps those of two such histories. */
     public static final int MAX_REPORTED_COUNT = 1_000;

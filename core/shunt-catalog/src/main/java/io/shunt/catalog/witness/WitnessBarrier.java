@@ -12,7 +12,7 @@ import io.shunt.protocol.wire.Envelope;
 
 /**
  * Delays what must outlast the catalog's disks until most other nodes have recorded it: each revocation, and each change of
- * a catalog that has only one replica. See journal/unrecorded-changes.md.
+ * a catalog that has only one replica. See journal/bugs/unrecorded-changes.md.
  */
 public final class WitnessBarrier {
     private final ReplicatedLog log;

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * Names the event loops of a coordinator, which has one for each core. Callers route to each loop as to a coordinator of
  * its own. The first loop has the node's id, and the others have ids such as {@code coordinator-0/3}. See
- * journal/event-loops.md.
+ * journal/decisions/event-loops.md.
  */
 public final class LoopIds {
     /** A connection names its loop in 7 bits. */

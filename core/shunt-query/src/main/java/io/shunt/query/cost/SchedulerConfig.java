@@ -1,6 +1,6 @@
 package io.shunt.query.cost;
 
-/** Every tunable of the query engine. journal/query-engine.md has the measurements behind the defaults. */
+/** Every tunable of the query engine. journal/decisions/query-engine.md has the measurements behind the defaults. */
 public final class SchedulerConfig {
     /** How often running tasks are reviewed, and a busy coordinator reads its sockets. A wake-up costs more than a packet. */
     public final long tickNanos;

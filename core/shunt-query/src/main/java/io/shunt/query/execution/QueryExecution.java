@@ -101,7 +101,7 @@ public abstract sealed class QueryExecution implements EndedQuery
     }
 
     // Every screen has these two events, and creating a capturing lambda calls into the JVM. See
-    // journal/engine-overhead.md.
+    // journal/decisions/engine-overhead.md.
 
     final void runStart() {
         try {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of a sweep's part. It moves joined rows off the heap, because a collector that copies and promotes millions of
  * them stalls the screens. {@link #get} returns a copy of such a row. Only the event loop modifies the list, and another
- * thread may read the rows that were joined before. See journal/large-queries.md.
+ * thread may read the rows that were joined before. See journal/decisions/large-queries.md.
  */
 final class RowArchive extends AbstractList<Row> implements RandomAccess {
     /** Rows stay on the heap while there are at most this many, so a small sweep needs no native memory. */

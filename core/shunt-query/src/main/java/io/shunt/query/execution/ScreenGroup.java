@@ -11,7 +11,7 @@ import java.util.List;
  * wait for the same pin round, so they get the same version. A costly screen is a group by itself.
  *
  * <p>Each screen keeps its own deadline, write and result. If the pipeline of several screens fails, each runs again
- * alone, so only a screen that causes the failure gets it. See journal/engine-overhead.md.
+ * alone, so only a screen that causes the failure gets it. See journal/decisions/engine-overhead.md.
  */
 final class ScreenGroup implements RowPipeline.Listener {
     private final PipelineFactory pipelines;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the verdicts of a pipeline's joined rows to its newest rule version, by joining the rows with the changed
- * rules alone. Each row is tested from the version of its own verdict. See journal/version-rebase.md.
+ * rules alone. Each row is tested from the version of its own verdict. See journal/decisions/version-rebase.md.
  */
 final class VerdictRebaser {
     /** A larger delta takes longer to fetch and compile than most queries take to join again. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes to one file at a time. The whole pages of a large append bypass the page cache where the file system allows it,
- * because allocating those pages costs more than the rest of the write. See journal/roofline.md. Not thread-safe.
+ * because allocating those pages costs more than the rest of the write. See journal/decisions/roofline.md. Not thread-safe.
  */
 public final class BulkFileWriter implements Closeable {
     /** Below this, the wait for the device costs more than the pages. */

@@ -10,7 +10,7 @@ import java.util.SortedSet;
 
 /**
  * Which epoch seconds a store has purged. The watermark normally only rises. After the correction of a site's time it can
- * be in the future, and is then lowered. See journal/clock-step-purges-scans.md.
+ * be in the future, and is then lowered. See journal/bugs/clock-step-purges-scans.md.
  */
 public final class Watermark {
     private static final int MAX_GAP_COUNT = 8;

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * Appends commits to the segment files, and never writes to a page that has the durable copy of an earlier commit. A
  * small commit is durable in the {@link Journal}. Any other syncs the segment, and pads it to a page boundary. Either
  * ends with a journal entry, so damage to the end of the last segment is distinguishable from an interrupted commit. An
- * earlier segment ends with a seal for that purpose. Only the write thread uses it. See journal/scan-durability.md.
+ * earlier segment ends with a seal for that purpose. Only the write thread uses it. See journal/decisions/scan-durability.md.
  */
 final class SegmentLog {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);

@@ -22,7 +22,7 @@ public final class SegmentWriter {
     public static final int MAX_PENDING_BYTES = 4 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
-    /** The sustained interval between commits under load. See journal/scan-commit.md. */
+    /** The sustained interval between commits under load. See journal/decisions/scan-commit.md. */
     private static final long MAX_COMMIT_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
     /** The interval after a commit with one waiter, because a sequential caller gains nothing from a delay. */
     private static final long MIN_COMMIT_INTERVAL_NANOS = MILLISECONDS.toNanos(4);

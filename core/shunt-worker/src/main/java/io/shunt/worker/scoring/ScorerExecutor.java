@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>When a call is overdue, the other rows continue on another thread. When a call throws or is overdue, a control row
  * runs before the failure is reported, and shows whether the row or this worker is at fault. If that is overdue too, the
- * standby process takes over. Without one, rows are refused until the control row returns or its process is replaced. Only the event loop calls it. See journal/scorer-processes.md.
+ * standby process takes over. Without one, rows are refused until the control row returns or its process is replaced. Only the event loop calls it. See journal/decisions/scorer-processes.md.
  */
 public final class ScorerExecutor {
     /** With this many calls that have not returned, their process is replaced. */

@@ -1,4 +1,4 @@
-/** Runs scorer classes in child processes of their worker. See journal/scorer-processes.md. */
+/** Runs scorer classes in child processes of their worker. See journal/decisions/scorer-processes.md. */
 @NullMarked
 package io.shunt.node.sandbox;
 

@@ -15,7 +15,7 @@ import javax.management.ObjectName;
 
 /**
  * Confines the C2 compiler to the warm-up, on a node where it would otherwise take the CPU time of queries. A method
- * that becomes hot later stays with C1. See journal/jvm-warm-up.md.
+ * that becomes hot later stays with C1. See journal/decisions/jvm-warm-up.md.
  */
 final class CompilerDirectives {
     /** The warm-up runs every role, so C2 gets only this code and the role's own. It still inlines the rest. */

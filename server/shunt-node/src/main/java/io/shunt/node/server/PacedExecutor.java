@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Holds long work to the CPU that queries leave idle, so that it does not exhaust the quota that queries need. The limit is
- * lifted once an item has been paused for {@link #MAX_TOTAL_PAUSE_NANOS}. See journal/rule-index.md.
+ * lifted once an item has been paused for {@link #MAX_TOTAL_PAUSE_NANOS}. See journal/decisions/rule-index.md.
  */
 final class PacedExecutor implements BackgroundExecutor {
     static final double MIN_CPU_SHARE = 0.25;

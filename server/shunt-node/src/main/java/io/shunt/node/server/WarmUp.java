@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs synthetic traffic through a {@link WarmUpCluster}, so that this JVM has loaded and compiled the code of queries,
- * writes, replans and rule changes before the real node takes work. See journal/jvm-warm-up.md.
+ * writes, replans and rule changes before the real node takes work. See journal/decisions/jvm-warm-up.md.
  */
 final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);

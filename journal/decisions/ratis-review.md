@@ -2,7 +2,7 @@
 
 ## Problem
 
-Three faults of Ratis lost acknowledged bans ([below a snapshot](stale-entries-below-snapshot.md), [in queued appends](queued-appends.md)). A developer (a model) therefore read
+Three faults of Ratis lost acknowledged bans ([below a snapshot](../bugs/stale-entries-below-snapshot.md), [in queued appends](../bugs/queued-appends.md)). A developer (a model) therefore read
 its append, commit, truncation, snapshot and election code for more. Reads, leases, streams and reconfiguration were not reviewed, because Shunt uses none of them.
 
 ## Options
@@ -22,7 +22,7 @@ its append, commit, truncation, snapshot and election code for more. Reads, leas
 | After an installation the log is purged, but the latest snapshot is still the previous one until it is loaded | A vote for a log that lacks committed entries | The snapshot is registered before the next request | Test |
 | A request without a previous entry counts it as index 0, not −1 | The follower commits one entry that it never compared | The commit index is capped | Test |
 | A snapshot of a prefix of the log resets the writer's position | The next append closes the server | The prefix is committed instead | Test |
-| Entries that are read at a start count as flushed | [An acknowledged entry is not durable](unsynced-log-files.md) | The last segment is written again and synced | Test |
+| Entries that are read at a start count as flushed | [An acknowledged entry is not durable](../bugs/unsynced-log-files.md) | The last segment is written again and synced | Test |
 | A truncation shortens a closed segment, and then renames it | After a kill in between, its name is wrong | It is renamed at the start | Test |
 | A full disk leaves an empty `raft-meta.bootstrap` | The log never opens again | It is deleted at the start | Test |
 | After a truncation, a write completes at once if its index was flushed before | An acknowledgement before the fsync | With one append at a time, its last write always flushes | `repeatedAppendIsNotAcknowledgedBeforeItsFlush` |

@@ -10,7 +10,7 @@ tuning on real processes. Later versions are measured against it.
 | `adaptive` | 0 of 1,561 | 4, 8 ms | 0 of 52 | 9 | 0 |
 | `static` | 51 | 4, 250 ms | 7 | 0 | 0 |
 
-The first table of all five policies on real processes was measured at 0cd6d27, and is in [performance.md](../docs/performance.md). It shows:
+The first table of all five policies on real processes was measured at 0cd6d27, and is in [performance.md](../../docs/performance.md). It shows:
 
 | Failure | Evidence |
 | --- | --- |

@@ -1,6 +1,6 @@
 # 429 without a catalog majority
 
-**Found by** an independent check (a model) of recorded requests, in [promise-check.md](promise-check.md). The manual then excepted it from P7, which promises 503 or 504.
+**Found by** an independent check (a model) of recorded requests, in [promise-check.md](../decisions/promise-check.md). The manual then excepted it from P7, which promises 503 or 504.
 
 **Cause.** The HTTP server's shedder and budgets, and the engine's shedder, rate limit and memory budget, all refuse a query before its pin.
 

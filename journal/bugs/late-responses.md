@@ -1,6 +1,6 @@
 # Late responses, and the collapse under HTTP overload (K53, K52)
 
-**Found by** independent checks (models) of recorded requests, in [promise-check.md](promise-check.md), and by the runs in [http-overload.md](http-overload.md).
+**Found by** independent checks (models) of recorded requests, in [promise-check.md](../decisions/promise-check.md), and by the runs in [http-overload.md](../decisions/http-overload.md).
 The collapse was [repeated on real processes](http-reconnect-collapse.md), but the recorded runs were not. So it is unknown how much of the recorded lateness each cause below explains.
 
 | Cause | State | Test |

@@ -39,5 +39,5 @@ age was rejected, since rollbacks and changes made by hand in both places fake t
 Overwriting a version of the caller's own token used to be a warning, so colleagues who shared a token could undo each other's changes. An export that is
 older than a change is now refused whatever the token, and so is a file without a version at a terminal.
 
-One case stayed a warning, and was [narrowed later](script-import-shared-token.md): a script that imports a file without a version over changes of its own token. The contract says that an import replaces the
+One case stayed a warning, and was [narrowed later](../bugs/script-import-shared-token.md): a script that imports a file without a version over changes of its own token. The contract says that an import replaces the
 catalog, and such a script has no other way to be told from its own previous run. Recording the user and host beside the token was rejected, because changes over HTTP have neither.

@@ -3,7 +3,7 @@
 The project's checker and simulator were written alongside the engine, and could share its mistakes. A model that wrote none
 of the code listed the promises of the contract and the manual, and checked them from outside with a throwaway Python
 harness. The harness has its own matcher, and uses only `processes.json`, HTTP, the command line and signals.
-[guarantees.md](../docs/guarantees.md) lists the promises.
+[guarantees.md](../../docs/guarantees.md) lists the promises.
 
 All runs shared a 32-core virtual machine with other work, at load averages of 25 to 90.
 
@@ -359,7 +359,7 @@ With streams of such rows and pauses it missed 0 instead of 1 of 650,000 screens
 
 ## Separate machines, with power loss
 
-A seventh model, which had written none of the code, deployed the release archive by [operations.md](../docs/operations.md#deploy), with TLS but without systemd.
+A seventh model, which had written none of the code, deployed the release archive by [operations.md](../../docs/operations.md#deploy), with TLS but without systemd.
 Nine virtual machines with one or two cores ran 5 catalog replicas, 3 coordinators, 3 join workers and 5 intake nodes. One more was a spare, and one sent the load
 through a new Python recorder, with its own matcher and scorer jar. A power loss killed a machine's processes and dropped its unsynced writes, as a control file confirmed.
 

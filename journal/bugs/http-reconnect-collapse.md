@@ -1,6 +1,6 @@
 # Reconnecting callers collapsed an overloaded HTTP server (K52, and one cause of K53)
 
-**Found by** the runs in [http-overload.md](http-overload.md).
+**Found by** the runs in [http-overload.md](../decisions/http-overload.md).
 
 **Cause.** A caller that times out closes its connection and opens another. The server set up every such connection, and parsed and served every request in it, oldest first,
 although its caller had left. A deadline started only when the request was read, so a request that had expired in its socket looked fresh, and its answer was late.

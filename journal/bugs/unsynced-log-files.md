@@ -1,6 +1,6 @@
 # Log files that were acknowledged but not synced
 
-**Found by** an independent tester (a model) of power loss, and by the [review of Ratis](ratis-review.md). A power loss dropped acknowledged entries in two ways.
+**Found by** an independent tester (a model) of power loss, and by the [review of Ratis](../decisions/ratis-review.md). A power loss dropped acknowledged entries in two ways.
 
 | Cause | Fix | Test |
 | --- | --- | --- |

@@ -3,7 +3,7 @@
 This was the performance page of release 0.1.0. Its targets and client counts are that release's.
 
 The number that matters is the miss rate: the share of queries with no complete answer at the client by the deadline. `belt` is the
-class of `screen` queries. [benchmarking.md](../docs/benchmarking.md) describes the method. No run of Shunt on this page violated a promise.
+class of `screen` queries. [benchmarking.md](../../docs/benchmarking.md) describes the method. No run of Shunt on this page violated a promise.
 
 **Several targets are missed;** the table marks each.
 

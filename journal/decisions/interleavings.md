@@ -1,6 +1,6 @@
 # Interleavings that break naive designs
 
-Each of these would violate a [promise](../docs/guarantees.md) under a simpler protocol, and has a scripted test.
+Each of these would violate a [promise](../../docs/guarantees.md) under a simpler protocol, and has a scripted test.
 
 | Interleaving | Test |
 | --- | --- |

@@ -35,7 +35,7 @@ format 1 have no tombstones. The restore therefore replaces every token, in the 
 
 ## Limits
 
-[late-survivors.md](late-survivors.md) has since changed the survey, and [catalog-history-size.md](catalog-history-size.md) corrects the last section.
+[late-survivors.md](../bugs/late-survivors.md) has since changed the survey, and [catalog-history-size.md](../bugs/catalog-history-size.md) corrects the last section.
 
 - If most nodes lost their disks too, and every survivor starts over 10 s late, the catalog treats it as no survivor.
 - If every survivor is over 1,000 versions stale, and the backup is no newer, only `--version-floor` prevents a reuse.

@@ -2,7 +2,7 @@
 
 **Found by** an independent review (a model) of the journal. A `party` or `keyword` of only a tatweel or a Hangul filler was accepted.
 
-**Cause.** Such letters fold to nothing since [matching was widened](wider-matching.md). Validation allows them so that stored versions load, and new changes had no check of their own.
+**Cause.** Such letters fold to nothing since [matching was widened](../decisions/wider-matching.md). Validation allows them so that stored versions load, and new changes had no check of their own.
 
 **Fix.** The leader refuses an added or modified rule with such an item. Rollbacks and unchanged rules are exempt.
 A dry run still accepted the file that its import then refused, so `Publisher` makes the same check.

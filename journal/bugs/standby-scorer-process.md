@@ -1,6 +1,6 @@
 # One query with many harmful rows stopped the scoring of others
 
-**Found by** a developer (a model), while measuring [scorer processes](scorer-processes.md). The first batches of one query with hundreds of rows that crash or lock a scorer
+**Found by** a developer (a model), while measuring [scorer processes](../decisions/scorer-processes.md). The first batches of one query with hundreds of rows that crash or lock a scorer
 reached every worker at once. Other queries timed out until a process had started.
 
 **Cause.** A successor was started only after the failure. A worker also did not know which query a row belongs to, so coordinators avoided it for all queries.

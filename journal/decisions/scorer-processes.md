@@ -53,7 +53,7 @@ The price, with a scorer that does nothing, in sweeps of 100,000 rows, alternati
 
 Each child had an RSS of 124 MiB, including shared pages. Sending a run's rows together would save most of the time, and was not tried.
 
-**What remains.** The first batches of one large query can crash or lock every shared process at once, and other queries then waited for one start. A [standby process](standby-scorer-process.md) now
+**What remains.** The first batches of one large query can crash or lock every shared process at once, and other queries then waited for one start. A [standby process](../bugs/standby-scorer-process.md) now
 hides that. And a query times out if its rows need more process starts than fit in its deadline. `ScorerSandboxTest` has that as an expected failure.
 
 **Test.** `ScorerSandboxTest` on the virtual clock, and `ScorersIT.fatalRowIsNamedAndEndsNoWorker`.

@@ -6,16 +6,16 @@ A model that read the manual's history listed the limits that were added after a
 | --- | --- |
 | 413 with stored scans | Fixed: [refused-store-is-stored.md](refused-store-is-stored.md) |
 | 429 without a catalog majority | Fixed: [overload-without-majority.md](overload-without-majority.md) |
-| 4 MiB of failed rows; a scorer that ends its worker | Fixed: [failed-rows-in-pages.md](failed-rows-in-pages.md), [scorer-processes.md](scorer-processes.md) |
+| 4 MiB of failed rows; a scorer that ends its worker | Fixed: [failed-rows-in-pages.md](failed-rows-in-pages.md), [scorer-processes.md](../decisions/scorer-processes.md) |
 | All disks of a group emptied or rolled back | See [empty-disks-vouch.md](empty-disks-vouch.md) and [rolled-back-disks.md](rolled-back-disks.md) |
 | A script's stale import only warns | See [script-import-shared-token.md](script-import-shared-token.md) |
 | The 2 s after a majority's return exclude rule changes | Stays; see below |
 | A paused coordinator answers late over plain HTTP | No fix is possible, because no other process has the connection |
-| An ordered recall can time out | Stays. Every row must meet the last change, so the only alternative is to hold screens or acknowledgements: [recall.md](recall.md). P6 allows the timeout |
+| An ordered recall can time out | Stays. Every row must meet the last change, so the only alternative is to hold screens or acknowledgements: [recall.md](../decisions/recall.md). P6 allows the timeout |
 | A gateway that stops loses unconfirmed scans | Stays. It answered `"stored": false`, and the contract has the HTTP caller resend |
 | The decision log has one copy, and a crash loses waiting records | Stays, because no query waits for the log. Each loss is a reported gap: [decision-gaps.md](decision-gaps.md) |
 | A coordinator without a majority serves status to a revoked token | Stays. It cannot learn of the revocation, so the alternative is no status in an outage. The case of a pause is [fixed](revoked-token-after-pause.md) |
-| HTTP clients ignore `ca.revoked`, and open connections survive a revocation | Stays. Shunt cannot change which certificates another program trusts. Closing the connections of a revoked or removed node would be a new feature: [design-review.md](design-review.md) |
+| HTTP clients ignore `ca.revoked`, and open connections survive a revocation | Stays. Shunt cannot change which certificates another program trusts. Closing the connections of a revoked or removed node would be a new feature: [design-review.md](../decisions/design-review.md) |
 | P2 needs the other nodes' disks while one replica is dead and another old | Stays. With those disks old too, nothing that runs differs from a current majority, which P7 requires to answer |
 
 | Removed caveat | Outcome |

@@ -27,5 +27,5 @@ That grace cannot be removed while a [Java future is as late as its thread](late
 
 Six coordinators serve 24 groups, of which 1, 2 or 4 have all the screens, at a mean load of 0.8. The busiest coordinator gets 4,075, 3,209 and 2,480 of 12,000 screens, against a bound of 2,400.
 The test's ceilings are the maxima of 20 seeds, rounded up to a hundred.
-The cause is the factor of 1.5 on a foreign coordinator's load. [thin-client.md](thin-client.md#diversion) has eight other rules with their numbers: those that divert more readily
+The cause is the factor of 1.5 on a foreign coordinator's load. [thin-client.md](../decisions/thin-client.md#diversion) has eight other rules with their numbers: those that divert more readily
 made busy coordinators overload each other. No further rule was tried, because only a fleet can show that it is safe. It is a known issue.

@@ -1,6 +1,6 @@
 # A single replica could lose its last commit unnoticed
 
-**Found** by reasoning in [the design of the journal](scan-durability.md), and then reproduced in a test.
+**Found** by reasoning in [the design of the journal](../decisions/scan-durability.md), and then reproduced in a test.
 
 **Cause.** A small commit is durable only in its journal entry. If that page is damaged and power loss drops the segment's page, the commit looks as if it had been interrupted.
 Peers restore it at the next start, but a group of one replica has none.

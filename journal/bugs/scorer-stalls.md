@@ -4,7 +4,7 @@
 
 | Form | Cause | Fix |
 | --- | --- | --- |
-| After 300 rows that hang, every sound parcel got 422 until the workers restarted | Hung threads never ended, and at 256 a worker reported `BROKEN`, which can fail a row | The [process](scorer-processes.md) is replaced at 256 such calls, or when one outlives its query by an hour. A worker that cannot take rows reports `UNAVAILABLE`, which never fails one |
+| After 300 rows that hang, every sound parcel got 422 until the workers restarted | Hung threads never ended, and at 256 a worker reported `BROKEN`, which can fail a row | The [process](../decisions/scorer-processes.md) is replaced at 256 such calls, or when one outlives its query by an hour. A worker that cannot take rows reports `UNAVAILABLE`, which never fails one |
 | One slow row in a `synchronized` scorer stopped scoring for a minute | The throttled call held the lock, the control row waited for it, and that silence sent the row to every worker | An overdue control row makes the worker report the row as `SUSPECTED`, refuse others, and replace its process |
 | A worker that hung on every row was not avoided | An overdue control row was only repeated | The same refusal |
 

@@ -64,8 +64,8 @@ Each fix's own file has its cost in availability and formats.
 
 | Situation | Now | Why it is necessary |
 | --- | --- | --- |
-| Most nodes outside the catalog are down, and a token is revoked | The revocation applies, but ends in `OUTCOME_UNKNOWN` | After the loss of every catalog disk, only those nodes remember it. A recovery that hears most of them could otherwise [miss it](unrecorded-changes.md) |
+| Most nodes outside the catalog are down, and a token is revoked | The revocation applies, but ends in `OUTCOME_UNKNOWN` | After the loss of every catalog disk, only those nodes remember it. A recovery that hears most of them could otherwise [miss it](../bugs/unrecorded-changes.md) |
 | They are down, and the catalog has one replica | Changes wait | Its disk would hold the only record of the change, so a rollback would go unnoticed |
-| They are down, and that replica restarts | It serves only under the override | A current disk and an [old or truncated one](single-replica-old-disk.md) look the same to their replica |
+| They are down, and that replica restarts | It serves only under the override | A current disk and an [old or truncated one](../bugs/single-replica-old-disk.md) look the same to their replica |
 
 Three replicas avoid the last two. The changelog lists all three under its upgrade steps.

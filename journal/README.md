@@ -1,0 +1,73 @@
+# Journal
+
+The journal records how Shunt came to be as it is, including the options that failed. An entry describes the code of its time; the [manual](../README.md#documentation) describes today's.
+
+- [decisions/](decisions) has one file for each design decision: the problem, the options with their measurements, and the choice.
+- [bugs/](bugs) has one file for each fault that was investigated: its trigger, its cause and the fixes that were tried. The file's name gives the symptom.
+
+## Decisions
+
+- [Admission and shedding](decisions/admission-estimates.md)
+- [The baseline](decisions/baseline.md)
+- [Recovering a lost catalog](decisions/catalog-recovery.md)
+- [Catalog replicas on old disks](decisions/catalog-rejoin.md)
+- [Restarting a catalog majority without its dead replicas](decisions/catalog-witnesses.md)
+- [Checking that sweeps are complete](decisions/checker-coverage.md)
+- [Enforcing the deadline in the client](decisions/client-deadline.md)
+- [Client: failover and the order of versions](decisions/client-failover.md)
+- [Cold start](decisions/cold-start.md)
+- [Collector pauses](decisions/collector-pauses.md)
+- [What the fixes after 0.2.0 cost](decisions/correctness-costs.md)
+- [CPU limits with cgroups](decisions/cpu-limits.md)
+- [The decision log's backlog](decisions/decision-log-backlog.md)
+- [Searching the decision logs](decisions/decision-search.md)
+- [Design review](decisions/design-review.md)
+- [CPU time for each scan, with the second engine](decisions/engine-overhead.md)
+- [An event loop for each core](decisions/event-loops.md)
+- [The first engine's published figures](decisions/first-engine-figures.md)
+- [1,000 machines: pins and wide sweeps](decisions/fleet-growth.md)
+- [Plain HTTP callers](decisions/http-forwarding.md)
+- [Shedding HTTP overload](decisions/http-overload.md)
+- [The HTTP server](decisions/http-server.md)
+- [Time through each interface](decisions/interface-timings.md)
+- [Interleavings that break naive designs](decisions/interleavings.md)
+- [JVM flags and warm-up](decisions/jvm-warm-up.md)
+- [Large queries beside screens](decisions/large-queries.md)
+- [The load generator and its histories](decisions/load-generator.md)
+- [Attributing misses](decisions/miss-attribution.md)
+- [The peer stack](decisions/peer-stack.md)
+- [Pins in a fleet of hundreds of coordinators](decisions/pin-relay.md)
+- [Independent check of the promises](decisions/promise-check.md)
+- [The second query engine](decisions/query-engine.md)
+- [Ratis 3.3.1 against the Raft paper](decisions/ratis-review.md)
+- [Real machines](decisions/real-machines.md)
+- [Recall](decisions/recall.md)
+- [Rolling restart](decisions/rolling-restart.md)
+- [The roofline of `larkspur`](decisions/roofline.md)
+- [Distributing and activating rule versions](decisions/rule-distribution.md)
+- [Importing spreadsheets without changing their meaning](decisions/rule-import.md)
+- [The rule index](decisions/rule-index.md)
+- [What "ignoring punctuation" means](decisions/rule-matching.md)
+- [When a mid-query rewrite is safe](decisions/safe-rewrites.md)
+- [Group commit for scans](decisions/scan-commit.md)
+- [Torn pages and lost ends in the scan store](decisions/scan-durability.md)
+- [The scan quorum](decisions/scan-quorum.md)
+- [Reads and repairs in proportion to their rows](decisions/scan-reads.md)
+- [Recovery of scan replicas](decisions/scan-recovery.md)
+- [The scan store: segments or RocksDB](decisions/scan-store.md)
+- [Tests of scheduler mechanisms](decisions/scheduler-tests.md)
+- [The scheduler: what caused misses, and what each mechanism gains](decisions/scheduler.md)
+- [Identifying scorers](decisions/scorer-digest.md)
+- [Isolating scorers](decisions/scorer-isolation.md)
+- [One scan ended every worker (K22)](decisions/scorer-processes.md)
+- [Shared health, and why screens miss with 320 clients](decisions/shared-health.md)
+- [Simulator and checker](decisions/simulator.md)
+- [The old engine under a real site's load](decisions/site-baseline.md)
+- [Stampede control and the data path](decisions/stampede-control.md)
+- [Sweeps that starved on the fastest workers](decisions/surge.md)
+- [Halving the client's constants, and a hot replica group](decisions/thin-client.md)
+- [When a revocation takes effect](decisions/token-revocation.md)
+- [Transport: event loop, dead connections and TLS](decisions/transport.md)
+- [Pinning a rule version](decisions/version-pin.md)
+- [Rebasing a running query onto a newer version](decisions/version-rebase.md)
+- [Names and codes as people write them](decisions/wider-matching.md)
