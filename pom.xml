@@ -5,7 +5,7 @@
 
   <groupId>io.shunt</groupId>
   <artifactId>shunt</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A query coordinator that keeps multi-stage queries inside their deadline</description>
 
@@ -18,13 +18,13 @@
 
   <modules>
     <module>client/shunt-api</module>
-    <module>client/shunt-cli</module>
     <module>client/shunt-client</module>
     <module>core/shunt-catalog</module>
     <module>core/shunt-coordinator</module>
     <module>core/shunt-json</module>
     <module>core/shunt-protocol</module>
     <module>core/shunt-query</module>
+    <module>core/shunt-rule-files</module>
     <module>core/shunt-rules</module>
     <module>core/shunt-storage</module>
     <module>core/shunt-transport</module>
@@ -43,6 +43,7 @@
     <module>benchmarks/shunt-bench</module>
     <module>benchmarks/shunt-microbench</module>
     <module>examples/shunt-examples</module>
+    <module>cli/shunt-cli</module>
   </modules>
 
   <properties>
@@ -84,6 +85,11 @@
       <dependency>
         <groupId>io.shunt</groupId>
         <artifactId>shunt-rules</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.shunt</groupId>
+        <artifactId>shunt-rule-files</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,11 +1,12 @@
 package io.shunt.rules;
 
-import static io.shunt.rules.RandomRules.SCORERS;
+import static io.shunt.testkit.RandomRules.SCORERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
+import io.shunt.testkit.RandomRules;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;

@@ -1,6 +1,6 @@
 package io.shunt.rules;
 
-import static io.shunt.rules.RandomRules.SCORERS;
+import static io.shunt.testkit.RandomRules.SCORERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;

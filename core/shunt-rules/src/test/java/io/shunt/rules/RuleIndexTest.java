@@ -1,6 +1,6 @@
 package io.shunt.rules;
 
-import static io.shunt.rules.RandomRules.SCORERS;
+import static io.shunt.testkit.RandomRules.SCORERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +13,7 @@ import io.shunt.api.Verdict;
 import io.shunt.checker.NaiveMatcher;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.codec.ScanFields;
+import io.shunt.testkit.RandomRules;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;

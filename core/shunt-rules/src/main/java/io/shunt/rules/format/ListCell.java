@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
  * read as one match nothing. A cell is therefore split where the meaning is certain, and refused where it is not. A backslash
  * makes the next character literal, unless that is a letter or digit.
  */
-final class ListCell {
+public final class ListCell {
     private static final Pattern ESCAPE = Pattern.compile("\\\\([^\\p{L}\\p{N}])");
     private static final Pattern BAR = Pattern.compile("[|｜]");
 
@@ -56,7 +56,7 @@ final class ListCell {
     private ListCell() {}
 
     /** Returns the text from which {@link #parse} recovers {@code items}. */
-    static String format(RuleField field, List<String> items) {
+    public static String format(RuleField field, List<String> items) {
         return items.stream()
                 .map(item -> escapeItem(getSyntax(field), RuleField.strip(item)))
                 .collect(Collectors.joining("|"));
@@ -80,7 +80,7 @@ final class ListCell {
     }
 
     /** Returns the items that are not empty. */
-    static List<String> parse(RuleField field, String text) {
+    public static List<String> parse(RuleField field, String text) {
         Syntax syntax = getSyntax(field);
         // The patterns search a text of equal length, in which nothing escaped can match.
         boolean hasEscapes = text.contains("\\");

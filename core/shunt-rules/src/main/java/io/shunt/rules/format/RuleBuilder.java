@@ -9,13 +9,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the fields of one rule from any format. Each setter takes the fields of one {@link RuleField.Type}. */
-final class RuleBuilder {
+public final class RuleBuilder {
     private final Conditions.Builder conditions = Conditions.builder();
     private String id = "";
     private String note = "";
     private @Nullable String action;
 
-    void setText(RuleField field, String text) {
+    public void setText(RuleField field, String text) {
         switch (field) {
             case ID -> id = text;
             case ACTION -> action = text;
@@ -25,7 +25,7 @@ final class RuleBuilder {
         }
     }
 
-    void setItems(RuleField field, List<String> itemList) {
+    public void setItems(RuleField field, List<String> itemList) {
         String[] items = itemList.toArray(String[]::new);
         switch (field) {
             case PARTY -> conditions.party(items);
@@ -40,7 +40,7 @@ final class RuleBuilder {
         }
     }
 
-    void setInteger(RuleField field, long value) {
+    public void setInteger(RuleField field, long value) {
         switch (field) {
             case MIN_WEIGHT_G -> conditions.minWeightG(value);
             case MAX_WEIGHT_G -> conditions.maxWeightG(value);
@@ -64,7 +64,7 @@ final class RuleBuilder {
         return conditions.build();
     }
 
-    Rule build() {
+    public Rule build() {
         if (id.isEmpty()) {
             throw ShuntException.invalidArgument("id is required");
         }

@@ -13,9 +13,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Recognizes the cells that a spreadsheet converts when it opens a CSV file, and what it then saves for them. */
-final class SpreadsheetValues {
+public final class SpreadsheetValues {
     /** Those of Excel and LibreOffice, in ascending order. */
-    static final List<Integer> MAX_CELL_LENGTHS = List.of(32_767, 65_535);
+    public static final List<Integer> MAX_CELL_LENGTHS = List.of(32_767, 65_535);
 
     /** From 12 digits on, a spreadsheet saves a rounded number with an exponent. */
     private static final Pattern STABLE_INTEGER = Pattern.compile("0|-?[1-9]\\d{0,10}");
@@ -76,7 +76,7 @@ final class SpreadsheetValues {
     private SpreadsheetValues() {}
 
     /** Returns whether a spreadsheet in some language may read {@code cell} as a value, and save another text for it. */
-    static boolean mayConvert(String cell) {
+    public static boolean mayConvert(String cell) {
         if (BOOLEAN.matcher(cell).matches() || isError(cell)) {
             return true;
         }
@@ -97,7 +97,7 @@ final class SpreadsheetValues {
     }
 
     /** Returns whether {@code cell} looks like a converted value. {@link #mayConvert} holds for every such cell. */
-    static boolean isConverted(RuleField field, String cell) {
+    public static boolean isConverted(RuleField field, String cell) {
         return switch (field) {
             case ID -> isErrorOrNumeric(cell);
             case PARTY, EXCEPT_PARTY, KEYWORD -> isErrorOrNumeric(cell) || isNamedDate(cell);
@@ -107,7 +107,7 @@ final class SpreadsheetValues {
     }
 
     /** Returns whether some country's settings may read {@code cell} as money, as South Africa's do {@code R22}. */
-    static boolean isLocalAmount(String cell) {
+    public static boolean isLocalAmount(String cell) {
         return LOCAL_AMOUNT.matcher(cell).matches();
     }
 
@@ -116,7 +116,7 @@ final class SpreadsheetValues {
     }
 
     /** Returns whether {@code cell} has the length to which Excel or LibreOffice cuts a longer one. */
-    static boolean hasTruncatedLength(String cell) {
+    public static boolean hasTruncatedLength(String cell) {
         return MAX_CELL_LENGTHS.contains(cell.length());
     }
 

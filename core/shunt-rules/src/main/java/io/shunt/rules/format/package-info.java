@@ -1,4 +1,4 @@
-/** Reads and writes rules as JSON, CSV and xlsx. */
+/** Reads and writes one rule, from JSON or from the text of its fields. */
 @NullMarked
 package io.shunt.rules.format;
 

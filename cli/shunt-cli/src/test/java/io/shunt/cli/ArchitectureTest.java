@@ -1,0 +1,97 @@
+package io.shunt.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Checks the dependencies between the modules, each of which is the package {@code io.shunt.NAME}. */
+class ArchitectureTest {
+    /** A module may depend only on the modules of earlier layers. */
+    private static final List<List<String>> LAYERS = List.of(
+            List.of("api"),
+            List.of("protocol", "json", "checker"),
+            List.of("transport", "testkit", "rules", "storage"),
+            List.of("catalog", "worker", "query", "client", "rulefile"),
+            List.of("coordinator", "baselines"),
+            List.of("raft", "http", "decisionlog", "examples"),
+            List.of("node"),
+            List.of("launcher", "workload"),
+            List.of("bench", "simulator"),
+            List.of("cli"));
+
+    /** The packages that the simulator runs on its virtual clock. */
+    private static final String[] STATE_MACHINE_PACKAGES = {
+        "io.shunt.protocol..",
+        "io.shunt.query..",
+        "io.shunt.storage..",
+        "io.shunt.catalog..",
+        "io.shunt.worker..",
+        "io.shunt.coordinator..",
+        "io.shunt.node",
+        "io.shunt.node.fault"
+    };
+
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .withImportOption(location -> !location.contains("/protocol/wire/"))
+            .importPackages("io.shunt");
+
+    @Test
+    void assignsEveryModuleToALayer() {
+        assertThat(CLASSES.stream()
+                        .map(type -> type.getPackageName().split("\\.", -1)[2])
+                        .distinct())
+                .isSubsetOf(LAYERS.stream().flatMap(List::stream).toList());
+    }
+
+    @Test
+    void dependenciesPointDownward() {
+        for (int index = 0; index < LAYERS.size(); index++) {
+            for (String module : LAYERS.get(index)) {
+                checkDependsOnNone(module, LAYERS.stream().skip(index));
+            }
+        }
+    }
+
+    @Test
+    void checkerDependsOnApiAlone() {
+        checkDependsOnNone("checker", LAYERS.stream().skip(1));
+    }
+
+    @Test
+    void stateMachinesImportNeitherNettyNorRatis() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(STATE_MACHINE_PACKAGES)
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "io.netty..",
+                        "org.apache.ratis..",
+                        "io.shunt.transport..",
+                        "io.shunt.raft..",
+                        "io.shunt.http..")
+                .check(CLASSES);
+    }
+
+    private static void checkDependsOnNone(String module, Stream<List<String>> layers) {
+        String[] forbiddenPackages = layers.flatMap(List::stream)
+                .filter(other -> !other.equals(module))
+                .map(other -> "io.shunt." + other + "..")
+                .toArray(String[]::new);
+        noClasses()
+                .that()
+                .resideInAPackage("io.shunt." + module + "..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(forbiddenPackages)
+                .allowEmptyShould(true)
+                .check(CLASSES);
+    }
+}

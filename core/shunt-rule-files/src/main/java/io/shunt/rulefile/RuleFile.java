@@ -1,0 +1,141 @@
+package io.shunt.rulefile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Rule;
+import io.shunt.api.ShuntException;
+import io.shunt.json.JsonInput;
+import io.shunt.rules.format.RuleJson;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The validated content of a CSV, xlsx or JSON file.
+ *
+ * @param rules in file order
+ * @param version the version that the file was exported from, if it records one
+ * @param digest the digest of {@code version}, if the file records one; exports of 0.2.0 do not
+ * @param hasAllColumns whether the file is a table with a column for every rule field, as an export is
+ * @param lacksFinalLineBreak whether the file is CSV and its last row is unterminated, as in a truncated file
+ */
+public record RuleFile(
+        List<Rule> rules,
+        @Nullable Long version,
+        @Nullable String digest,
+        boolean hasAllColumns,
+        boolean lacksFinalLineBreak) {
+    public static final int MAX_BYTES = 256 << 20;
+
+    private static final Pattern JSON_START = Pattern.compile("\\s*(\\{|\\[\\s*[{\\]])");
+
+    /** Throws {@link ShuntException} with the file's name and the position and cause of up to ten errors. */
+    public static RuleFile read(Path file, List<String> scorerNames) throws IOException {
+        if (Files.isDirectory(file)) {
+            throw new IOException(file + ": is a directory");
+        }
+        try (InputStream input = Files.newInputStream(file)) {
+            byte[] content = input.readNBytes(MAX_BYTES);
+            if (input.read() >= 0) {
+                throw new ShuntException(ErrorCode.LIMIT_EXCEEDED, "the file is larger than " + MAX_BYTES + " bytes");
+            }
+            return parse(content, scorerNames);
+        } catch (ShuntException e) {
+            throw new ShuntException(e.getCode(), file + ": " + e.getMessage().replace("\n", "\n  "));
+        }
+    }
+
+    /** Detects the format from {@code content}, because file extensions are often wrong. */
+    static RuleFile parse(byte[] content, List<String> scorerNames) {
+        int signature =
+                content.length < Integer.BYTES ? 0 : ByteBuffer.wrap(content).getInt();
+        if (signature == 0x504B0304) {
+            return RuleWorkbook.read(content, scorerNames);
+        }
+        if (signature == 0xD0CF11E0) {
+            throw ShuntException.invalidArgument(
+                    "this is an xls or an encrypted workbook; save it as xlsx or CSV UTF-8");
+        }
+        String text = decodeUtf8(content);
+        if (text.isBlank()) {
+            throw ShuntException.invalidArgument("the file is empty");
+        }
+        if (JSON_START.matcher(text).lookingAt()) {
+            return JsonInput.readDocument(new ByteArrayInputStream(content), input -> readJson(input, scorerNames));
+        }
+        return RuleCsv.read(text, scorerNames);
+    }
+
+    private static String decodeUtf8(byte[] content) {
+        ByteBuffer input = ByteBuffer.wrap(content);
+        CharBuffer output = CharBuffer.allocate(content.length);
+        boolean isMalformed = UTF_8.newDecoder().decode(input, output, true).isError();
+        String text = output.flip().toString();
+        // UTF-16 text without a byte order mark is valid UTF-8 with NUL bytes.
+        int nulIndex = text.indexOf(0);
+        if (isMalformed || (nulIndex >= 0 && nulIndex < 2)) {
+            throw ShuntException.invalidArgument("line %d: byte 0x%02X is not UTF-8 text; save the file as CSV UTF-8"
+                    .formatted(
+                            isMalformed ? countLineBreaks(text) + 1 : 1, isMalformed ? content[input.position()] : 0));
+        }
+        return text.startsWith("\uFEFF") ? text.substring(1) : text;
+    }
+
+    static int countLineBreaks(String text) {
+        int count = 0;
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character == '\n' || (character == '\r' && !text.startsWith("\n", index + 1))) {
+                count++;
+            }
+        }
+        return count;
+    }
+
+    /** Reads the shape of {@code GET /v1/rules}, or its array alone. */
+    private static RuleFile readJson(JsonInput input, List<String> scorerNames) {
+        if (input.isArray()) {
+            return new RuleFile(readJsonRules(input, scorerNames), null, null, false, false);
+        }
+        Long version = null;
+        String digest = null;
+        List<Rule> rules = null;
+        input.beginObject();
+        for (String field = input.nextField(); field != null; field = input.nextField()) {
+            switch (field) {
+                case "version" -> version = input.readLong();
+                case "digest" -> digest = input.readString();
+                case "rules" -> rules = readJsonRules(input, scorerNames);
+                default -> throw input.createUnknownFieldError();
+            }
+        }
+        return new RuleFile(input.requireField("rules", rules), version, digest, false, false);
+    }
+
+    private static List<Rule> readJsonRules(JsonInput input, List<String> scorerNames) {
+        if (!input.isArray()) {
+            throw input.createTypeError("an array");
+        }
+        RuleCollector collector = new RuleCollector(scorerNames, "line");
+        input.readList(Integer.MAX_VALUE, item -> {
+            int lineNumber = item.getLineNumber();
+            Rule rule;
+            try {
+                rule = RuleJson.readRule(item);
+            } catch (ShuntException e) {
+                throw collector.createError(item.getLineNumber(), e.getMessage());
+            }
+            collector.add(lineNumber, () -> rule);
+            return rule;
+        });
+        return collector.getRules();
+    }
+}

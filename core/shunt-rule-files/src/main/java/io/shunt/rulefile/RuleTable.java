@@ -1,0 +1,167 @@
+package io.shunt.rulefile;
+
+import io.shunt.api.Rule;
+import io.shunt.api.ShuntException;
+import io.shunt.rules.RuleField;
+import io.shunt.rules.format.ListCell;
+import io.shunt.rules.format.RuleBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.poi.ss.util.CellAddress;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the rows of a CSV file or a worksheet into rules. It skips empty rows, and title rows above the header. */
+final class RuleTable {
+    /** The header must be among this many first rows. */
+    static final int MAX_HEADER_ROW = 100;
+
+    static final String HEADER_NOT_FOUND = "found no header row, expected the columns id, action and at least one of "
+            + RuleField.ALL.stream().filter(RuleField::isCondition).toList();
+
+    /** Starts the header of an empty column, which records an export's version through any edit in a spreadsheet. */
+    static final String BASE_VERSION_PREFIX = "base_version=";
+
+    /** Starts the header of another empty column, which records the digest of that version. */
+    static final String BASE_DIGEST_PREFIX = "base_digest=";
+
+    private static final Pattern BASE_VERSION_HEADER = Pattern.compile(BASE_VERSION_PREFIX + "(\\d{1,18})");
+    private static final Pattern BASE_DIGEST_HEADER = Pattern.compile(BASE_DIGEST_PREFIX + "(\\p{XDigit}{16})");
+
+    private final RuleCollector collector;
+    private final boolean commaGroupsDigits;
+
+    /** Up to the last named column, with null for a column that has no header. Empty until the header is found. */
+    private final List<@Nullable RuleField> columns = new ArrayList<>();
+
+    private @Nullable Long baseVersion;
+    private @Nullable String baseDigest;
+
+    RuleTable(RuleCollector collector, boolean commaGroupsDigits) {
+        this.collector = collector;
+        this.commaGroupsDigits = commaGroupsDigits;
+    }
+
+    static boolean isHeader(List<String> cells) {
+        return cells.stream().filter(cell -> findField(cell) != null).count() >= 2;
+    }
+
+    boolean hasAllColumns() {
+        return columns.containsAll(RuleField.ALL);
+    }
+
+    int getColumnCount() {
+        return columns.size();
+    }
+
+    @Nullable
+    RuleField getField(int columnIndex) {
+        return columnIndex < columns.size() ? columns.get(columnIndex) : null;
+    }
+
+    @Nullable
+    Long getBaseVersion() {
+        return baseVersion;
+    }
+
+    @Nullable
+    String getBaseDigest() {
+        return baseDigest;
+    }
+
+    static String formatAddress(int rowIndex, int columnIndex) {
+        return "cell " + new CellAddress(rowIndex, columnIndex).formatAsString();
+    }
+
+    /** Errors name {@code position}. It exceeds a spreadsheet's row number after a CSV cell with a line break. */
+    void addRow(long position, int rowIndex, List<String> cells) {
+        if (cells.stream().allMatch(cell -> RuleField.strip(cell).isEmpty())) {
+            return;
+        }
+        if (!columns.isEmpty()) {
+            collector.add(position, () -> parseRule(rowIndex, cells));
+        } else if (isHeader(cells)) {
+            parseHeader(position, cells);
+        } else if (cells.stream().map(RuleField::strip).anyMatch(cell -> cell.matches("(?i)block|inspect"))) {
+            // Sorting a sheet can move its header down, and skipping the rows above it would delete those rules.
+            throw collector.createError(position, "found a rule above the header row");
+        }
+    }
+
+    private void parseHeader(long position, List<String> cells) {
+        for (String cell : cells) {
+            RuleField field = findField(cell);
+            Matcher versionHeader = BASE_VERSION_HEADER.matcher(normalizeHeader(cell));
+            Matcher digestHeader = BASE_DIGEST_HEADER.matcher(normalizeHeader(cell));
+            if (versionHeader.matches() && baseVersion == null) {
+                baseVersion = Long.parseLong(versionHeader.group(1));
+            } else if (digestHeader.matches() && baseDigest == null) {
+                baseDigest = digestHeader.group(1);
+            } else if (field == null && !RuleField.strip(cell).isEmpty()) {
+                throw collector.createError(
+                        position,
+                        "unknown header %s in column %d, expected one of %s"
+                                .formatted(RuleField.quote(cell), columns.size() + 1, RuleField.ALL));
+            }
+            if (field != null && columns.contains(field)) {
+                throw collector.createError(position, "duplicate header " + RuleField.quote(cell));
+            }
+            columns.add(field);
+        }
+        while (columns.getLast() == null) {
+            columns.removeLast();
+        }
+        for (RuleField required : List.of(RuleField.ID, RuleField.ACTION)) {
+            if (!columns.contains(required)) {
+                throw collector.createError(position, "the header lacks the column \"" + required + "\"");
+            }
+        }
+    }
+
+    private Rule parseRule(int rowIndex, List<String> cells) {
+        if (cells.size() < columns.size()) {
+            throw ShuntException.invalidArgument("short row with %d fields, expected %d; the file may be truncated"
+                    .formatted(cells.size(), columns.size()));
+        }
+        RuleBuilder builder = new RuleBuilder();
+        for (int index = 0; index < cells.size(); index++) {
+            try {
+                parseCell(index, cells.get(index), builder);
+            } catch (ShuntException e) {
+                throw ShuntException.invalidArgument(e.getMessage() + " (" + formatAddress(rowIndex, index) + ")");
+            }
+        }
+        return builder.build();
+    }
+
+    private void parseCell(int columnIndex, String cell, RuleBuilder builder) {
+        String text = CellText.parseText(cell);
+        if (text.isEmpty()) {
+            return;
+        }
+        RuleField field = getField(columnIndex);
+        if (field == null) {
+            throw ShuntException.invalidArgument("column %d has the value %s but no header that names a field"
+                    .formatted(columnIndex + 1, RuleField.quote(text)));
+        }
+        CellText.requireUnconverted(field, cell);
+        switch (field.getType()) {
+            case TEXT -> builder.setText(field, text);
+            case INTEGER -> builder.setInteger(field, CellText.parseInteger(field, text, commaGroupsDigits));
+            case LIST -> builder.setItems(field, ListCell.parse(field, text));
+        }
+        if (CellText.isDamagedHsPrefix(field, cell)) {
+            throw field.createError(text, "suggests a lost leading zero and trailing zero; format the column as text");
+        }
+    }
+
+    private static @Nullable RuleField findField(String header) {
+        return RuleField.findByName(normalizeHeader(header));
+    }
+
+    private static String normalizeHeader(String header) {
+        return RuleField.strip(header).toLowerCase(Locale.ROOT).replaceAll("[\\s\\h-]+", "_");
+    }
+}

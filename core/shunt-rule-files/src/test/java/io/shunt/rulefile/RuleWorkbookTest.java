@@ -1,0 +1,185 @@
+package io.shunt.rulefile;
+
+import static io.shunt.testkit.RandomRules.SCORERS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shunt.api.Rule;
+import io.shunt.rules.RuleField;
+import io.shunt.testkit.KnownIssue;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.apache.commons.compress.archivers.zip.ZipFile;
+import org.dhatim.fastexcel.Workbook;
+import org.dhatim.fastexcel.Worksheet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each workbook has two rules, and the cell under test is D2. */
+class RuleWorkbookTest {
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            <t>Acme_x000D_</t>                                         => Acme
+            <t>Acme|_x000D_&#10;Norte</t>                              => Acme|Norte
+            <t>A_x005F_x000D_</t>                                      => A_x000D_
+            <r><t>Ac</t></r><r><rPr><b/></rPr><t>me</t></r>            => Acme
+            <t>山田商事</t><rPh sb="0" eb="2"><t>ヤマダ</t></rPh>      => 山田商事
+            """)
+    void readsDisplayedTextOfSharedAndInlineStrings(String xml, String expected) throws IOException {
+        byte[] shared =
+                replaceXml(createWorkbook("party", sheet -> sheet.value(1, 3, "NAME")), "<t[^>]*>NAME</t>", xml);
+
+        assertThat(readValues(shared, "party")).containsExactly(expected, "");
+        assertThat(readValues(createWithCell("party", "t=\"inlineStr\"><is>" + xml + "</is>"), "party"))
+                .containsExactly(expected, "");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            keyword;      0.96;       0%;         96%
+            keyword;      8712345678901; General; 8712345678901
+            hs_prefix;    507.1;      0000.00;    0507.10
+            hs_prefix;    9601;       #,##0;      9601
+            hs_prefix;    930630;     0.00E+00;   930630
+            hs_prefix;    8471.41;    General;    8471.41
+            hs_prefix;    84.71;      General;    84.71
+            hs_prefix;    8471.3091;  0000.0000;  8471.3091
+            un_number;    4;          \\U\\N0000; UN0004
+            min_weight_g; 1200;       #,##0.00;   1200
+            note;         46579;      yyyy-mm-dd; 2027-07-11
+            """)
+    void readsFormattedNumber(String field, double value, String format, String expected) throws IOException {
+        assertThat(readValues(createWithNumber(field, value, format), field)).containsExactly(expected, "");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            party;           46579;  d-mmm;     is the date or time "11-Jul"
+            min_weight_g;    46579;  mm-dd-yy;  is the date or time
+            keyword;         0.5;    h:mm;      is the date or time "12:00"
+            keyword;         0.965;  0%;        but holds 0.965
+            hs_prefix;       84718473;  #,##0;   may be one code or several
+            hs_prefix;       939601;    #,##0;   may be one code or several
+            hs_prefix;       8471.8473; General; may be one code or several
+            hs_prefix;       93.9601;   General; may be one code or several
+            hs_prefix;       84.85;     General; may be one code or several
+            min_score;       1;      0%;        min_score="100%" is invalid
+            min_value_cents; 450;    $0.00;     min_value_cents="$450.00" is invalid
+            min_weight_g;    1200.5; 0;         min_weight_g="1200.5" is invalid
+            """)
+    void rejectsNumberOfUncertainMeaning(String field, double value, String format, String expectedMessage) {
+        assertThatThrownBy(() -> readValues(createWithNumber(field, value, format), field))
+                .hasMessageContainingAll("row 2", "cell D2", expectedMessage);
+    }
+
+    @Test
+    void knownIssueTakesTwoChaptersThatADecimalCommaJoinedForAHeading() {
+        KnownIssue.expectFailure(
+                "Expecting code to raise a throwable",
+                () -> assertThatThrownBy(() -> readValues(createWithNumber("hs_prefix", 93.36, "General"), "hs_prefix"))
+                        .hasMessageContaining("may be one code or several"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            ><f>1000*2</f><v>0</v>         => has a formula whose stored result
+            ><f>1000*2</f><v/>             => has a formula whose stored result
+            t="str"><f>A1</f>              => has a formula whose stored result
+            t="e"><f>NA()</f><v>#N/A</v>   => has the error "#N/A"
+            t="d"><v>2027-07-11</v>        => is the date
+            """)
+    void rejectsCellWithoutUsableValue(String xml, String expectedMessage) {
+        assertThatThrownBy(() -> readValues(createWithCell("min_weight_g", xml), "min_weight_g"))
+                .hasMessageContaining("row 2: cell D2 " + expectedMessage);
+    }
+
+    @Test
+    void readsResultOfFormulaUnlessItIsOutdated() throws IOException {
+        byte[] calculated = createWithCell("min_weight_g", "><f>1000*2</f><v>2000</v>");
+
+        assertThat(readValues(calculated, "min_weight_g")).containsExactly("2000", "");
+        assertThat(readValues(createWithCell("party", "t=\"str\"><f>T(0)</f><v/>"), "party"))
+                .containsExactly("", "");
+        byte[] outdated =
+                replaceXml(calculated, "</workbook>", "<calcPr calcMode=\"manual\" calcOnSave=\"0\"/></workbook>");
+        assertThatThrownBy(() -> readValues(outdated, "min_weight_g")).hasMessageContaining("cell D2 has a formula");
+    }
+
+    @Test
+    void appliesMergedCellToEachOfItsRows() throws IOException {
+        byte[] workbook = createWorkbook("hs_prefix", sheet -> {
+            sheet.value(1, 3, "9306");
+            sheet.range(1, 3, 2, 3).merge();
+        });
+
+        assertThat(readValues(workbook, "hs_prefix")).containsExactly("9306", "9306");
+    }
+
+    @Test
+    void rejectsCellMergedAcrossColumns() throws IOException {
+        byte[] workbook =
+                createWorkbook("destination", sheet -> sheet.range(1, 2, 1, 3).merge());
+
+        assertThatThrownBy(() -> readValues(workbook, "destination")).hasMessageContaining("merged cell C2:D2");
+    }
+
+    private static List<String> readValues(byte[] workbook, String fieldName) {
+        RuleField field = requireNonNull(RuleField.findByName(fieldName));
+        List<Rule> rules = RuleFile.parse(workbook, SCORERS).rules();
+        return rules.stream()
+                .map(rule -> String.join("|", field.getValues(rule)))
+                .toList();
+    }
+
+    private static byte[] createWithNumber(String field, double value, String format) throws IOException {
+        return createWorkbook(field, sheet -> {
+            sheet.value(1, 3, value);
+            sheet.style(1, 3).format(format).set();
+        });
+    }
+
+    /** {@code xml} has the cell's attributes, the end of its start tag, and its content. */
+    private static byte[] createWithCell(String field, String xml) throws IOException {
+        return replaceXml(
+                createWorkbook(field, sheet -> sheet.value(1, 3, 1)),
+                "<c r=\"D2\".*?</c>",
+                "<c r=\"D2\" " + xml + "</c>");
+    }
+
+    private static byte[] createWorkbook(String field, Consumer<Worksheet> editor) throws IOException {
+        String[][] rows = {{"id", "action", "origin", field}, {"a", "block", "GB"}, {"b", "block", "NA"}};
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try (Workbook workbook = new Workbook(output, "test", "1.0")) {
+            Worksheet sheet = workbook.newWorksheet("Rules");
+            for (int rowIndex = 0; rowIndex < rows.length; rowIndex++) {
+                for (int columnIndex = 0; columnIndex < rows[rowIndex].length; columnIndex++) {
+                    sheet.value(rowIndex, columnIndex, rows[rowIndex][columnIndex]);
+                }
+            }
+            editor.accept(sheet);
+        }
+        return output.toByteArray();
+    }
+
+    private static byte[] replaceXml(byte[] workbook, String regex, String replacement) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try (var source = ZipFile.builder().setByteArray(workbook).get();
+                var target = new ZipOutputStream(output)) {
+            for (var entry : Collections.list(source.getEntries())) {
+                target.putNextEntry(new ZipEntry(entry.getName()));
+                target.write(new String(source.getInputStream(entry).readAllBytes(), UTF_8)
+                        .replaceFirst(regex, replacement)
+                        .getBytes(UTF_8));
+            }
+        }
+        return output.toByteArray();
+    }
+}
