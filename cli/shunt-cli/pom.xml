@@ -13,7 +13,11 @@
   <description>Command line</description>
 
   <properties>
-    <shunt.jar>${project.build.directory}/shunt.jar</shunt.jar>
+    <shunt.jarDirectory>${project.build.directory}</shunt.jarDirectory>
+    <!-- The artifacts that no node uses. -->
+    <shunt.toolArtifacts>*:shunt-bench,*:shunt-simulator,*:shunt-workload,*:shunt-checker,*:shunt-testkit,*:HdrHistogram</shunt.toolArtifacts>
+    <shunt.poiArtifacts>org.apache.poi,org.apache.xmlbeans,org.apache.logging.log4j,*:commons-*,*:curvesapi,*:SparseBitSet</shunt.poiArtifacts>
+    <shunt.commandArtifacts>*:shunt-cli,*:shunt-launcher,*:picocli,*:shunt-rule-files,*:fastcsv,${shunt.poiArtifacts},${shunt.toolArtifacts}</shunt.commandArtifacts>
   </properties>
 
   <dependencies>
@@ -81,35 +85,66 @@
 
   <build>
     <plugins>
-      <!-- One jar holds the commands and the server. A running node keeps it open, so a rebuild cannot disturb the node. -->
+      <!-- shunt-node.jar is a node's whole class path. A running node keeps it open, so a rebuild cannot disturb the node.
+           shunt.jar has the remaining artifacts, and its manifest refers to shunt-node.jar. -->
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>
         <version>3.6.2</version>
+        <configuration>
+          <createDependencyReducedPom>false</createDependencyReducedPom>
+          <filters>
+            <filter>
+              <artifact>*:*</artifact>
+              <excludes>
+                <exclude>META-INF/*.SF</exclude>
+                <exclude>META-INF/*.DSA</exclude>
+                <exclude>META-INF/*.RSA</exclude>
+                <exclude>**/module-info.class</exclude>
+              </excludes>
+            </filter>
+          </filters>
+          <transformers>
+            <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
+            <transformer implementation="org.apache.maven.plugins.shade.resource.ApacheNoticeResourceTransformer"/>
+          </transformers>
+        </configuration>
         <executions>
           <execution>
+            <id>node</id>
             <goals>
               <goal>shade</goal>
             </goals>
             <configuration>
-              <outputFile>${shunt.jar}</outputFile>
-              <createDependencyReducedPom>false</createDependencyReducedPom>
-              <filters>
-                <filter>
-                  <artifact>*:*</artifact>
-                  <excludes>
-                    <exclude>META-INF/*.SF</exclude>
-                    <exclude>META-INF/*.DSA</exclude>
-                    <exclude>META-INF/*.RSA</exclude>
-                    <exclude>**/module-info.class</exclude>
-                  </excludes>
-                </filter>
-              </filters>
-              <transformers>
-                <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
-                <transformer implementation="org.apache.maven.plugins.shade.resource.ApacheNoticeResourceTransformer"/>
+              <outputFile>${shunt.jarDirectory}/shunt-node.jar</outputFile>
+              <artifactSet>
+                <excludes>${shunt.commandArtifacts}</excludes>
+              </artifactSet>
+              <transformers combine.children="append">
+                <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
+                  <mainClass>io.shunt.node.server.NodeMain</mainClass>
+                  <manifestEntries>
+                    <Implementation-Version>${project.version}</Implementation-Version>
+                    <Multi-Release>true</Multi-Release>
+                  </manifestEntries>
+                </transformer>
+              </transformers>
+            </configuration>
+          </execution>
+          <execution>
+            <id>command</id>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+            <configuration>
+              <outputFile>${shunt.jarDirectory}/shunt.jar</outputFile>
+              <artifactSet>
+                <includes>${shunt.commandArtifacts}</includes>
+              </artifactSet>
+              <transformers combine.children="append">
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
                   <mainClass>io.shunt.cli.ShuntCommand</mainClass>
                   <manifestEntries>
+                    <Class-Path>shunt-node.jar</Class-Path>
                     <Implementation-Version>${project.version}</Implementation-Version>
                     <Multi-Release>true</Multi-Release>
                   </manifestEntries>
@@ -123,7 +158,8 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <systemPropertyVariables>
-            <shunt.classpath>${shunt.jar}</shunt.classpath>
+            <shunt.classpath>${shunt.jarDirectory}/shunt.jar</shunt.classpath>
+            <shunt.nodeClasspath>${shunt.jarDirectory}/shunt-node.jar</shunt.nodeClasspath>
           </systemPropertyVariables>
         </configuration>
       </plugin>

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +28,26 @@ class LauncherIT {
         Files.createSymbolicLink(
                 Files.createDirectory(root.resolve("lib")).resolve("shunt.jar"),
                 Path.of(System.getProperty("shunt.classpath")).toAbsolutePath());
+        Files.createSymbolicLink(
+                root.resolve("lib/shunt-node.jar"),
+                Path.of(System.getProperty("shunt.nodeClasspath")).toAbsolutePath());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "io/shunt/cli/",
+                "io/shunt/simulator/",
+                "io/shunt/checker/",
+                "io/shunt/testkit/",
+                "org/apache/poi/"
+            })
+    void keepsToolsOffTheClassPathOfNodes(String packagePath) throws IOException {
+        try (var nodeJar = new ZipFile(root.resolve("lib/shunt-node.jar").toFile());
+                var commandJar = new ZipFile(root.resolve("lib/shunt.jar").toFile())) {
+            assertThat(nodeJar.getEntry(packagePath)).isNull();
+            assertThat(commandJar.getEntry(packagePath)).isNotNull();
+        }
     }
 
     @ParameterizedTest

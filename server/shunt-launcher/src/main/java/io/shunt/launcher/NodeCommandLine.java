@@ -42,7 +42,7 @@ public final class NodeCommandLine {
     /** C2 adds seconds of CPU time to each start, which is too slow with over four nodes for each processor. */
     private static final double MIN_SHARED_CORES_FOR_C2 = 0.25;
 
-    private final String classPath = System.getProperty("shunt.classpath", System.getProperty("java.class.path"));
+    private final String classPath = System.getProperty("shunt.nodeClasspath", System.getProperty("java.class.path"));
     private final Class<?> mainClass;
     private final Optional<Path> aotCache;
 
