@@ -84,6 +84,7 @@ final class RequestEvaluator {
                         SET_DRAINING,
                         REMOVE_MEMBER,
                         REPLACE_MEMBER,
+                        RECONFIGURE_GROUP,
                         CREATE_TOKEN,
                         REVOKE_TOKEN,
                         ACTIVATE_SCORERS -> changeTopology(state, request);

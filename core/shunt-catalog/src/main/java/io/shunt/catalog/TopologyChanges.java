@@ -4,6 +4,7 @@ import io.shunt.api.ShuntException;
 import io.shunt.catalog.placement.ReplicaPlacement;
 import io.shunt.catalog.recovery.RevokedTokens;
 import io.shunt.catalog.recovery.TopologyMerger;
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.wire.ActivateScorers;
@@ -55,6 +56,7 @@ public final class TopologyChanges {
                                 changes.setDraining(id, request.getSetDraining().getDraining()));
             case REMOVE_MEMBER -> changes.removeMember(request.getRemoveMember());
             case REPLACE_MEMBER -> changes.replaceMember(request.getReplaceMember());
+            case RECONFIGURE_GROUP -> GroupChanges.startChange(changes.topology, request.getReconfigureGroup());
             case CREATE_TOKEN -> changes.createToken(request.getCreateToken());
             case ACTIVATE_SCORERS -> changes.activateScorers(request.getActivateScorers());
             case REVOKE_TOKEN -> changes.revokeToken(request.getRevokeToken());
@@ -76,6 +78,8 @@ public final class TopologyChanges {
             case REMOVE_MEMBER -> List.of(formatMemberSubject(request.getRemoveMember()));
             case REPLACE_MEMBER ->
                 List.of(formatMemberSubject(request.getReplaceMember().getId()));
+            case RECONFIGURE_GROUP ->
+                List.of("group " + request.getReconfigureGroup().getGroupId());
             case CREATE_TOKEN -> List.of("token " + request.getCreateToken().getName());
             case ACTIVATE_SCORERS -> List.of(SCORERS_SUBJECT);
             case REVOKE_TOKEN -> List.of("token " + request.getRevokeToken());

@@ -1,9 +1,9 @@
 package io.shunt.launcher;
 
-import io.shunt.catalog.placement.ReplicaPlacement.Quorums;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.GroupConfig;
 import io.shunt.node.config.TokenConfig;
+import io.shunt.protocol.Quorums;
 import io.shunt.protocol.file.DurableFiles;
 import io.shunt.transport.CertificateAuthority;
 import java.io.IOException;

@@ -3,10 +3,10 @@ package io.shunt.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shunt.catalog.placement.ReplicaPlacement.Quorums;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.GroupConfig;
 import io.shunt.node.config.TokenConfig;
+import io.shunt.protocol.Quorums;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

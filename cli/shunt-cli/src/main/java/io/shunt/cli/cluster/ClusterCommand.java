@@ -1,12 +1,12 @@
 package io.shunt.cli.cluster;
 
-import io.shunt.catalog.placement.ReplicaPlacement.Quorums;
 import io.shunt.launcher.ClusterDirectory;
 import io.shunt.launcher.ClusterInitializer;
 import io.shunt.launcher.LaunchOptions;
 import io.shunt.launcher.LocalCluster;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.ClusterSpec;
+import io.shunt.protocol.Quorums;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.workload.WorkloadClusters;
 import io.shunt.workload.WorkloadParser;

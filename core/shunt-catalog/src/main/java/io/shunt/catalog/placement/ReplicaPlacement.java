@@ -3,6 +3,7 @@ package io.shunt.catalog.placement;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.Quorums;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
@@ -20,38 +21,10 @@ import java.util.function.Predicate;
 
 /** Assigns stations to replica groups that span as many racks as exist. */
 public final class ReplicaPlacement {
-    private static final int DEFAULT_REPLICA_COUNT = 4;
-
     private final List<Member> intakeNodes;
     private final List<ReplicaGroup> groups = new ArrayList<>();
     private final Set<String> assignedStations = new HashSet<>();
     private final Map<String, Integer> stationCountByNode = new HashMap<>();
-
-    /** N, W and R: the copies of a scan, the fsyncs that confirm a write, and the replicas that a sweep reads. */
-    public record Quorums(int replicaCount, int writeQuorum, int readQuorum) {
-        public Quorums {
-            // Scan storage keeps sets of replicas in the bits of an int.
-            if (replicaCount > Integer.SIZE) {
-                throw ShuntException.invalidArgument("N=%d: expected at most %d".formatted(replicaCount, Integer.SIZE));
-            }
-            if (Math.max(writeQuorum, readQuorum) > replicaCount || writeQuorum + readQuorum <= replicaCount) {
-                throw ShuntException.invalidArgument("N=%d, W=%d, R=%d: expected W <= N, R <= N and W + R > N"
-                        .formatted(replicaCount, writeQuorum, readQuorum));
-            }
-        }
-
-        /** Returns whether one of several disks would confirm a scan alone, and so could lose it. */
-        public boolean confirmsSingleCopy() {
-            return writeQuorum == 1 && replicaCount > 1;
-        }
-
-        /** Returns 4, 3, 2, or majority writes to all nodes if there are fewer than 4. */
-        public static Quorums getDefault(int intakeNodeCount) {
-            int replicaCount = Math.clamp(intakeNodeCount, 1, DEFAULT_REPLICA_COUNT);
-            int writeQuorum = replicaCount / 2 + 1;
-            return new Quorums(replicaCount, writeQuorum, replicaCount - writeQuorum + 1);
-        }
-    }
 
     private ReplicaPlacement(List<Member> members) {
         intakeNodes = members.stream()
@@ -93,7 +66,8 @@ public final class ReplicaPlacement {
     static List<ReplicaGroup> listUndersizedGroups(List<ReplicaGroup> groups) {
         return groups.stream()
                 .filter(group -> group.getReplicasCount()
-                        < Math.min(DEFAULT_REPLICA_COUNT, groups.getLast().getReplicasCount()))
+                        < Math.min(
+                                Quorums.DEFAULT_REPLICA_COUNT, groups.getLast().getReplicasCount()))
                 .filter(group -> group.equals(withDefaultQuorums(group.toBuilder())))
                 .toList();
     }

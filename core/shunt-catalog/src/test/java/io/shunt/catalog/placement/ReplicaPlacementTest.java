@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.catalog.TestCluster;
-import io.shunt.catalog.placement.ReplicaPlacement.Quorums;
+import io.shunt.protocol.Quorums;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;

@@ -41,6 +41,7 @@ public final class CatalogCodec {
                     SET_DRAINING,
                     REMOVE_MEMBER,
                     REPLACE_MEMBER,
+                    RECONFIGURE_GROUP,
                     CREATE_TOKEN,
                     REVOKE_TOKEN,
                     ACTIVATE_SCORERS -> true;

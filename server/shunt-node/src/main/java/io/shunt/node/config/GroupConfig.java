@@ -2,7 +2,7 @@ package io.shunt.node.config;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.shunt.catalog.placement.ReplicaPlacement;
-import io.shunt.catalog.placement.ReplicaPlacement.Quorums;
+import io.shunt.protocol.Quorums;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;

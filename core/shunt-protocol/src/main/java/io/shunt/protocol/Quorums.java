@@ -1,0 +1,31 @@
+package io.shunt.protocol;
+
+import io.shunt.api.ShuntException;
+
+/** N, W and R: the copies of a scan, the fsyncs that confirm a write, and the replicas that a sweep reads. */
+public record Quorums(int replicaCount, int writeQuorum, int readQuorum) {
+    public static final int DEFAULT_REPLICA_COUNT = 4;
+
+    public Quorums {
+        // Scan storage keeps sets of replicas in the bits of an int.
+        if (replicaCount > Integer.SIZE) {
+            throw ShuntException.invalidArgument("N=%d: expected at most %d".formatted(replicaCount, Integer.SIZE));
+        }
+        if (Math.max(writeQuorum, readQuorum) > replicaCount || writeQuorum + readQuorum <= replicaCount) {
+            throw ShuntException.invalidArgument("N=%d, W=%d, R=%d: expected W <= N, R <= N and W + R > N"
+                    .formatted(replicaCount, writeQuorum, readQuorum));
+        }
+    }
+
+    /** Returns whether one of several disks would confirm a scan alone, and so could lose it. */
+    public boolean confirmsSingleCopy() {
+        return writeQuorum == 1 && replicaCount > 1;
+    }
+
+    /** Returns 4, 3, 2, or majority writes to all nodes if there are fewer than 4. */
+    public static Quorums getDefault(int intakeNodeCount) {
+        int replicaCount = Math.clamp(intakeNodeCount, 1, DEFAULT_REPLICA_COUNT);
+        int writeQuorum = replicaCount / 2 + 1;
+        return new Quorums(replicaCount, writeQuorum, replicaCount - writeQuorum + 1);
+    }
+}
