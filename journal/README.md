@@ -36,6 +36,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [The load generator and its histories](decisions/load-generator.md)
 - [Attributing misses](decisions/miss-attribution.md)
 - [The peer stack](decisions/peer-stack.md)
+- [Settings that the catalog owns](decisions/catalog-settings.md)
 - [Pins in a fleet of hundreds of coordinators](decisions/pin-relay.md)
 - [Independent check of the promises](decisions/promise-check.md)
 - [The second query engine](decisions/query-engine.md)

@@ -284,6 +284,11 @@ public final class ShuntClient implements AutoCloseable {
         return engine.submit(context -> ReadCall.createForDiscovery(context, deadline));
     }
 
+    /** Returns the operator's calls, which share this client's connections. */
+    public ClusterAdmin getAdmin() {
+        return new ClusterAdmin(this);
+    }
+
     /** Returns the client's event loop, on which its futures complete. A task must not block. */
     public Executor getExecutor() {
         return engine.getExecutor();
@@ -339,7 +344,7 @@ public final class ShuntClient implements AutoCloseable {
         return engine.submit(context -> new CatalogCall(context, request, deadline, /* repeatsOutdatedRead= */ false));
     }
 
-    private static <T, R> CompletableFuture<R> mapResult(CompletableFuture<T> call, Function<T, R> mapper) {
+    static <T, R> CompletableFuture<R> mapResult(CompletableFuture<T> call, Function<T, R> mapper) {
         return propagateCancellation(call.thenApply(mapper), call);
     }
 

@@ -87,6 +87,7 @@ final class RequestEvaluator {
                         RECONFIGURE_GROUP,
                         CREATE_TOKEN,
                         REVOKE_TOKEN,
+                        CHANGE_SETTINGS,
                         ACTIVATE_SCORERS -> changeTopology(state, request);
                 case GET_ACTIVE_VERSION, KIND_NOT_SET ->
                     throw ShuntException.invalidArgument("unknown catalog request kind");
@@ -122,7 +123,7 @@ final class RequestEvaluator {
         return respond(CatalogResponse.newBuilder().setVersion(version));
     }
 
-    private static Decision changeTopology(CatalogState state, Request request) {
+    private Decision changeTopology(CatalogState state, Request request) {
         long epoch = state.topology().getEpoch();
         if (state.recentChanges().containsRequest(request.getId())) {
             return respond(CatalogResponse.newBuilder().setEpoch(epoch));
@@ -135,6 +136,7 @@ final class RequestEvaluator {
         subjects.forEach(subject -> state.recentChanges().checkUnchangedSince(request.getBaseEpoch(), subject));
         checkPeersUnchanged(state, request.getHeader());
         ClusterState topology = TopologyChanges.apply(state.topology(), request.getHeader());
+        topology = SettingChanges.recordRetentionIncrease(state.topology(), topology, clock.wallTimeMillis());
         if (topology.getTokensCount() > state.topology().getTokensCount()) {
             topology = TokenCreators.recordCreation(
                     topology,

@@ -59,6 +59,7 @@ public final class TopologyChanges {
             case RECONFIGURE_GROUP -> GroupChanges.startChange(changes.topology, request.getReconfigureGroup());
             case CREATE_TOKEN -> changes.createToken(request.getCreateToken());
             case ACTIVATE_SCORERS -> changes.activateScorers(request.getActivateScorers());
+            case CHANGE_SETTINGS -> SettingChanges.applyChange(changes.topology, request.getChangeSettings());
             case REVOKE_TOKEN -> changes.revokeToken(request.getRevokeToken());
             default -> throw new IllegalArgumentException("kind=" + request.getKindCase());
         }
@@ -82,6 +83,10 @@ public final class TopologyChanges {
                 List.of("group " + request.getReconfigureGroup().getGroupId());
             case CREATE_TOKEN -> List.of("token " + request.getCreateToken().getName());
             case ACTIVATE_SCORERS -> List.of(SCORERS_SUBJECT);
+            case CHANGE_SETTINGS ->
+                request.getChangeSettings().getValuesList().stream()
+                        .map(value -> "setting " + value.getKey())
+                        .toList();
             case REVOKE_TOKEN -> List.of("token " + request.getRevokeToken());
             default -> throw new IllegalArgumentException("kind=" + request.getKindCase());
         };
@@ -97,13 +102,22 @@ public final class TopologyChanges {
 
     private void addMember(Member member) {
         int index = findMemberIndex(member.getId());
-        // Adding a coordinator again publishes a change of its cores. A drained member stays so.
+        // Adding a member again publishes a change of its cores, or of its rack's zone. A drained member stays so.
         if (index >= 0
-                && member.equals(topology.getMembers(index).toBuilder()
-                        .setLoopCount(member.getLoopCount())
-                        .setDraining(member.getDraining())
-                        .build())) {
+                && member.toBuilder()
+                        .clearZone()
+                        .build()
+                        .equals(topology.getMembers(index).toBuilder()
+                                .clearZone()
+                                .setLoopCount(member.getLoopCount())
+                                .setDraining(member.getDraining())
+                                .build())) {
             topology.getMembersBuilder(index).setLoopCount(member.getLoopCount());
+            if (member.hasZone()) {
+                topology.getMembersBuilderList().stream()
+                        .filter(other -> other.getRack() == member.getRack())
+                        .forEach(other -> other.setZone(member.getZone()));
+            }
             placeNewStations(topology);
             return;
         }
@@ -119,7 +133,7 @@ public final class TopologyChanges {
                 role == NodeRole.INTAKE || isStateless(role),
                 "role=%s cannot be added; a dead catalog replica is replaced under its id",
                 role);
-        topology.addMembers(member);
+        topology.addMembers(resolveZone(member));
         placeNewStations(topology);
         // Any other station without a group has lost it with an earlier catalog, and may have scans.
         topology.getGroupsList().stream()
@@ -189,7 +203,24 @@ public final class TopologyChanges {
                 .setRole(topology.getMembers(index).getRole())
                 .build();
         checkAddresses(member);
-        topology.setMembers(index, member);
+        topology.setMembers(index, resolveZone(member));
+    }
+
+    /** Returns {@code member} with the zone of its rack, and refuses another zone. */
+    private Member resolveZone(Member member) {
+        Member rackMember = topology.getMembersList().stream()
+                .filter(other -> other.getRack() == member.getRack())
+                .findFirst()
+                .orElse(member);
+        check(
+                !member.hasZone() || member.getZone() == rackMember.getZone(),
+                "zone=%d, but rack=%d is in zone=%d",
+                member.getZone(),
+                member.getRack(),
+                rackMember.getZone());
+        return rackMember.hasZone()
+                ? member.toBuilder().setZone(rackMember.getZone()).build()
+                : member;
     }
 
     private void activateScorers(ActivateScorers request) {

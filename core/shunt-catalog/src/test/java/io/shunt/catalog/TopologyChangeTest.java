@@ -47,6 +47,27 @@ class TopologyChangeTest {
     }
 
     @Test
+    void rackIsInOneZone() {
+        Member.Builder first = createMember("rule-8", NodeRole.RULE, 8).toBuilder();
+        Member second = createMember("rule-9", NodeRole.RULE, 8);
+        change(CatalogRequest.newBuilder().setAddMember(first.setZone(1)));
+
+        cluster.assertRefused(
+                CatalogRequest.newBuilder()
+                        .setAddMember(second.toBuilder().setZone(2))
+                        .build(),
+                ErrorCode.INVALID_ARGUMENT,
+                "rack=8 is in zone=1");
+        change(CatalogRequest.newBuilder().setAddMember(second));
+        assertThat(cluster.pin("coordinator-0").topology().findMember("rule-9").getZone())
+                .isOne();
+
+        change(CatalogRequest.newBuilder().setAddMember(first.setZone(2)));
+        assertThat(cluster.pin("coordinator-0").topology().findMember("rule-9").getZone())
+                .isEqualTo(2);
+    }
+
+    @Test
     void addingACoordinatorAgainChangesItsLoopCount() {
         Member coordinator = createMember("coordinator-9", NodeRole.COORDINATOR, 0).toBuilder()
                 .setClientAddress("localhost:9")

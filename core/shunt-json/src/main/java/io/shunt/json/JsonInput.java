@@ -170,6 +170,14 @@ public final class JsonInput {
         }
     }
 
+    /** Returns the text of a number or a boolean. */
+    public String readLiteral() {
+        if (!parser.currentToken().isBoolean()) {
+            expectNumber("a number or a boolean");
+        }
+        return parser.getString();
+    }
+
     public @Nullable Double readDouble() {
         if (isNull()) {
             return null;

@@ -8,6 +8,7 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.TokenGrant;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +51,11 @@ public final class Topology {
 
     public long getEpoch() {
         return state.getEpoch();
+    }
+
+    /** Returns how long a member may be unreachable before it is replaced in its replica groups. Zero turns repair off. */
+    public Duration getRepairAfter() {
+        return ClusterSetting.getRepairAfter(state);
     }
 
     /** Returns the members, and the further {@linkplain LoopIds event loops} of coordinators. */

@@ -272,7 +272,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         GroupReplica replica = replicaByGroupId.get(slice.getRange().getGroupId());
         RowQuery.Builder query =
                 replica == null || !replica.canAnswerReads() ? null : createQuery(slice.getRange(), replica);
-        if (replica == null || query == null) {
+        if (replica == null || query == null || store.window.isOutdatedFor(slice)) {
             onPage.accept(createEmptyPage(ScanPage.Status.UNAVAILABLE));
             return;
         }

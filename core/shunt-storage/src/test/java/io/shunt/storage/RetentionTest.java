@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shunt.api.RowKey;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
+import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.storage.TestCluster.Intake;
 import io.shunt.storage.disk.MemoryDisk;
 import io.shunt.storage.store.Segment;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,6 +50,55 @@ class RetentionTest {
         assertThat(cluster.readKeys(0))
                 .containsAll(retainedKeys.stream().flatMap(List::stream).toList());
         assertThat(cluster.get(0).getMetric("storage_rows")).isLessThan(12 * RETENTION.toSeconds());
+    }
+
+    @Test
+    void longerRetentionKeepsStoredScansAndRefusesTheRangeOfPurgedOnes() {
+        Instant purgedAt = cluster.getTime();
+        cluster.store(cluster.createScans(10));
+        cluster.runFor(RETENTION.plusSeconds(30));
+        Instant retainedAt = cluster.getTime();
+        List<RowKey> retainedKeys = cluster.store(cluster.createScans(10));
+
+        cluster.increaseRetention(Duration.ofHours(1));
+        cluster.runFor(RETENTION.multipliedBy(2));
+        cluster.restart(1, new MemoryDisk());
+        cluster.waitUntilAllReady();
+
+        for (int index : List.of(0, 1)) {
+            assertThat(cluster.read(index, cluster.createRange(0, purgedAt, cluster.getTime())).status)
+                    .isEqualTo(OUTSIDE_RETENTION);
+            assertThat(cluster.readKeys(index, cluster.createRange(0, retainedAt, cluster.getTime())))
+                    .hasSameElementsAs(retainedKeys);
+            assertThat(cluster.readUnexpiredRows(index).keys).hasSameElementsAs(retainedKeys);
+        }
+        assertThat(cluster.write(List.of(cluster.createScan(0, purgedAt)))).isEqualTo("OUTSIDE_RETENTION");
+    }
+
+    @Test
+    void replicaThatMissedAnIncreaseSkipsNoRows() {
+        List<ScanPage> pages = new ArrayList<>();
+        ScanSlice slice = ScanSlice.newBuilder()
+                .setRange(cluster.createRetainedRange())
+                .setSkipsExpiredRows(true)
+                .setRetentionMillis(DAY_MILLIS)
+                .build();
+
+        cluster.get(0).node.getLoop().execute(() -> cluster.get(0).replica.readPage(slice, null, pages::add));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(pages).extracting(ScanPage::getStatus).containsExactly(ScanPage.Status.UNAVAILABLE);
+    }
+
+    @Test
+    void shorterRetentionPurgesOlderScans() {
+        cluster.store(cluster.createScans(10));
+
+        cluster.setRetention(Duration.ofSeconds(10));
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.get(0).getMetric("storage_rows")).isZero();
+        assertThat(cluster.readStatus(0)).isEqualTo(OUTSIDE_RETENTION);
     }
 
     @Test

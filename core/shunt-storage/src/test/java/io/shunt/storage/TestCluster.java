@@ -14,6 +14,7 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.RetentionIncrease;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.ScanSlice;
@@ -284,6 +285,14 @@ final class TestCluster {
         } else {
             coordinator.getLoop().schedule(MILLISECONDS.toNanos(1), () -> recordStartWhenReady(groupId));
         }
+    }
+
+    void increaseRetention(Duration retention) {
+        publishTopology(topology.getState().toBuilder()
+                .setRetentionMillis(retention.toMillis())
+                .setRetentionIncrease(RetentionIncrease.newBuilder()
+                        .setExpiredBeforeMillis(getTime().minus(RETENTION).toEpochMilli())
+                        .setShortestRetentionMillis(RETENTION.toMillis())));
     }
 
     void setRetention(Duration retention) {

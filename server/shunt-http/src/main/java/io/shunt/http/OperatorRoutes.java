@@ -4,10 +4,12 @@ import io.shunt.api.ShuntException;
 import io.shunt.client.ReplacementCheck;
 import io.shunt.json.JsonInput;
 import io.shunt.json.JsonOutput;
+import io.shunt.protocol.ClusterSetting;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
+import io.shunt.protocol.wire.ChangeSettings;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.SetDraining;
@@ -18,10 +20,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Changes to the cluster's members and tokens. The catalog validates them. */
+/** Changes to the cluster's members, settings and tokens. The catalog validates them. */
 final class OperatorRoutes {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final String BASE_EPOCH = "base_epoch";
@@ -45,6 +49,12 @@ final class OperatorRoutes {
                         "/v1/nodes/resume", (request, input) -> request.setSetDraining(readDraining(input, false))),
                 createChangeRoute(
                         "/v1/nodes/remove", (request, input) -> request.setRemoveMember(readOnlyField(input, "id"))),
+                Route.createPost(
+                        "/v1/cluster/set",
+                        TokenRole.OPERATOR,
+                        OperatorRoutes::changeSettings,
+                        BASE_EPOCH,
+                        ALLOW_DATA_LOSS),
                 Route.createPost("/v1/tokens/create", TokenRole.OPERATOR, OperatorRoutes::createToken, BASE_EPOCH),
                 createChangeRoute(
                         "/v1/tokens/revoke", (request, input) -> request.setRevokeToken(readOnlyField(input, "name"))));
@@ -67,16 +77,10 @@ final class OperatorRoutes {
 
     private static CompletableFuture<Reply> replaceNode(Exchange exchange) {
         Member member = exchange.readBody(OperatorRoutes::readMember);
-        String allowsDataLoss = Objects.requireNonNullElse(exchange.findParameter(ALLOW_DATA_LOSS), "false");
-        CompletableFuture<Long> baseEpoch = switch (allowsDataLoss) {
-            case "true" -> CompletableFuture.completedFuture(0L);
-            case "false" ->
-                exchange.call(client -> ReplacementCheck.checkOtherCopies(
+        CompletableFuture<Long> baseEpoch = allowsDataLoss(exchange)
+                ? CompletableFuture.completedFuture(0L)
+                : exchange.call(client -> ReplacementCheck.checkOtherCopies(
                         client, member.getId(), "?" + ALLOW_DATA_LOSS + "=true", TIMEOUT));
-            default ->
-                throw ShuntException.invalidArgument(
-                        "%s=\"%s\", expected true or false".formatted(ALLOW_DATA_LOSS, allowsDataLoss));
-        };
         return baseEpoch
                 .thenCompose(epoch -> changeTopology(
                         exchange,
@@ -87,12 +91,43 @@ final class OperatorRoutes {
                 .thenApply(OperatorRoutes::createEpochReply);
     }
 
+    private static boolean allowsDataLoss(Exchange exchange) {
+        String value = Objects.requireNonNullElse(exchange.findParameter(ALLOW_DATA_LOSS), "false");
+        return switch (value) {
+            case "true" -> true;
+            case "false" -> false;
+            default ->
+                throw ShuntException.invalidArgument(
+                        "%s=\"%s\", expected true or false".formatted(ALLOW_DATA_LOSS, value));
+        };
+    }
+
+    private static CompletableFuture<Reply> changeSettings(Exchange exchange) {
+        ChangeSettings.Builder change =
+                exchange.readBody(OperatorRoutes::readSettings).setAllowDataLoss(allowsDataLoss(exchange));
+        return changeTopology(exchange, CatalogRequest.newBuilder().setChangeSettings(change))
+                .thenApply(OperatorRoutes::createEpochReply);
+    }
+
+    private static ChangeSettings.Builder readSettings(JsonInput input) {
+        ChangeSettings.Builder change = ChangeSettings.newBuilder();
+        input.beginObject();
+        for (String field = input.nextField(); field != null; field = input.nextField()) {
+            change.addValuesBuilder()
+                    .setKey(ClusterSetting.fromKey(field).getKey())
+                    .setValue(input.readLiteral());
+        }
+        return change;
+    }
+
     private static CompletableFuture<Reply> getTopology(Exchange exchange) {
         return callCatalog(exchange, CatalogRequest.newBuilder().setGetTopology(true))
                 .thenApply(CatalogResponse::getTopology)
                 .thenApply(topology -> Reply.ofList(
                         json -> {
                             json.writeNumberProperty("epoch", topology.getEpoch());
+                            ClusterSetting.formatValues(topology)
+                                    .forEach((key, value) -> json.writeName(key).writeRawValue(value));
                             JsonOutput.writeArray(json, "tokens", topology.getTokensList(), AdminJson::writeMessage);
                             JsonOutput.writeArray(json, "groups", topology.getGroupsList(), AdminJson::writeMessage);
                         },
@@ -125,7 +160,7 @@ final class OperatorRoutes {
 
     private static Member readMember(JsonInput input) {
         Member.Builder member = Member.newBuilder();
-        Long rack = null;
+        Integer rack = null;
         input.beginObject();
         for (String field = input.nextField(); field != null; field = input.nextField()) {
             switch (field) {
@@ -138,12 +173,8 @@ final class OperatorRoutes {
                             NodeRole.MIXED,
                             NodeRole.COORDINATOR,
                             NodeRole.CATALOG));
-                case "rack" -> {
-                    rack = input.readLong();
-                    if (rack != null && (rack < 0 || rack > Integer.MAX_VALUE)) {
-                        throw input.createTypeError("0 to " + Integer.MAX_VALUE);
-                    }
-                }
+                case "rack" -> rack = readIndex(input);
+                case "zone" -> Optional.ofNullable(readIndex(input)).ifPresent(member::setZone);
                 case "address" -> member.setAddress(input.readRequiredString());
                 case "client_address" -> member.setClientAddress(input.readRequiredString());
                 case "http_url" -> member.setHttpUrl(input.readRequiredString());
@@ -157,7 +188,15 @@ final class OperatorRoutes {
                 default -> throw input.createUnknownFieldError();
             }
         }
-        return member.setRack(input.requireField("rack", rack).intValue()).build();
+        return member.setRack(input.requireField("rack", rack)).build();
+    }
+
+    private static @Nullable Integer readIndex(JsonInput input) {
+        Long index = input.readLong();
+        if (index != null && (index < 0 || index > Integer.MAX_VALUE)) {
+            throw input.createTypeError("0 to " + Integer.MAX_VALUE);
+        }
+        return index == null ? null : index.intValue();
     }
 
     private static SetDraining readDraining(JsonInput input, boolean draining) {

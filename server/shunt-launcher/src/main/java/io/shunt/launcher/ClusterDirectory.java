@@ -152,11 +152,16 @@ public final class ClusterDirectory {
         file = updated;
     }
 
-    /** Returns a member on newly reserved loopback ports. It is not saved. */
+    /** Returns a member on newly reserved loopback ports, in the zone of {@code rack}. It is not saved. */
     public MemberConfig allocateMember(String nodeId, NodeRole role, int rack, @Nullable Double cores)
             throws IOException {
         Deque<Integer> ports = PortRegistry.openDefault().reservePorts(root, 3);
-        return MemberConfig.create(nodeId, role, rack, cores, () -> new Address(LOOPBACK, ports.remove()));
+        return MemberConfig.create(nodeId, role, rack, cores, () -> new Address(LOOPBACK, ports.remove()))
+                .withZone(getConfig().members().stream()
+                        .filter(other -> other.rack() == rack)
+                        .findFirst()
+                        .map(MemberConfig::zone)
+                        .orElse(null));
     }
 
     public Path getRoot() {

@@ -114,10 +114,13 @@ public final class NodeCommandLine {
     private static List<String> getHeapFlags(NodeRole role, double cores, double retentionS) {
         boolean isLarge = cores > 1;
         return switch (role) {
-            // The serial collector grows the old generation to -Xmx before it collects it, so -Xmx decides the RSS.
+            // 2 GiB lets a running node follow an increase of the retention to 20 days.
             // The scan index needs up to 4 MiB for each hour of retention. See journal/decisions/scan-store.md.
             case INTAKE ->
-                List.of("-Xmn16m", "-Xms80m", "-Xmx" + (124 + 4 * (long) Math.ceil(retentionS / 3_600)) + "m");
+                List.of(
+                        "-Xmn16m",
+                        "-Xms80m",
+                        "-Xmx" + Math.max(2_048, 124 + 4 * (long) Math.ceil(retentionS / 3_600)) + "m");
             case COORDINATOR ->
                 isLarge ? List.of("-Xmn256m", "-Xms512m", "-Xmx4g") : List.of("-Xmn64m", "-Xms320m", "-Xmx4g");
             case CATALOG -> List.of("-Xmn32m", "-Xms288m", "-Xmx4g");

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -20,6 +21,8 @@ public record ProcessFile(String token, List<Entry> processes) {
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(SerializationFeature.INDENT_OUTPUT)
+            // The file of 0.3.0 has no zones.
+            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .build();
 
     /**
@@ -33,6 +36,7 @@ public record ProcessFile(String token, List<Entry> processes) {
             String id,
             String role,
             int rack,
+            int zone,
             long pid,
             String dataDirectory,
             @Nullable String http,
@@ -43,6 +47,7 @@ public record ProcessFile(String token, List<Entry> processes) {
                     member.getId(),
                     MemberConfig.formatRole(member.getRole()),
                     member.getRack(),
+                    member.getZone(),
                     pid,
                     dataDirectory.toString(),
                     isCoordinator ? member.getHttpUrl() : null,

@@ -6,6 +6,7 @@ import io.shunt.launcher.LaunchOptions;
 import io.shunt.launcher.LocalCluster;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.ClusterSpec;
+import io.shunt.protocol.ClusterSetting;
 import io.shunt.protocol.Quorums;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.workload.WorkloadClusters;
@@ -27,8 +28,8 @@ import picocli.CommandLine.Spec;
 /** {@code shunt cluster}. */
 @Command(
         name = "cluster",
-        subcommands = RestartCommand.class,
-        description = "Runs a cluster on this machine, or prepares and restarts a production cluster.")
+        subcommands = {RestartCommand.class, SetCommand.class},
+        description = "Runs a cluster on this machine, or prepares, configures and restarts a production cluster.")
 public final class ClusterCommand {
     static final Duration READY_TIMEOUT = Duration.ofMinutes(10);
     /** An invalid JVM flag, cluster file or data directory ends a node within this time. */
@@ -135,6 +136,9 @@ public final class ClusterCommand {
                         file.config().members().size(),
                         file.config().replicaGroups().size());
         getOut().println("Secrets: " + file.getSecretsDirectory());
+        getOut().printf(
+                        "For the first start only: %s. Change them later with: shunt cluster set%n",
+                        ClusterSetting.formatValues(file.config().toClusterState()));
     }
 
     @Command(

@@ -97,14 +97,17 @@ public final class NodeCommand {
             name = "add",
             description = {
                 "Adds a worker or a coordinator. A new intake node is a new station.",
-                "For a coordinator that is a member, it publishes a change of its cores.",
+                "For a member, it publishes a change of its cores, or of its rack's zone.",
                 "With --dir, it also starts the node, whose role follows from an id such as rule-3."
             })
     void addNode(
             @Parameters(paramLabel = "NODE") String nodeId,
             @Mixin MemberOptions options,
             @Option(names = "--rack", paramLabel = "N", description = "With --dir: the node's rack. Default: 0.")
-                    int rack)
+                    int rack,
+            @Option(names = "--zone", paramLabel = "N", description = "With --dir: the zone of a new rack. Default: 0.")
+                    @Nullable
+                    Integer zone)
             throws IOException, InterruptedException {
         Path directory = options.connection.getDirectory();
         MemberChange addition = member -> changeMembers(
@@ -115,7 +118,7 @@ public final class NodeCommand {
         }
         try (LocalCluster cluster = ClusterCommand.openCluster(directory)) {
             Member added = findMember(options.connection, nodeId);
-            launchMember(cluster, findOrAllocateMember(cluster.getDirectory(), nodeId, rack, added), member -> {
+            launchMember(cluster, findOrAllocateMember(cluster.getDirectory(), nodeId, rack, zone, added), member -> {
                 addition.apply(member);
                 if (added == null) {
                     // An interrupted removal can have left a process with this id.
@@ -127,14 +130,19 @@ public final class NodeCommand {
 
     /** An interrupted command can have left the member in the cluster file, or in the catalog alone. */
     private static MemberConfig findOrAllocateMember(
-            ClusterDirectory directory, String nodeId, int rack, @Nullable Member added) throws IOException {
+            ClusterDirectory directory, String nodeId, int rack, @Nullable Integer zone, @Nullable Member added)
+            throws IOException {
         NodeRole role = parseRole(nodeId);
         if (directory.getNodeIds().contains(nodeId)) {
             return directory.getConfig().getMember(nodeId);
         }
         List<MemberConfig> siblings = directory.getConfig().getMembers(role);
         Double cores = siblings.isEmpty() ? null : siblings.getFirst().cores();
-        return added == null ? directory.allocateMember(nodeId, role, rack, cores) : createMemberConfig(added, cores);
+        if (added != null) {
+            return createMemberConfig(added, cores);
+        }
+        MemberConfig member = directory.allocateMember(nodeId, role, rack, cores);
+        return zone == null ? member : member.withZone(zone);
     }
 
     @Command(
@@ -233,7 +241,12 @@ public final class NodeCommand {
                         member.getHttpUrl().replaceFirst("^https?://", ""))
                 .iterator();
         return MemberConfig.create(
-                member.getId(), member.getRole(), member.getRack(), cores, () -> Address.parse(addresses.next()));
+                        member.getId(),
+                        member.getRole(),
+                        member.getRack(),
+                        cores,
+                        () -> Address.parse(addresses.next()))
+                .withZone(member.hasZone() ? member.getZone() : null);
     }
 
     @FunctionalInterface

@@ -2,6 +2,7 @@ package io.shunt.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.cli.TestCluster;
 import io.shunt.client.ShuntClient;
@@ -89,6 +90,7 @@ class ClusterCommandIT {
         assertThat(ProcessFile.read(directory.getProcessFile()).processes().getLast())
                 .isEqualTo(first.processes().getLast());
 
+        assertThat(runClusterCommand("set", "retention_s=7200")).contains("retention_s=7200", "repair_after_s=300");
         cluster.pause("intake-0");
         runClusterCommand("down");
         for (String nodeId : directory.getNodeIds()) {
@@ -99,7 +101,17 @@ class ClusterCommandIT {
         try (ShuntClient client =
                 ShuntClient.connect(List.of(first.processes().getLast().client()), first.token())) {
             assertThat(client.getRules(TestCluster.TIMEOUT).join().version()).isEqualTo(version);
+            assertThat(client.getAdmin().getSettings(TestCluster.TIMEOUT).join())
+                    .containsEntry("retention_s", "7200");
         }
+
+        cluster.kill(List.of("rule-0"));
+        Path clusterFile = directory.getClusterFile().path();
+        Files.writeString(
+                clusterFile, Files.readString(clusterFile).replace("retention_s: 3600", "retention_s: 86400"));
+        cluster.start("rule-0");
+        assertThatThrownBy(() -> cluster.awaitReady(List.of("rule-0"), ClusterCommand.READY_TIMEOUT))
+                .hasMessageContaining("shunt cluster set retention_s=86400");
     }
 
     private Path getRoot() {

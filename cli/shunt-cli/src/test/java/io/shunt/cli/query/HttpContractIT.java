@@ -414,6 +414,21 @@ class HttpContractIT {
     }
 
     @Test
+    void changesSettings() {
+        api.post("/v1/cluster/set", "{\"retention_s\": 3601, \"repair_after_s\": 0}")
+                .assertSuccess();
+        api.post("/v1/cluster/set", "{\"retention_s\": 3600}").assertError(409, "CONFIRMATION_REQUIRED");
+        api.post("/v1/cluster/set", "{\"retention_s\": \"3600\"}").assertError(400, "INVALID_ARGUMENT");
+        api.post("/v1/cluster/set", "{\"retention\": 3600}").assertError(400, "INVALID_ARGUMENT");
+
+        JsonNode topology = api.get("/v1/topology").assertSuccess();
+        assertThat(topology.get("retention_s").intValue()).isEqualTo(3601);
+        assertThat(topology.get("repair_after_s").intValue()).isZero();
+        api.post("/v1/cluster/set?allow_data_loss=true", "{\"retention_s\": 3600}")
+                .assertSuccess();
+    }
+
+    @Test
     void changesMembersAndReportsThemInStatus() throws Exception {
         String member = "{\"id\": \"rule-9\", \"role\": \"rule\", \"rack\": 0, \"address\": \"%s\"}"
                 .formatted(CLUSTER.getDirectory()

@@ -44,6 +44,7 @@ public final class CatalogCodec {
                     RECONFIGURE_GROUP,
                     CREATE_TOKEN,
                     REVOKE_TOKEN,
+                    CHANGE_SETTINGS,
                     ACTIVATE_SCORERS -> true;
             case CHANGE_RULES,
                     RESTORE_BACKUP_PAGE,

@@ -210,6 +210,7 @@ final class RecallScan implements PartInput {
                 ScanSlice.newBuilder()
                         .setRange(range)
                         .setSkipsExpiredRows(query.getSkipsExpiredRows())
+                        .setRetentionMillis(topology.getState().getRetentionMillis())
                         .build(),
                 false));
         groups.add(group);

@@ -173,8 +173,12 @@ final class ScanExecution implements PartInput {
         }
         return new ShuntException(
                 ErrorCode.OUTSIDE_RETENTION,
-                "from is older than the retention of %d s"
-                        .formatted(topology.getState().getRetentionMillis() / 1_000));
+                "from is older than the retention of %d s%s"
+                        .formatted(
+                                topology.getState().getRetentionMillis() / 1_000,
+                                topology.getState().hasRetentionIncrease()
+                                        ? ", or than scans that expired before its increase"
+                                        : ""));
     }
 
     @Override

@@ -91,7 +91,7 @@ public final class PurgePolicy {
     }
 
     private long getRetainedSecond() {
-        return toSecond(clocks.getPresentMillis() - window.getRetentionMillis());
+        return toSecond(window.getExpiredBeforeMillis(clocks.getPresentMillis()));
     }
 
     private long getReadableMillis() {

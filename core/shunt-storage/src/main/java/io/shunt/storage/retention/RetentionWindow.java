@@ -9,6 +9,8 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.RetentionIncrease;
+import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.TimeRange;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ public final class RetentionWindow {
     private final EventLoop loop;
     private final long startOffsetMillis;
     private long retentionMillis;
+    private RetentionIncrease increase = RetentionIncrease.getDefaultInstance();
 
     public RetentionWindow(EventLoop loop) {
         this.loop = loop;
@@ -38,6 +41,22 @@ public final class RetentionWindow {
             throw new IllegalArgumentException("retention_millis=" + millis + ", expected a positive value");
         }
         retentionMillis = millis;
+        increase = topology.getState().getRetentionIncrease();
+    }
+
+    /**
+     * Returns the time before which scans may have expired at {@code presentMillis}, under this retention or an earlier one.
+     * The shortest retention bounds the effect of a wrong clock on the catalog leader.
+     */
+    long getExpiredBeforeMillis(long presentMillis) {
+        return Math.max(
+                presentMillis - retentionMillis,
+                Math.min(increase.getExpiredBeforeMillis(), presentMillis - increase.getShortestRetentionMillis()));
+    }
+
+    /** Returns whether {@code slice} could skip rows that expired only because this node has missed an increase of the retention. */
+    public boolean isOutdatedFor(ScanSlice slice) {
+        return slice.getSkipsExpiredRows() && slice.getRetentionMillis() > retentionMillis;
     }
 
     /** Returns false until the first {@link #update}. The cluster file's retention may have been edited, and is never used. */

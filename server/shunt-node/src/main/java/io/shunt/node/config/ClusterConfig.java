@@ -1,11 +1,14 @@
 package io.shunt.node.config;
 
+import io.shunt.protocol.ClusterSetting;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.query.SchedulingPolicy;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -15,6 +18,8 @@ import java.util.stream.Stream;
  *
  * @param tls whether every connection uses TLS, which any address outside loopback requires
  * @param sharedNames further host names in the certificate of every coordinator, such as that of a load balancer
+ * @param retentionS the first value of {@link ClusterSetting#RETENTION}
+ * @param repairAfterS the first value of {@link ClusterSetting#REPAIR_AFTER}
  * @param decisionLogMib the size of each coordinator's decision log; 0 turns it off
  * @param joinCostUs the stand-in cost of the join for each row
  * @param tuning overrides of the policy's parameters
@@ -25,6 +30,7 @@ public record ClusterConfig(
         boolean tls,
         List<String> sharedNames,
         double retentionS,
+        double repairAfterS,
         int decisionLogMib,
 
         List<ScorerConfig> scorers,
@@ -41,7 +47,8 @@ public record ClusterConfig(
 
     public ClusterConfig {
         Validation.check(format == FORMAT, () -> "format=%d, expected format=%d".formatted(format, FORMAT));
-        Validation.checkRange("retention_s", retentionS, 1, Duration.ofDays(366).toSeconds());
+        Validation.checkRange("retention_s", retentionS, 1, ClusterSetting.MAX_DURATION.toSeconds());
+        Validation.checkRange("repair_after_s", repairAfterS, 0, ClusterSetting.MAX_DURATION.toSeconds());
         Validation.checkRange("decision_log_mib", decisionLogMib, 0, 1 << 24);
         Validation.checkRange("join_cost_us", joinCostUs, 0, 1_000_000);
         Validation.check(!scorers.isEmpty(), () -> "scorers is empty, expected at least one");
@@ -53,6 +60,7 @@ public record ClusterConfig(
                 () -> "shared_names has \"" + name + "\", expected a host name or IP address without a port"));
 
         validateMembers(members, tls);
+        validateZones(members);
         validateGroups(replicaGroups, members);
     }
 
@@ -72,6 +80,18 @@ public record ClusterConfig(
         Validation.check(
                 roles.contains(NodeRole.RULE) || roles.contains(NodeRole.MIXED),
                 () -> "members has no rule or mixed node");
+    }
+
+    private static void validateZones(List<MemberConfig> members) {
+        Map<Integer, Integer> zoneByRack = new HashMap<>();
+        for (MemberConfig member : members) {
+            int zone = Objects.requireNonNullElse(member.zone(), 0);
+            int rackZone = zoneByRack.computeIfAbsent(member.rack(), _ -> zone);
+            Validation.check(
+                    zone == rackZone,
+                    () -> "%s has zone=%d, but rack=%d is in zone=%d"
+                            .formatted(member.id(), zone, member.rack(), rackZone));
+        }
     }
 
     private static void validateGroups(List<GroupConfig> groups, List<MemberConfig> members) {
@@ -113,6 +133,7 @@ public record ClusterConfig(
                 tls,
                 sharedNames,
                 retentionS,
+                repairAfterS,
                 decisionLogMib,
                 scorers,
                 joinCostUs,
@@ -133,6 +154,7 @@ public record ClusterConfig(
                 .addAllScorerNames(scorers.stream().map(ScorerConfig::name).toList())
                 .setScorerDigest(ScorerConfig.computeSettingsDigest(scorers))
                 .setRetentionMillis(Math.round(retentionS * 1_000))
+                .setRepairAfterMillis(Math.round(repairAfterS * 1_000))
                 .build();
     }
 }

@@ -4,6 +4,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.shunt.api.Conditions;
+import io.shunt.protocol.ClusterSetting;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.SettingValue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,6 +63,7 @@ public record ClusterFile(Path path, ClusterConfig config) {
                 .put("format", 0)
                 .put("tls", false)
                 .put("retention_s", ClusterConfig.DEFAULT_RETENTION.toSeconds())
+                .put("repair_after_s", ClusterSetting.DEFAULT_REPAIR_AFTER.toSeconds())
                 .put("decision_log_mib", ClusterConfig.DEFAULT_DECISION_LOG_MIB)
                 .put("join_cost_us", 0)
                 .put("policy", ClusterConfig.DEFAULT_POLICY);
@@ -112,5 +116,20 @@ public record ClusterFile(Path path, ClusterConfig config) {
     /** The token with every role, which initialization creates. No node needs it. */
     public Path getAdminTokenFile() {
         return getSecretsDirectory().resolve("admin.token");
+    }
+
+    /** Refuses a {@linkplain ClusterSetting setting} with a value that the catalog has never had. That is an edit, which would have no effect. */
+    public void checkSettings(ClusterState catalogState) throws IOException {
+        ClusterState fileState = config.toClusterState();
+        for (ClusterSetting setting : ClusterSetting.values()) {
+            SettingValue value = setting.encodeValue(fileState);
+            if (!value.equals(setting.encodeValue(catalogState))
+                    && !catalogState.getPreviousSettingsList().contains(value)) {
+                throw new IOException(
+                        "%1$s has %2$s=%3$s, but the cluster has %2$s=%4$s. The file sets it only for the first start; undo the edit, and run: shunt cluster set %2$s=%3$s"
+                                .formatted(
+                                        path, setting.getKey(), value.getValue(), setting.formatValue(catalogState)));
+            }
+        }
     }
 }

@@ -1,7 +1,9 @@
 package io.shunt.node.config;
 
 import io.shunt.api.Conditions;
+import io.shunt.protocol.ClusterSetting;
 import io.shunt.protocol.wire.NodeRole;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -16,6 +18,8 @@ public final class ClusterSpec {
             NodeRole.INTAKE, 4, NodeRole.RULE, 3, NodeRole.MIXED, 1, NodeRole.COORDINATOR, 3, NodeRole.CATALOG, 3));
     private final Map<NodeRole, Double> coresByRole = new EnumMap<>(NodeRole.class);
     private int rackCount = 4;
+    private int zoneCount = 1;
+    private Duration repairAfter = ClusterSetting.DEFAULT_REPAIR_AFTER;
     private List<ScorerConfig> scorers = List.of(ScorerConfig.createStandIn(Conditions.DEFAULT_SCORER, 0));
     private double joinCostUs;
     private String policy = ClusterConfig.DEFAULT_POLICY;
@@ -47,6 +51,18 @@ public final class ClusterSpec {
     public ClusterSpec setRackCount(int count) {
         Validation.checkRange("racks", count, 1, 10_000);
         rackCount = count;
+        return this;
+    }
+
+    /** Puts rack r into zone r mod {@code count}. */
+    public ClusterSpec setZoneCount(int count) {
+        Validation.checkRange("zones", count, 1, 10_000);
+        zoneCount = count;
+        return this;
+    }
+
+    public ClusterSpec setRepairAfter(Duration duration) {
+        repairAfter = duration;
         return this;
     }
 
@@ -91,11 +107,12 @@ public final class ClusterSpec {
             for (int index = 0; index < nodeCounts.getOrDefault(role, 0); index++) {
                 String nodeId = MemberConfig.formatRole(role) + "-" + index;
                 members.add(MemberConfig.create(
-                        nodeId,
-                        role,
-                        index % rackCount,
-                        coresByRole.get(role),
-                        () -> allocator.allocateAddress(nodeId)));
+                                nodeId,
+                                role,
+                                index % rackCount,
+                                coresByRole.get(role),
+                                () -> allocator.allocateAddress(nodeId))
+                        .withZone(zoneCount == 1 ? null : index % rackCount % zoneCount));
             }
         }
         return new ClusterConfig(
@@ -103,6 +120,7 @@ public final class ClusterSpec {
                 tls,
                 List.of(),
                 ClusterConfig.DEFAULT_RETENTION.toMillis() / 1e3,
+                repairAfter.toMillis() / 1e3,
                 ClusterConfig.DEFAULT_DECISION_LOG_MIB,
                 scorers,
                 joinCostUs,

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node.
  *
+ * @param zone a failure domain of whole racks; null means 0
  * @param address where other nodes reach the node
  * @param clientAddress where the Java client reaches a coordinator
  * @param httpAddress where HTTP callers reach a coordinator
@@ -25,6 +26,7 @@ public record MemberConfig(
         String id,
         NodeRole role,
         @JsonProperty(required = true) int rack,
+        @Nullable Integer zone,
         Address address,
         @Nullable Address clientAddress,
         @Nullable Address httpAddress,
@@ -46,6 +48,9 @@ public record MemberConfig(
                 role != null && ROLES.contains(role),
                 () -> "role of " + id + " must be catalog, intake, rule, mixed or coordinator");
         Validation.checkRange("rack", rack, 0, 9_999);
+        if (zone != null) {
+            Validation.checkRange("zone", zone, 0, 9_999);
+        }
         Validation.checkPresent("address", address);
         boolean isCoordinator = role == NodeRole.COORDINATOR;
         Validation.check(
@@ -63,8 +68,8 @@ public record MemberConfig(
     public static MemberConfig create(
             String id, NodeRole role, int rack, @Nullable Double cores, Supplier<Address> addresses) {
         return role == NodeRole.COORDINATOR
-                ? new MemberConfig(id, role, rack, addresses.get(), addresses.get(), addresses.get(), null, cores)
-                : new MemberConfig(id, role, rack, addresses.get(), null, null, null, cores);
+                ? new MemberConfig(id, role, rack, null, addresses.get(), addresses.get(), addresses.get(), null, cores)
+                : new MemberConfig(id, role, rack, null, addresses.get(), null, null, null, cores);
     }
 
     /** Returns the role as files and node ids spell it. */
@@ -80,11 +85,16 @@ public record MemberConfig(
                         id,
                         role,
                         rack,
+                        zone,
                         listen.address() == null ? address : listen.address(),
                         listen.clientAddress() == null ? clientAddress : listen.clientAddress(),
                         listen.httpAddress() == null ? httpAddress : listen.httpAddress(),
                         null,
                         cores);
+    }
+
+    public MemberConfig withZone(@Nullable Integer newZone) {
+        return new MemberConfig(id, role, rack, newZone, address, clientAddress, httpAddress, listen, cores);
     }
 
     public Stream<Address> listAddresses() {
@@ -99,6 +109,9 @@ public record MemberConfig(
 
     public Member toMember(boolean hasTls) {
         var member = Member.newBuilder().setId(id).setRole(role).setRack(rack).setAddress(address.toString());
+        if (zone != null) {
+            member.setZone(zone);
+        }
         if (clientAddress != null) {
             member.setClientAddress(clientAddress.toString())
                     .setHttpUrl((hasTls ? "https://" : "http://") + httpAddress);

@@ -106,6 +106,9 @@ public final class NodeMain {
         String writtenStatus = "";
         do {
             String status = server.readStatus();
+            if (status.equals(StatusFile.READY)) {
+                server.checkClusterFile();
+            }
             if (!status.equals(writtenStatus) && writeStatus(options, status, !status.equals(loggedStatus))) {
                 writtenStatus = status;
             }

@@ -10,6 +10,7 @@ import io.shunt.node.config.Address;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.MemberConfig;
 import io.shunt.protocol.metrics.Metrics;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.transport.NodeCredentials;
 import io.shunt.transport.TlsFiles;
 import java.io.IOException;
@@ -36,11 +37,13 @@ final class NodeServer implements AutoCloseable {
 
     private static final int MANY_ROWS_BYTES = 32 << 20;
 
+    private final ClusterFile clusterFile;
     private final List<ServerLoop> loops = new ArrayList<>();
     private @Nullable HttpServer httpServer;
 
     /** Starts the node, and returns once it listens. */
     NodeServer(ClusterFile clusterFile, MemberConfig member, NodeOptions options) throws IOException {
+        this.clusterFile = clusterFile;
         NodeCredentials credentials = readCredentials(clusterFile, member.id());
         while (loops.size() < member.countLoops()) {
             loops.add(new ServerLoop(clusterFile, options, credentials, List.copyOf(loops)));
@@ -98,6 +101,14 @@ final class NodeServer implements AutoCloseable {
             }
         }
         return StatusFile.READY;
+    }
+
+    /** Compares the cluster file with the catalog's topology, which a ready node has. The settings of a catalog that awaits a restore are unknown. */
+    void checkClusterFile() throws IOException {
+        ClusterState state = loops.getFirst().readTopology().getState();
+        if (!state.getLineage().getAwaitsRestore()) {
+            clusterFile.checkSettings(state);
+        }
     }
 
     boolean holdsManyRows() throws IOException {

@@ -13,6 +13,7 @@ import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.fault.FaultDecorators;
 import io.shunt.node.fault.FaultSettings;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.TokenLease;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.runtime.LoopIds;
@@ -109,6 +110,10 @@ final class ServerLoop implements AutoCloseable {
 
     Optional<String> readUnreadyReason() throws IOException {
         return EventLoops.call(loop, () -> Optional.ofNullable(assembly.getUnreadyReason()));
+    }
+
+    Topology readTopology() throws IOException {
+        return EventLoops.call(loop, assembly::getTopology);
     }
 
     void drain(Runnable onIdle) {

@@ -131,6 +131,7 @@ public final class WarmUpCluster implements AutoCloseable {
                 member.id(),
                 member.role(),
                 member.rack(),
+                member.zone(),
                 new Address("127.0.0.1", network.listenForNodes(ANY_PORT)),
                 isCoordinator ? new Address("127.0.0.1", network.listenForClients(ANY_PORT, tokenHash::equals)) : null,
                 member.httpAddress(),

@@ -8,6 +8,7 @@ import io.shunt.protocol.wire.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,8 @@ class ClusterFileTest {
         var nextPort = new AtomicInteger(7_000);
         ClusterConfig config = new ClusterSpec()
                 .setTls(true)
+                .setZoneCount(3)
+                .setRepairAfter(Duration.ZERO)
                 .setCores(NodeRole.RULE, 0.5)
                 .setStandInCosts(1.5, 200)
                 .setPolicy("adaptive", Map.of("tick_ms", "3"))
@@ -64,6 +67,7 @@ class ClusterFileTest {
             cores: 0.5      | cores: many           | members[2].cores
             cores: 0.5      | listen: {address: "0.0.0.0:1"} | 0.0.0.0:1 is outside loopback
             cores: 0.5      | listen: {http_address: "127.0.0.1:1"} | only a coordinator may have
+            cores: 0.5      | zone: 2               | coordinator-0 has zone=0, but rack=1 is in zone=2
             cores: 0.5      | rack: 2               | Duplicate
             id: rule-0      | id: ../rule-0         | members[2]: id="../rule-0"
             id: rule-0      | id: intake-0          | member "intake-0" appears twice

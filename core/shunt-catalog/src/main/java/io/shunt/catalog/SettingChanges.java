@@ -1,0 +1,74 @@
+package io.shunt.catalog;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.ClusterSetting;
+import io.shunt.protocol.wire.ChangeSettings;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.RetentionIncrease;
+import io.shunt.protocol.wire.SettingValue;
+import java.util.List;
+import java.util.Set;
+
+/** Changes the {@linkplain ClusterSetting settings} of a topology. A refusal is a {@link ShuntException}. */
+final class SettingChanges {
+    private static final int MAX_PREVIOUS_VALUE_COUNT = 32;
+
+    /** The time for an increase to reach the intake nodes, which purge by the previous retention until then, plus their clock skew. */
+    private static final long PROPAGATION_MARGIN_MILLIS = 60_000;
+
+    private SettingChanges() {}
+
+    static void applyChange(ClusterState.Builder topology, ChangeSettings request) {
+        List<String> keys =
+                request.getValuesList().stream().map(SettingValue::getKey).toList();
+        if (keys.isEmpty() || Set.copyOf(keys).size() < keys.size()) {
+            throw ShuntException.invalidArgument("settings=%s, expected one or more distinct keys".formatted(keys));
+        }
+        long previousRetentionMillis = topology.getRetentionMillis();
+        for (SettingValue value : request.getValuesList()) {
+            ClusterSetting setting = ClusterSetting.fromKey(value.getKey());
+            recordPreviousValue(topology, setting.encodeValue(topology));
+            setting.setValue(topology, value.getValue());
+        }
+        if (topology.getRetentionMillis() < previousRetentionMillis && !request.getAllowDataLoss()) {
+            throw new ShuntException(
+                    ErrorCode.CONFIRMATION_REQUIRED,
+                    "retention_s=%s shortens the retention, which deletes older scans; confirm with --allow-data-loss, or allow_data_loss in the APIs"
+                            .formatted(ClusterSetting.RETENTION.formatValue(topology)));
+        }
+    }
+
+    /** Keeps a setting's first value, which an unedited cluster file has, and its newest ones. */
+    private static void recordPreviousValue(ClusterState.Builder topology, SettingValue value) {
+        List<SettingValue> recordedValues = topology.getPreviousSettingsList().stream()
+                .filter(other -> other.getKey().equals(value.getKey()))
+                .toList();
+        if (!recordedValues.contains(value)) {
+            if (recordedValues.size() == MAX_PREVIOUS_VALUE_COUNT) {
+                topology.removePreviousSettings(
+                        topology.getPreviousSettingsList().indexOf(recordedValues.get(1)));
+            }
+            topology.addPreviousSettings(value);
+        }
+    }
+
+    /** Returns {@code next} with a record of what has expired, if its retention exceeds that of {@code previous}. */
+    static ClusterState recordRetentionIncrease(ClusterState previous, ClusterState next, long wallTimeMillis) {
+        long retentionMillis = previous.getRetentionMillis();
+        if (next.getRetentionMillis() <= retentionMillis) {
+            return next;
+        }
+        RetentionIncrease earlier = previous.getRetentionIncrease();
+        return next.toBuilder()
+                .setRetentionIncrease(RetentionIncrease.newBuilder()
+                        .setExpiredBeforeMillis(Math.max(
+                                earlier.getExpiredBeforeMillis(),
+                                wallTimeMillis + PROPAGATION_MARGIN_MILLIS - retentionMillis))
+                        .setShortestRetentionMillis(
+                                previous.hasRetentionIncrease()
+                                        ? Math.min(earlier.getShortestRetentionMillis(), retentionMillis)
+                                        : retentionMillis))
+                .build();
+    }
+}
