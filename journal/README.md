@@ -47,6 +47,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [The roofline of `larkspur`](decisions/roofline.md)
 - [Distributing and activating rule versions](decisions/rule-distribution.md)
 - [Importing spreadsheets without changing their meaning](decisions/rule-import.md)
+- [Changes that remove only the bans their author has seen](decisions/rule-change-bases.md)
 - [The rule index](decisions/rule-index.md)
 - [What "ignoring punctuation" means](decisions/rule-matching.md)
 - [When a mid-query rewrite is safe](decisions/safe-rewrites.md)

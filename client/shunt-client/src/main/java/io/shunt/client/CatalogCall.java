@@ -50,6 +50,9 @@ final class CatalogCall extends OrderedCall<CatalogResponse> {
     boolean isRefusalFinal(ErrorCode code) {
         return switch (code) {
             case INVALID_ARGUMENT, CONFIRMATION_REQUIRED -> false;
+            case VERSION_CONFLICT ->
+                !catalogRequest.getChangeRules().getReplaceAll()
+                        || catalogRequest.getChangeRules().hasBaseVersion();
             default -> super.isRefusalFinal(code);
         };
     }

@@ -42,6 +42,9 @@ final class RuleSets {
                 rules.add(index >= 0 ? index : -index - 1, rule);
             }
         }
-        return new RuleSet(delta.getToVersion(), Collections.unmodifiableList(rules));
+        return new RuleSet(
+                delta.getToVersion(),
+                Collections.unmodifiableList(rules),
+                CatalogCodec.formatDigest(delta.getContentHash()));
     }
 }

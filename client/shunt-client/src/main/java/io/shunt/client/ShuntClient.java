@@ -5,6 +5,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
 import io.shunt.api.RecallRequest;
 import io.shunt.api.RuleChange;
+import io.shunt.api.RuleChangePreview;
 import io.shunt.api.RuleSet;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
@@ -179,6 +180,19 @@ public final class ShuntClient implements AutoCloseable {
         return mapResult(
                 engine.submit(context -> new CatalogCall(context, CatalogCodec.encodeChange(change), deadline)),
                 CatalogResponse::getVersion);
+    }
+
+    /**
+     * Checks a change against the active version, and returns what it would do. Nothing is published. The future completes on the
+     * common pool, which decodes the rules.
+     */
+    public CompletableFuture<RuleChangePreview> previewRuleChange(RuleChange change, Duration timeout) {
+        Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
+        CompletableFuture<CatalogResponse> call = engine.submit(context ->
+                new CatalogCall(context, CatalogCodec.toPreviewRequest(CatalogCodec.encodeChange(change)), deadline));
+        return propagateCancellation(
+                call.thenApplyAsync(response -> requireBeforeDeadline(CatalogCodec.decodePreview(response), deadline)),
+                call);
     }
 
     /** Reads the active version. The future completes on the common pool, which decodes the rules. */

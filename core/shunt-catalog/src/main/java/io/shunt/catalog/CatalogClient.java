@@ -118,7 +118,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
                 .getAwaitsRestore();
         List<TokenRole> permittedRoles = switch (request.getKindCase()) {
             case RESTORE_BACKUP_PAGE -> awaitsRestore ? grant.getRolesList() : List.of(TokenRole.OPERATOR);
-            case CHANGE_RULES -> List.of(TokenRole.ANALYST);
+            case CHANGE_RULES, PREVIEW_CHANGE -> List.of(TokenRole.ANALYST);
             case GET_RULES, GET_HISTORY, GET_DELTA -> List.of(TokenRole.ANALYST, TokenRole.OPERATOR);
             case GET_ACTIVE_VERSION -> grant.getRolesList();
             default -> List.of(TokenRole.OPERATOR);

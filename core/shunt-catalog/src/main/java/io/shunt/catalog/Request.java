@@ -47,6 +47,13 @@ public final class Request {
         return forwarded.getRequest();
     }
 
+    /** Returns the options of a rule change, or of its preview. */
+    public ChangeRules getChangeOptions() {
+        return getHeader().hasPreviewChange()
+                ? getHeader().getPreviewChange()
+                : getHeader().getChangeRules();
+    }
+
     public ByteString getPayload() {
         return payload;
     }
@@ -57,14 +64,14 @@ public final class Request {
 
     /** Returns the key under which a rule change takes effect at most once. */
     public String getKey() {
-        String idempotencyKey = getHeader().getChangeRules().getIdempotencyKey();
+        String idempotencyKey = getChangeOptions().getIdempotencyKey();
         return idempotencyKey.isEmpty() ? "request:" + getId() : "client:" + idempotencyKey;
     }
 
     /** Hashes a rule change without its preconditions, which a retry may have refreshed. It reads the whole payload. */
     public ByteString getContentHash() {
         if (contentHash == null) {
-            ChangeRules content = getHeader().getChangeRules().toBuilder()
+            ChangeRules content = getChangeOptions().toBuilder()
                     .clearBaseVersion()
                     .clearAllowMassDelete()
                     .build();

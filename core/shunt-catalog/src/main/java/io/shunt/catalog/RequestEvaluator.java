@@ -2,6 +2,7 @@ package io.shunt.catalog;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.backup.Backups;
 import io.shunt.catalog.backup.DeletionMasks;
@@ -22,6 +23,7 @@ import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
+import io.shunt.protocol.wire.ChangePreview;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.GetHistory;
 import io.shunt.protocol.wire.GetRules;
@@ -36,6 +38,9 @@ import java.util.concurrent.Callable;
 final class RequestEvaluator {
     private static final int DEFAULT_HISTORY_LIMIT = 100;
     private static final int MAX_HISTORY_LIMIT = 1_000;
+
+    /** Leaves a margin for the other fields of the response. */
+    private static final int MAX_PREVIEW_BYTES = Limits.MAX_REQUEST_BYTES - (1 << 20);
 
     private final RuleTable table;
     private final EventLoop clock;
@@ -68,9 +73,9 @@ final class RequestEvaluator {
             }
             return switch (header.getKindCase()) {
                 case CHANGE_RULES -> changeRules(state, request);
+                case PREVIEW_CHANGE -> respond(previewChange(state, request));
                 case GET_RULES -> respond(getRules(state, header.getGetRules(), request.getPinnedVersion()));
-                case GET_HISTORY ->
-                    respond(getHistory(state, header.getGetHistory(), request.getPinnedVersion(), request.getAuthor()));
+                case GET_HISTORY -> respond(getHistory(state, header.getGetHistory(), request.getPinnedVersion()));
                 case GET_DELTA ->
                     respond(CatalogResponse.newBuilder()
                             .setVersion(header.getGetDelta().getToVersion())
@@ -102,15 +107,19 @@ final class RequestEvaluator {
     /** Returns work for another thread, which fills the cache of a rule change. Its decision tells only whether it was interrupted. */
     Callable<Decision> createCompilation(CatalogState state, Request request) {
         request.getChangeCache().removeLimit();
-        var evaluator =
-                new RequestEvaluator(table.getTable(state, state.headVersion()).copy(), clock, limits);
+        var evaluator = new RequestEvaluator(
+                table.getTable(state, getBaseVersion(state, request)).copy(), clock, limits);
         return () -> evaluator.evaluate(state, request);
     }
 
     private Decision changeRules(CatalogState state, Request request) {
         StoredVersion original = state.findVersion(request.getKey());
         if (original == null || state.restoring()) {
-            CatalogCommand.Builder command = RuleChanges.createCommand(state, table, request, clock.wallTimeMillis());
+            RuleChanges.Evaluation evaluation = evaluateChange(state, request);
+            if (!evaluation.refusals().isEmpty()) {
+                throw Failures.toException(evaluation.refusals().getFirst());
+            }
+            CatalogCommand.Builder command = evaluation.command().toBuilder();
             command.getVersionsBuilder(0).setWriterId(writerId);
             limits.checkChange(state.history(), command.getVersions(0));
             return append(state, request, command);
@@ -121,6 +130,37 @@ final class RequestEvaluator {
                     .formatted(request.getHeader().getChangeRules().getIdempotencyKey(), version));
         }
         return respond(CatalogResponse.newBuilder().setVersion(version));
+    }
+
+    private CatalogResponse.Builder previewChange(CatalogState state, Request request) {
+        state.checkNotSkipped(getBaseVersion(state, request));
+        RuleChanges.Evaluation evaluation = evaluateChange(state, request);
+        StoredVersion version = evaluation.command().getVersions(0);
+        limits.checkChange(state.history(), version);
+        if (version.getDelta().size() > MAX_PREVIEW_BYTES) {
+            throw new ShuntException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the preview has %d bytes, expected at most %d"
+                            .formatted(version.getDelta().size(), MAX_PREVIEW_BYTES));
+        }
+        return CatalogResponse.newBuilder()
+                .setPreview(ChangePreview.newBuilder()
+                        .setBaseVersion(getBaseVersion(state, request))
+                        .setRuleCount(version.getInfo().getRuleCount())
+                        .addAllRefusals(evaluation.refusals()))
+                .setPayload(version.getDelta());
+    }
+
+    private RuleChanges.Evaluation evaluateChange(CatalogState state, Request request) {
+        return RuleChanges.evaluateChange(
+                state, getBaseVersion(state, request), table, request, clock.wallTimeMillis());
+    }
+
+    /** A change follows the newest version. A preview uses the pinned one, which its caller can read. */
+    private static long getBaseVersion(CatalogState state, Request request) {
+        return request.getHeader().hasPreviewChange()
+                ? Math.min(request.getPinnedVersion(), state.activeVersion())
+                : state.headVersion();
     }
 
     private Decision changeTopology(CatalogState state, Request request) {
@@ -205,14 +245,13 @@ final class RequestEvaluator {
                 .setPayload(table.getTable(state, version).encode(state).rules());
     }
 
-    private static CatalogResponse.Builder getHistory(
-            CatalogState state, GetHistory request, long pinnedVersion, String caller) {
+    private static CatalogResponse.Builder getHistory(CatalogState state, GetHistory request, long pinnedVersion) {
         int limit = request.getLimit() == 0 ? DEFAULT_HISTORY_LIMIT : request.getLimit();
         if (limit < 0 || limit > MAX_HISTORY_LIMIT) {
             throw ShuntException.invalidArgument("limit=%d, expected 1 to %d".formatted(limit, MAX_HISTORY_LIMIT));
         }
         long before = request.getBeforeVersion();
-        VersionList.Builder history = VersionList.newBuilder().setCaller(caller);
+        VersionList.Builder history = VersionList.newBuilder();
         long version = before > 0 ? Math.min(before - 1, pinnedVersion) : pinnedVersion;
         state.listVersions(0, version).reversed().stream()
                 .filter(stored -> !state.isAmbiguous(stored.getInfo().getVersion()))

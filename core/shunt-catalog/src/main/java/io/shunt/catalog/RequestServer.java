@@ -73,7 +73,7 @@ final class RequestServer {
     private final Queue<Read> readQueue =
             new PriorityQueue<>(Comparator.comparing(Read::isBulk).thenComparingLong(Read::sequence));
 
-    /** Rule changes that are too large to compile while other writes wait. */
+    /** Rule changes and previews that are too large to compile while other writes wait. */
     private final Deque<Write> compileQueue = new ArrayDeque<>();
 
     /** The last one that left that queue. The next waits for its outcome, because it may replace the same rules. */
@@ -113,6 +113,7 @@ final class RequestServer {
         boolean isBulk() {
             CatalogRequest header = request.getHeader();
             return header.hasGetRules()
+                    || header.hasPreviewChange()
                     || header.hasGetBackupPage()
                     || header.getGetDelta().getMaxBytes() >= Limits.MAX_REQUEST_BYTES;
         }
@@ -265,10 +266,16 @@ final class RequestServer {
             isReading = true;
             evaluate(read.request(), decision -> {
                 isReading = false;
-                finish(read.call(), ((Decision.Respond) decision).response());
+                if (decision instanceof Decision.Respond(CatalogResponse response)) {
+                    finish(read.call(), response);
+                } else {
+                    compileQueue.add(new Write(read.call(), read.request()));
+                }
                 startRead();
             });
         }
+        // A preview may have joined compileQueue, or ended as compiledCall.
+        startCompilation();
     }
 
     private void startCompilation() {
@@ -315,6 +322,9 @@ final class RequestServer {
         if (wasInterrupted) {
             compiledCall = null;
             compileQueue.addFirst(write);
+        } else if (write.request().getHeader().hasPreviewChange()) {
+            readQueue.add(new Read(write.call(), write.request(), readCount++));
+            startRead();
         } else {
             writeQueue.add(write);
         }

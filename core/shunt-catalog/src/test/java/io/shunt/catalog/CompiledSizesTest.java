@@ -141,7 +141,9 @@ class CompiledSizesTest {
                 .build();
         var request = new Request(header, delta.toByteString());
         request.getChangeCache().removeLimit();
-        return RuleChanges.createCommand(state, new RuleTable(), request, 0).getVersions(0);
+        return RuleChanges.evaluateChange(state, state.headVersion(), new RuleTable(), request, 0)
+                .command()
+                .getVersions(0);
     }
 
     private void appendVersion(StoredVersion version, long compiledBytes) {

@@ -9,6 +9,7 @@ import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
+import io.shunt.api.RuleChangePreview;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
@@ -82,6 +83,45 @@ class LargeChangeTest {
         cluster.upsert("ban");
 
         assertThat(cluster.await(large).getFailure().getCode()).isEqualTo("VERSION_CONFLICT");
+    }
+
+    @Test
+    void largePreviewDelaysNoBanAndKeepsItsBaseVersion() {
+        CompletableFuture<CatalogResponse> preview = startChange(CatalogCodec.toPreviewRequest(encodeUpserts(rules)));
+        CompletableFuture<CatalogResponse> large = startChange(encodeUpserts(rules));
+
+        assertThat(cluster.measure(() -> cluster.upsert("ban"))).isLessThan(Duration.ofMillis(100));
+
+        assertThat(CatalogCodec.decodePreview(cluster.await(preview)))
+                .extracting(
+                        RuleChangePreview::baseVersion,
+                        RuleChangePreview::ruleCount,
+                        result -> result.upsert().size())
+                .containsExactly(1L, 5_000, 4_998);
+        assertThat(cluster.await(large).getVersion()).isEqualTo(3);
+    }
+
+    @Test
+    void overtakenReplacementWithoutABaseConflicts() {
+        CompletableFuture<CatalogResponse> large =
+                startChange(editOptions(encodeUpserts(rules), options -> options.setReplaceAll(true)));
+
+        cluster.upsert("ban");
+
+        assertThat(cluster.await(large).getFailure().getMessage()).contains("version 2 by admin changed \"ban\"");
+    }
+
+    @Test
+    void overtakenMergeKeepsTheBan() {
+        CompletableFuture<CatalogResponse> large = startChange(
+                CatalogCodec.encodeChange(RuleChange.mergeRules(cluster.getRules(GetRules.newBuilder()), rules)));
+
+        cluster.upsert("ban");
+
+        assertThat(cluster.await(large).getVersion()).isEqualTo(3);
+        assertThat(cluster.getRules(GetRules.newBuilder()).rules())
+                .hasSize(5_001)
+                .contains(createRule("ban", "ban"));
     }
 
     @Test

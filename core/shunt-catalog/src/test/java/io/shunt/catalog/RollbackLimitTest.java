@@ -21,7 +21,7 @@ class RollbackLimitTest {
     /** Short rules reach the limit of their count, and long ones that of their bytes. */
     @ParameterizedTest
     @ValueSource(ints = {0, 4_000})
-    void rollbackReturnsToAVersionThatUsedTheReserveButNotPastIt(int noteLength) {
+    void rollbackReturnsToAVersionThatUsedTheReserveButNoRevertExceedsIt(int noteLength) {
         TestCluster cluster = new TestCluster(1, 0);
         Conditions conditions = Conditions.builder().minWeightG(1L).build();
         String note = "n".repeat(noteLength);
@@ -33,20 +33,21 @@ class RollbackLimitTest {
                 IntStream.range(0, ruleCount + 10_001).mapToObj(createRule).toList();
         cluster.change(rules.subList(0, ruleCount), List.of());
         cluster.change(List.of(rules.get(ruleCount)), List.of());
-        List<Rule> deletedRules = rules.subList(0, 400);
-        cluster.change(List.of(), deletedRules.stream().map(Rule::id).toList());
+        List<Rule> deletedRules = rules.subList(0, 10_001);
+        cluster.callSuccessfully(encodeConfirmed(
+                RuleChange.of(List.of(), deletedRules.stream().map(Rule::id).toList())));
 
-        assertThat(cluster.callSuccessfully(createRollback(deletedRules)).getVersion())
+        assertThat(cluster.callSuccessfully(encodeConfirmed(RuleChange.rollBackToVersion(2)))
+                        .getVersion())
                 .isEqualTo(4);
 
+        cluster.callSuccessfully(encodeConfirmed(RuleChange.revertVersion(4)));
+        cluster.change(rules.subList(ruleCount + 1, ruleCount + 10_001), List.of());
         cluster.assertRefused(
-                createRollback(rules.subList(ruleCount + 1, ruleCount + 10_001)),
-                ErrorCode.LIMIT_EXCEEDED,
-                "expected at most");
+                encodeConfirmed(RuleChange.revertVersion(5)), ErrorCode.LIMIT_EXCEEDED, "expected at most");
     }
 
-    private static CatalogRequest createRollback(List<Rule> upserts) {
-        return TestCluster.editOptions(
-                CatalogCodec.encodeChange(RuleChange.of(upserts, List.of())), options -> options.setIsRollback(true));
+    private static CatalogRequest encodeConfirmed(RuleChange change) {
+        return CatalogCodec.encodeChange(change.withAllowMassDelete(true));
     }
 }

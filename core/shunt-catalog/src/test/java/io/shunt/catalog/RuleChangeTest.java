@@ -16,10 +16,13 @@ import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
 import io.shunt.catalog.distribution.RuleSubscription;
 import io.shunt.catalog.history.HistoryLimits;
+import io.shunt.catalog.history.RuleChanges;
 import io.shunt.catalog.history.RuleTable;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.RuleCodec;
+import io.shunt.protocol.codec.Sha256;
 import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ForwardedRequest;
@@ -86,15 +89,40 @@ class RuleChangeTest {
 
     @ParameterizedTest
     @CsvSource({"\u0640", "\u3164-"})
-    void refusesAnItemOfOnlyFillerLettersExceptInARollback(String item) {
+    void refusesAnItemOfOnlyFillerLetters(String item) {
         CatalogRequest change = CatalogCodec.encodeChange(RuleChange.of(List.of(createRule("a", item)), List.of()));
 
         cluster.assertRefused(change, ErrorCode.INVALID_ARGUMENT, "has no letter or digit");
+    }
 
-        cluster.callSuccessfully(editOptions(change, options -> options.setIsRollback(true)));
-        // The stored rule is unchanged.
-        cluster.callSuccessfully(change);
-        assertThat(cluster.workerById.get("rule-0").getNewestVersion()).isEqualTo(2);
+    @Test
+    void revertAndRollbackRestoreAnItemThatOnlyAnEarlierReleaseAccepted() {
+        ByteString addition = CatalogCodec.encodeChange(RuleChange.of(List.of(createRule("a", "\u0640")), List.of()))
+                .getPayload();
+        ByteString deletion = RuleDelta.newBuilder().addDeletedIds("a").build().toByteString();
+        CatalogCommand.Builder history = CatalogState.createCommand()
+                .setTopology(cluster.clusterFile.clone().setEpoch(1));
+        for (ByteString delta : List.of(addition, deletion)) {
+            history.addVersions(StoredVersion.newBuilder()
+                    .setInfo(VersionInfo.newBuilder()
+                            .setVersion(history.getVersionsCount() + 1)
+                            .setContentHash(Sha256.hash(delta)))
+                    .setDelta(delta));
+        }
+        CatalogState state = CatalogState.createEmpty().apply(history.build());
+
+        for (RuleChange change : List.of(RuleChange.revertVersion(2), RuleChange.rollBackToVersion(1))) {
+            var request = new Request(
+                    ForwardedRequest.newBuilder()
+                            .setRequest(CatalogCodec.encodeChange(change))
+                            .build(),
+                    ByteString.EMPTY);
+            assertThat(RuleChanges.evaluateChange(state, 2, new RuleTable(), request, 0)
+                            .command()
+                            .getVersions(0)
+                            .getDelta())
+                    .isEqualTo(addition);
+        }
     }
 
     @Test
@@ -103,9 +131,11 @@ class RuleChangeTest {
         cluster.change(List.of(createRule("b", "tusk"), createRule("c", "fur")), List.of("a"));
 
         assertThat(cluster.getRules(GetRules.newBuilder()))
-                .isEqualTo(new RuleSet(2, List.of(createRule("b", "tusk"), createRule("c", "fur"))));
+                .extracting(RuleSet::version, RuleSet::rules)
+                .containsExactly(2L, List.of(createRule("b", "tusk"), createRule("c", "fur")));
         assertThat(cluster.getRules(GetRules.newBuilder().setVersion(1)))
-                .isEqualTo(new RuleSet(1, List.of(createRule("a", "horn"), createRule("b", "ivory"))));
+                .extracting(RuleSet::version, RuleSet::rules)
+                .containsExactly(1L, List.of(createRule("a", "horn"), createRule("b", "ivory")));
     }
 
     @Test
@@ -127,8 +157,8 @@ class RuleChangeTest {
                     .map(id -> createRule(id, "word" + random.nextInt(2)))
                     .toList();
             boolean replaceAll = step % 7 == 6;
-            cluster.callSuccessfully(
-                    CatalogCodec.encodeChange(new RuleChange(upserts, deletedIds, replaceAll, "", null, null, true)));
+            cluster.callSuccessfully(CatalogCodec.encodeChange(
+                    new RuleChange(upserts, deletedIds, replaceAll, "", (long) step, null, true)));
             model.keySet().removeIf(id -> replaceAll || deletedIdSet.contains(id));
             upserts.forEach(rule -> model.put(rule.id(), rule));
             expectedVersions.add(List.copyOf(model.values()));
@@ -233,7 +263,6 @@ class RuleChangeTest {
                         .setAddedCount(1)
                         .setModifiedCount(1)
                         .setDeletedCount(2)
-                        .setIsUnversionedImport(false)
                         .build());
         assertThat(history.getFirst().getCreatedAtMillis()).isGreaterThan(VirtualScheduler.START_EPOCH_MILLIS);
         assertThat(getHistory(GetHistory.newBuilder().setBeforeVersion(2))).containsExactly(history.get(1));
@@ -414,9 +443,10 @@ class RuleChangeTest {
                 .isEqualTo(original.getState().recentChanges().records());
     }
 
-    private static CatalogRequest createImport(int ruleCount) {
+    private CatalogRequest createImport(int ruleCount) {
+        long baseVersion = cluster.getRules(GetRules.newBuilder()).version();
         return CatalogCodec.encodeChange(
-                new RuleChange(createRules("rule", ruleCount), List.of(), true, "", null, null, false));
+                new RuleChange(createRules("rule", ruleCount), List.of(), true, "", baseVersion, null, false));
     }
 
     private List<VersionInfo> getHistory(GetHistory.Builder request) {

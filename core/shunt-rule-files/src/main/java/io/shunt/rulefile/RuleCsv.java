@@ -21,17 +21,22 @@ public final class RuleCsv {
     private RuleCsv() {}
 
     /** Writes UTF-8 with a header row that records the version and its digest, and leaves {@code output} open. */
-    public static void write(RuleSet ruleSet, String digest, OutputStream output) throws IOException {
+    public static void write(RuleSet ruleSet, OutputStream output) throws IOException {
         CsvWriter writer = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(output);
+        boolean hasSource =
+                ruleSet.rules().stream().anyMatch(rule -> !rule.source().isEmpty());
+        List<RuleField> fields = RuleField.ALL.stream()
+                .filter(field -> hasSource || field != RuleField.SOURCE)
+                .toList();
         writer.writeRecord(Stream.concat(
-                        RuleField.ALL.stream().map(RuleField::toString),
+                        fields.stream().map(RuleField::toString),
                         Stream.of(
-                                RuleTable.BASE_DIGEST_PREFIX + digest,
+                                RuleTable.BASE_DIGEST_PREFIX + ruleSet.digest(),
                                 RuleTable.BASE_VERSION_PREFIX + ruleSet.version()))
                 .toList());
         for (Rule rule : ruleSet.rules()) {
             CsvWriter.CsvWriterRecord row = writer.writeRecord();
-            for (RuleField field : RuleField.ALL) {
+            for (RuleField field : fields) {
                 row.writeField(CellText.format(field, field.getValues(rule)));
             }
             row.writeField("").writeField("").endRecord();
@@ -72,7 +77,6 @@ public final class RuleCsv {
                 collector.getRules(),
                 table.getBaseVersion(),
                 table.getBaseDigest(),
-                table.hasAllColumns(),
                 !text.endsWith("\n") && !text.endsWith("\r"));
     }
 

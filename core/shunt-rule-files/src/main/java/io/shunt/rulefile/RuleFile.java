@@ -24,15 +24,10 @@ import org.jspecify.annotations.Nullable;
  * @param rules in file order
  * @param version the version that the file was exported from, if it records one
  * @param digest the digest of {@code version}, if the file records one; exports of 0.2.0 do not
- * @param hasAllColumns whether the file is a table with a column for every rule field, as an export is
  * @param lacksFinalLineBreak whether the file is CSV and its last row is unterminated, as in a truncated file
  */
 public record RuleFile(
-        List<Rule> rules,
-        @Nullable Long version,
-        @Nullable String digest,
-        boolean hasAllColumns,
-        boolean lacksFinalLineBreak) {
+        List<Rule> rules, @Nullable Long version, @Nullable String digest, boolean lacksFinalLineBreak) {
     public static final int MAX_BYTES = 256 << 20;
 
     private static final Pattern JSON_START = Pattern.compile("\\s*(\\{|\\[\\s*[{\\]])");
@@ -103,7 +98,7 @@ public record RuleFile(
     /** Reads the shape of {@code GET /v1/rules}, or its array alone. */
     private static RuleFile readJson(JsonInput input, List<String> scorerNames) {
         if (input.isArray()) {
-            return new RuleFile(readJsonRules(input, scorerNames), null, null, false, false);
+            return new RuleFile(readJsonRules(input, scorerNames), null, null, false);
         }
         Long version = null;
         String digest = null;
@@ -117,7 +112,7 @@ public record RuleFile(
                 default -> throw input.createUnknownFieldError();
             }
         }
-        return new RuleFile(input.requireField("rules", rules), version, digest, false, false);
+        return new RuleFile(input.requireField("rules", rules), version, digest, false);
     }
 
     private static List<Rule> readJsonRules(JsonInput input, List<String> scorerNames) {

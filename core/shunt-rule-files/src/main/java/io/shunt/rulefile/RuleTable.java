@@ -48,10 +48,6 @@ final class RuleTable {
         return cells.stream().filter(cell -> findField(cell) != null).count() >= 2;
     }
 
-    boolean hasAllColumns() {
-        return columns.containsAll(RuleField.ALL);
-    }
-
     int getColumnCount() {
         return columns.size();
     }

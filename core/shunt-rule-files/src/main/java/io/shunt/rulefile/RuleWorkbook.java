@@ -82,11 +82,7 @@ final class RuleWorkbook {
                 .forEach(range -> fillMergedRange(sheet, range));
         sheet.rows().forEach(this::addRow);
         return new RuleFile(
-                collector.getRules(),
-                table.getBaseVersion(),
-                table.getBaseDigest(),
-                table.hasAllColumns(),
-                /* lacksFinalLineBreak= */ false);
+                collector.getRules(), table.getBaseVersion(), table.getBaseDigest(), /* lacksFinalLineBreak= */ false);
     }
 
     /** Gives each row of {@code range} the value that the merged cell displays, which is that of its first cell. */

@@ -325,7 +325,7 @@ class RuleFileTest {
 
     @Test
     void readsVersionOfExportWithAppendedRow() throws IOException {
-        String row = "added,block,Acme" + ",".repeat(RuleField.ALL.size() - 3) + "\n";
+        String row = "added,block,Acme" + ",".repeat(RuleField.ALL.indexOf(RuleField.NOTE) - 2) + "\n";
         RuleFile file = RuleFile.parse((new String(exportCsv(List.of(IVORY)), UTF_8) + row).getBytes(UTF_8), SCORERS);
 
         assertThat(file.version()).isEqualTo(1);
@@ -448,12 +448,12 @@ class RuleFileTest {
 
     private static byte[] exportCsv(List<Rule> rules) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        RuleCsv.write(new RuleSet(1, rules), DIGEST, output);
+        RuleCsv.write(new RuleSet(1, rules, DIGEST), output);
         return output.toByteArray();
     }
 
     private static byte[] exportJson(List<Rule> rules) {
-        return JsonOutput.format(json -> RuleJson.writeRuleSet(json, new RuleSet(1, rules), DIGEST))
+        return JsonOutput.format(json -> RuleJson.writeRuleSet(json, new RuleSet(1, rules, DIGEST)))
                 .getBytes(UTF_8);
     }
 

@@ -29,7 +29,8 @@ public enum RuleField {
     SCORER(Type.TEXT),
     MIN_SCORE(Type.INTEGER),
     MISSING(Type.LIST),
-    NOTE(Type.TEXT);
+    NOTE(Type.TEXT),
+    SOURCE(Type.TEXT);
 
     /** The type of a field's value. */
     public enum Type {
@@ -61,7 +62,7 @@ public enum RuleField {
     }
 
     public boolean isCondition() {
-        return this != ID && this != ACTION && this != NOTE;
+        return this != ID && this != ACTION && this != NOTE && this != SOURCE;
     }
 
     /** Returns the list's items, the text of a single value, or nothing if the field is absent. */
@@ -85,6 +86,7 @@ public enum RuleField {
             case MIN_SCORE -> toValues(conditions.minScore());
             case MISSING -> conditions.missing();
             case NOTE -> rule.note().isEmpty() ? List.of() : List.of(rule.note());
+            case SOURCE -> rule.source().isEmpty() ? List.of() : List.of(rule.source());
         };
     }
 

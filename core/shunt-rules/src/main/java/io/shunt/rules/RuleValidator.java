@@ -4,6 +4,7 @@ import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.codec.ScanCodec;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Checks rules. {@link RuleIndex} accepts exactly the rules that pass. */
 public final class RuleValidator {
@@ -12,7 +13,17 @@ public final class RuleValidator {
     public static final int MAX_ITEM_LENGTH = 512;
     public static final int MAX_ITEM_COUNT = 10_000;
 
+    private static final Pattern SOURCE_NAME = Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N}._-]{0,63}");
+
     private RuleValidator() {}
+
+    /** Throws {@link ShuntException} unless {@code source} is a valid name of a source. */
+    public static void validateSource(String source) {
+        if (!SOURCE_NAME.matcher(source).matches()) {
+            throw RuleField.SOURCE.createError(
+                    source, "is invalid, expected a letter or digit, then up to 63 letters, digits, '.', '_' or '-'");
+        }
+    }
 
     /** Throws {@link ShuntException} with the rule's id, the field and its value if {@code rule} is invalid. */
     public static void validate(Rule rule, List<String> scorerNames) {
@@ -40,6 +51,9 @@ public final class RuleValidator {
                 throw ShuntException.invalidArgument("parcel is allowed only in a sweep's where");
             }
             validateText(RuleField.NOTE, rule.note(), MAX_NOTE_LENGTH);
+            if (!rule.source().isEmpty()) {
+                validateSource(rule.source());
+            }
             CompiledConditions conditions = new CompiledConditions(rule.conditions(), scorerNames);
             if (conditions.isEmpty()) {
                 throw ShuntException.invalidArgument("at least one condition is required");

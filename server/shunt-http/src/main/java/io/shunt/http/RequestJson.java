@@ -11,9 +11,11 @@ import io.shunt.api.ScreenRequest;
 import io.shunt.api.SweepRequest;
 import io.shunt.json.JsonInput;
 import io.shunt.json.ScanJson;
+import io.shunt.rules.RuleValidator;
 import io.shunt.rules.format.RuleJson;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Reads the request bodies of the query, store and rule change routes. */
@@ -127,6 +129,10 @@ final class RequestJson {
         List<Rule> upsert = null;
         List<String> delete = null;
         boolean replaceAll = false;
+        String source = null;
+        String baseDigest = null;
+        Long revertVersion = null;
+        Long rollbackVersion = null;
         String comment = null;
         Long baseVersion = null;
         String idempotencyKey = null;
@@ -137,6 +143,10 @@ final class RequestJson {
                 case "upsert" -> upsert = input.readList(Limits.MAX_RULE_COUNT, RuleJson::readRule);
                 case "delete" -> delete = input.readList(Limits.MAX_RULE_COUNT, JsonInput::readRequiredString);
                 case "replace_all" -> replaceAll = input.readBoolean();
+                case "source" -> source = input.readString();
+                case "base_digest" -> baseDigest = input.readText();
+                case "revert_version" -> revertVersion = input.readLong();
+                case "rollback_version" -> rollbackVersion = input.readLong();
                 case "comment" -> comment = input.readString();
                 case "base_version" -> {
                     baseVersion = input.readLong();
@@ -149,10 +159,28 @@ final class RequestJson {
                 default -> throw input.createUnknownFieldError();
             }
         }
+        if (source != null) {
+            RuleValidator.validateSource(source);
+        }
+        List<RuleChange.Kind> kinds = new ArrayList<>();
+        if (replaceAll) {
+            kinds.add(new RuleChange.Replacement(source == null ? "" : source, baseDigest == null ? "" : baseDigest));
+        } else if (source != null || baseDigest != null) {
+            throw input.createError("source and base_digest require replace_all");
+        }
+        if (revertVersion != null) {
+            kinds.add(new RuleChange.Revert(revertVersion));
+        }
+        if (rollbackVersion != null) {
+            kinds.add(new RuleChange.Rollback(rollbackVersion));
+        }
+        if (kinds.size() > 1) {
+            throw input.createError("expected at most one of replace_all, revert_version and rollback_version");
+        }
         return new RuleChange(
                 upsert == null ? List.of() : upsert,
                 delete == null ? List.of() : delete,
-                replaceAll,
+                kinds.isEmpty() ? new RuleChange.Edit() : kinds.getFirst(),
                 comment == null ? "" : comment,
                 baseVersion,
                 idempotencyKey,

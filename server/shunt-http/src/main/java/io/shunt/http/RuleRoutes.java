@@ -11,7 +11,10 @@ import io.shunt.api.RuleChange;
 import io.shunt.api.ShuntException;
 import io.shunt.json.JsonOutput;
 import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
+import io.shunt.protocol.wire.ChangePreview;
+import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.TokenRole;
@@ -59,6 +62,7 @@ final class RuleRoutes {
     List<Route> createRoutes() {
         return List.of(
                 Route.createPost("/v1/rules/changes", TokenRole.ANALYST, RuleRoutes::changeRules),
+                Route.createPost("/v1/rules/preview", TokenRole.ANALYST, this::previewChange),
                 Route.createGet("/v1/rules", this::getRules, "version"),
                 Route.createGet("/v1/rules/search", this::searchRules, "text", "offset", "version", "limit"),
                 Route.createGet("/v1/rules/history", RuleRoutes::getHistory, "before_version", "limit"),
@@ -66,20 +70,46 @@ final class RuleRoutes {
     }
 
     private static CompletableFuture<Reply> changeRules(Exchange exchange) {
-        long bodyBytes = exchange.getBody().getByteCount();
+        Duration timeout = getChangeTimeout(exchange);
         RuleChange body = exchange.readBody(RequestJson::readRuleChange);
-        var change = new RuleChange(
-                body.upsert(),
-                body.delete(),
-                body.replaceAll(),
-                body.comment(),
-                body.baseVersion(),
-                body.idempotencyKey() != null ? body.idempotencyKey() : exchange.findIdempotencyKey(),
-                body.allowMassDelete());
-        Duration timeout = Duration.ofNanos(
-                Math.min(TIMEOUT.toNanos() + CHANGE_TIMEOUT_NANOS_PER_BYTE * bodyBytes, Limits.MAX_DEADLINE.toNanos()));
+        RuleChange change =
+                body.idempotencyKey() != null ? body : body.withIdempotencyKey(exchange.findIdempotencyKey());
         return exchange.call(client -> client.changeRules(change, timeout))
                 .thenApply(version -> Reply.ofObject(json -> json.writeNumberProperty("version", version.longValue())));
+    }
+
+    private CompletableFuture<Reply> previewChange(Exchange exchange) {
+        Duration timeout = getChangeTimeout(exchange);
+        RuleChange change = exchange.readBody(RequestJson::readRuleChange);
+        return runRead(1, () -> {
+            CatalogRequest request = CatalogCodec.toPreviewRequest(CatalogCodec.encodeChange(change));
+            CatalogResponse response = exchange.call(client -> client.callCatalog(request, timeout))
+                    .join();
+            ChangePreview preview = response.getPreview();
+            RuleDelta delta = CatalogCodec.parse(RuleDelta.parser(), response.getPayload());
+            return Reply.ofList(
+                    json -> {
+                        json.writeNumberProperty("base_version", preview.getBaseVersion());
+                        json.writeNumberProperty("rule_count", preview.getRuleCount());
+                        JsonOutput.writeArray(json, "refusals", preview.getRefusalsList(), RuleRoutes::writeRefusal);
+                        JsonOutput.writeArray(json, "delete", delta.getDeletedIdsList(), JsonGenerator::writeString);
+                    },
+                    "upsert",
+                    delta.getUpsertsList(),
+                    RuleRoutes::writeRecord);
+        });
+    }
+
+    private static void writeRefusal(JsonGenerator json, Failure refusal) {
+        json.writeStartObject();
+        json.writeStringProperty("code", refusal.getCode());
+        json.writeStringProperty("message", refusal.getMessage());
+        json.writeEndObject();
+    }
+
+    private static Duration getChangeTimeout(Exchange exchange) {
+        long bodyNanos = CHANGE_TIMEOUT_NANOS_PER_BYTE * exchange.getBody().getByteCount();
+        return Duration.ofNanos(Math.min(TIMEOUT.toNanos() + bodyNanos, Limits.MAX_DEADLINE.toNanos()));
     }
 
     private CompletableFuture<Reply> getRules(Exchange exchange) {

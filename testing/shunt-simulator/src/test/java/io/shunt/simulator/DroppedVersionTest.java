@@ -98,7 +98,7 @@ class DroppedVersionTest {
                 "",
                 Conditions.builder().minScore(0).build());
         version = simulation.await(analyst.api()
-                .changeRules(new RuleChange(List.of(rule), List.of(), true, "", null, null, true), TIMEOUT));
+                .changeRules(new RuleChange(List.of(rule), List.of(), true, "", version, null, true), TIMEOUT));
     }
 
     private CompletableFuture<QueryResult> startQuery(String type) {

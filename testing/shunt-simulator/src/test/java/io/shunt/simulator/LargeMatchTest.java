@@ -108,7 +108,8 @@ class LargeMatchTest {
         List<Rule> rules = ids.stream()
                 .map(id -> new Rule(id, Action.BLOCK, "", conditions))
                 .toList();
+        long baseVersion = simulation.await(client.api().getActiveVersion(TIMEOUT));
         return simulation.await(
-                client.api().changeRules(new RuleChange(rules, List.of(), true, "", null, null, true), TIMEOUT));
+                client.api().changeRules(new RuleChange(rules, List.of(), true, "", baseVersion, null, true), TIMEOUT));
     }
 }

@@ -97,8 +97,8 @@ class PartitionedCoordinatorTest {
         simulation.getScheduler().runFor(Duration.ofSeconds(10));
         var rule = new Rule(
                 "ban", Action.BLOCK, "", Conditions.builder().minScore(0).build());
-        simulation.await(client.api()
-                .changeRules(new RuleChange(List.of(rule), List.of(), true, "", null, null, true), TIMEOUT));
+        simulation.await(
+                client.api().changeRules(new RuleChange(List.of(rule), List.of(), true, "", 1L, null, true), TIMEOUT));
         assertThat(simulation.await(startSweep(TIMEOUT)).rowCount()).isEqualTo(ROW_COUNT);
         List<String> receiverIds = new ArrayList<>();
         simulation.getCluster().getNetwork().observe((_, receiverId, envelope) -> {

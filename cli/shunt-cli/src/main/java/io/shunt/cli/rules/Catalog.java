@@ -3,21 +3,24 @@ package io.shunt.cli.rules;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
 import io.shunt.api.RecallRequest;
-import io.shunt.api.RuleChange;
+import io.shunt.api.Rule;
+import io.shunt.api.RuleChangePreview;
 import io.shunt.api.RuleSet;
 import io.shunt.api.ShuntException;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ShuntClient;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.CatalogRequest;
-import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.GetHistory;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.protocol.wire.VersionList;
+import io.shunt.rules.RuleDiff;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -90,19 +93,6 @@ final class Catalog implements AutoCloseable {
         return getHistory(version + 1, 1).getVersions(0);
     }
 
-    /** Lists the versions from {@code newestVersion} back to one that is at most {@code baseVersion}, or else to the first. */
-    VersionList getHistorySince(long baseVersion, long newestVersion) {
-        VersionList.Builder history = VersionList.newBuilder();
-        for (long beforeVersion = newestVersion + 1; beforeVersion > Math.max(1, baseVersion); ) {
-            VersionList page = getHistory(beforeVersion, MAX_HISTORY_PAGE_SIZE);
-            history.mergeFrom(page);
-            beforeVersion = page.getVersionsCount() == 0
-                    ? 0
-                    : page.getVersionsList().getLast().getVersion();
-        }
-        return history.build();
-    }
-
     /** Returns the newest version up to {@code version} that changed a rule, and so has the same rules. */
     VersionInfo findLastChange(long version) {
         List<VersionInfo> versions =
@@ -113,11 +103,32 @@ final class Catalog implements AutoCloseable {
                 .orElse(versions.getFirst());
     }
 
-    /** {@code options} has the fields that a {@link RuleChange} lacks. */
-    long changeRules(RuleChange change, ChangeRules options) {
-        CatalogRequest.Builder request = CatalogCodec.encodeChange(change).toBuilder();
-        request.getChangeRulesBuilder().mergeFrom(options);
-        return await(client.callCatalog(request.build(), TIMEOUT)).getVersion();
+    long getActiveVersion() {
+        return await(client.getActiveVersion(TIMEOUT));
+    }
+
+    long changeRules(CatalogRequest change) {
+        return await(client.callCatalog(change, TIMEOUT)).getVersion();
+    }
+
+    RuleChangePreview previewChange(CatalogRequest change) {
+        return CatalogCodec.decodePreview(await(client.callCatalog(CatalogCodec.toPreviewRequest(change), TIMEOUT)));
+    }
+
+    /** Returns the preview's diff with the previous content of each rule. */
+    RuleDiff computeDiff(RuleChangePreview preview) {
+        Set<String> changedIds = new HashSet<>(preview.delete());
+        preview.upsert().forEach(rule -> changedIds.add(rule.id()));
+        return RuleDiff.compute(
+                listRules(preview.baseVersion()).stream()
+                        .filter(rule -> changedIds.contains(rule.id()))
+                        .toList(),
+                preview.upsert());
+    }
+
+    /** Version 0 is the empty catalog. */
+    List<Rule> listRules(long version) {
+        return version == 0 ? List.of() : getRules(version).rules();
     }
 
     QueryResult recall(RecallRequest request) {

@@ -15,16 +15,14 @@ import java.util.stream.Stream;
 final class DiffPrinter {
     private DiffPrinter() {}
 
-    /** Prints at most {@code maxCount} rules of each kind of change, and then the totals. */
-    static void print(RuleDiff diff, int maxCount, PrintWriter output) {
+    /** Prints at most {@code maxCount} deletions, as many modifications, {@code maxAddedCount} additions, and then the totals. */
+    static void print(RuleDiff diff, int maxCount, int maxAddedCount, PrintWriter output) {
         StringBuilder text = new StringBuilder();
         diff.deleted().stream().limit(maxCount).forEach(rule -> appendLine(text, "- " + formatRule(rule)));
         diff.modified().stream().limit(maxCount).forEach(change -> appendLine(text, "~ " + formatModification(change)));
-        diff.added().stream().limit(maxCount).forEach(rule -> appendLine(text, "+ " + formatRule(rule)));
-        if (Math.max(
-                        diff.deleted().size(),
-                        Math.max(diff.modified().size(), diff.added().size()))
-                > maxCount) {
+        diff.added().stream().limit(maxAddedCount).forEach(rule -> appendLine(text, "+ " + formatRule(rule)));
+        if (Math.max(diff.deleted().size(), diff.modified().size()) > maxCount
+                || diff.added().size() > maxAddedCount) {
             appendLine(text, "... (shunt rules diff lists every change)");
         }
         output.append(text)

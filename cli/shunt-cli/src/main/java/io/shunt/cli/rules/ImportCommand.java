@@ -1,25 +1,20 @@
 package io.shunt.cli.rules;
 
-import io.shunt.api.ErrorCode;
+import static java.util.Objects.requireNonNullElse;
+
 import io.shunt.api.Limits;
 import io.shunt.api.Rule;
-import io.shunt.api.RuleSet;
+import io.shunt.api.RuleChange;
 import io.shunt.cli.ConnectionOptions;
-import io.shunt.cli.TextTable;
-import io.shunt.protocol.wire.ChangeRules;
-import io.shunt.protocol.wire.VersionList;
+import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.rulefile.RuleFile;
-import io.shunt.rulefile.TruncatedLists;
 import io.shunt.rules.RuleDiff;
-import io.shunt.rules.RuleField;
-import java.io.Console;
+import io.shunt.rules.RuleValidator;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,7 +23,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "import", description = "Replaces the catalog with a CSV, xlsx or JSON file, as one version.")
+@Command(name = "import", description = "Replaces the rules with a CSV, xlsx or JSON file, as one version.")
 final class ImportCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -43,110 +38,65 @@ final class ImportCommand implements Callable<Integer> {
     private Path path;
 
     @Option(
-            names = "--base-version",
-            paramLabel = "N",
-            description = "States that the file has every change up to this version, which must be the active one.")
-    private @Nullable Long baseVersion;
-
-    @Option(names = "--overwrite", description = "Confirms that the import undoes newer changes.")
-    private boolean overwrites;
+            names = "--source",
+            paramLabel = "NAME",
+            description = "Replaces only the rules of this source, and needs no base.")
+    private @Nullable String source;
 
     @Override
     public Integer call() throws IOException {
+        if (source != null) {
+            RuleValidator.validateSource(source);
+        }
         try (Catalog catalog = new Catalog(connection)) {
-            CompletableFuture<RuleSet> activeFuture = CompletableFuture.supplyAsync(catalog::getActiveOrEmptyRules);
             RuleFile file = RuleFile.read(path, catalog.getScorerNames());
-            RuleSet active = activeFuture.join();
-            RuleDiff diff = RuleDiff.compute(active.rules(), file.rules());
-            if (baseVersion != null && baseVersion != active.version()) {
-                publisher.refuse(
-                        ErrorCode.VERSION_CONFLICT,
-                        "--base-version=%d, but the active version is %d".formatted(baseVersion, active.version()));
-            } else if (baseVersion == null && active.version() > 0 && !diff.isEmpty()) {
-                checkConflicts(catalog, active, file);
-            }
-            if (appearsTruncated(file, diff)) {
+            var kind =
+                    new RuleChange.Replacement(requireNonNullElse(source, ""), requireNonNullElse(file.digest(), ""));
+            CatalogRequest.Builder request =
+                    publisher.createRequest(file.rules(), kind, "import of " + path.getFileName()).toBuilder();
+            request.getChangeRulesBuilder()
+                    .setReplacesOwnRules(connection.getDirectory() != null && !namesOtherBase(file, catalog));
+            if (file.lacksFinalLineBreak()
+                    && appearsTruncated(file, catalog.computeDiff(catalog.previewChange(request.build())))) {
                 publisher.requireConfirmation(
                         "the file may be truncated: its last row has no line break, and the catalog continues past it");
             }
-            diff.modified().forEach(this::checkListLengths);
-            publisher.publish(
-                    catalog,
-                    active,
-                    diff,
-                    "import of " + path.getFileName(),
-                    ChangeRules.newBuilder()
-                            .setIsUnversionedImport(file.version() == null)
-                            .build(),
-                    spec.commandLine().getOut());
+            publisher.publishChange(
+                    catalog, request.build(), spec.commandLine().getOut(), rules -> reportKeptRules(file, rules));
         }
         return 0;
     }
 
-    /** Refuses to undo a newer version, or only warns if it is presumed to be the caller's own. */
-    private void checkConflicts(Catalog catalog, RuleSet active, RuleFile file) {
-        VersionList history = catalog.getHistorySince(Objects.requireNonNullElse(file.version(), 0L), active.version());
-        boolean isForeignExport = file.version() != null && ImportConflict.getBaseVersion(file, history) == 0;
-        List<ImportConflict> conflicts = ImportConflict.findAll(
-                isForeignExport ? catalog.getHistorySince(0, active.version()) : history,
-                version -> catalog.getRules(version).rules(),
-                active,
-                file,
-                isUnattended());
-        if (conflicts.isEmpty()) {
+    /** Names the rules that a merge did not take from the file. */
+    private void reportKeptRules(RuleFile file, List<Rule> publishedRules) {
+        if (file.digest() == null || source != null) {
             return;
         }
-        String message = (isForeignExport ? describeForeignExport(file) + ", so " : "")
-                + "the import overwrites changes that the file may predate: "
-                + TextTable.escapeText(
-                        conflicts.stream().map(ImportConflict::describe).collect(Collectors.joining("; ")));
-        if (overwrites || conflicts.stream().allMatch(ImportConflict::isOwn)) {
-            spec.commandLine()
-                    .getErr()
-                    .append("shunt: warning: " + message + "\n")
-                    .flush();
-        } else {
-            publisher.refuse(
-                    ErrorCode.VERSION_CONFLICT,
-                    message + "; edit a new export, or review with --dry-run and confirm with --overwrite");
+        RuleDiff diff = RuleDiff.compute(file.rules(), publishedRules);
+        if (!diff.isEmpty()) {
+            PrintWriter errors = spec.commandLine().getErr();
+            errors.println(
+                    "shunt: warning: the import kept later changes and the rules of sources, so the catalog differs from the file:");
+            DiffPrinter.print(diff, Publisher.MAX_PUBLISHED_DIFF_COUNT, Publisher.MAX_PUBLISHED_DIFF_COUNT, errors);
         }
     }
 
-    private void checkListLengths(RuleDiff.Modification change) {
-        for (RuleField field : change.findChangedFields()) {
-            if (TruncatedLists.isTruncated(field, field.getValues(change.before()), field.getValues(change.after()))) {
-                publisher.requireConfirmation(
-                        "rule %s: %s may be truncated: it lacks all items that do not fit into a spreadsheet's cell"
-                                .formatted(
-                                        TextTable.escapeText(
-                                                RuleField.quote(change.after().id())),
-                                        field));
-            }
-        }
-    }
-
-    private static String describeForeignExport(RuleFile file) {
-        String cause = "the file's version " + file.version() + " is not of this catalog's history";
-        return file.digest() == null && file.hasAllColumns() ? cause + ", or its header lacks base_digest" : cause;
-    }
-
-    @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.
-    private static boolean isUnattended() {
-        Console console = System.console();
-        return console == null || !console.isTerminal();
+    /** A version number without a digest is no base, but an older one shows that the file's author has not seen the active version. */
+    private static boolean namesOtherBase(RuleFile file, Catalog catalog) {
+        return file.digest() != null || (file.version() != null && file.version() != catalog.getActiveVersion());
     }
 
     /** Detects a cut that leaves the last row valid. Many programs omit the final line break, so that alone is no sign. */
     private static boolean appearsTruncated(RuleFile file, RuleDiff diff) {
-        if (!file.lacksFinalLineBreak() || file.rules().isEmpty()) {
+        if (file.rules().isEmpty()) {
             return false;
         }
         Rule last = file.rules().getLast();
         boolean isLastValueCut = diff.modified().stream()
-                .filter(change -> change.after().equals(last))
+                .filter(change -> change.after().id().equals(last.id()))
                 .anyMatch(change -> change.findChangedFields().stream()
                         .allMatch(field -> String.join("|", field.getValues(change.before()))
-                                .startsWith(String.join("|", field.getValues(last)))));
+                                .startsWith(String.join("|", field.getValues(change.after())))));
         boolean isTailDeleted = diff.added().isEmpty()
                 && file.rules().size() >= Limits.MIN_PROTECTED_RULE_COUNT
                 && !diff.deleted().isEmpty()

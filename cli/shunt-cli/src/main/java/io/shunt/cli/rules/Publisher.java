@@ -1,27 +1,41 @@
 package io.shunt.cli.rules;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.shunt.api.ErrorCode;
-import io.shunt.api.Limits;
+import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
-import io.shunt.api.RuleSet;
+import io.shunt.api.RuleChangePreview;
 import io.shunt.api.ShuntException;
-import io.shunt.protocol.wire.ChangeRules;
+import io.shunt.cli.TextTable;
+import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.rules.RuleDiff;
-import io.shunt.rules.RuleValidator;
+import java.io.Console;
 import java.io.PrintWriter;
 import java.time.InstantSource;
-import java.util.Objects;
-import java.util.UUID;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Previews or publishes a diff, with the options that import and rollback share. */
+/** Previews, confirms and publishes a change, with the options that import, revert and rollback share. The catalog checks it. */
 final class Publisher {
-    private static final int MAX_PUBLISHED_DIFF_COUNT = 10;
-    private static final int MAX_PREVIEWED_DIFF_COUNT = 200;
+    static final int MAX_PUBLISHED_DIFF_COUNT = 10;
+    private static final int MAX_PREVIEWED_ADDITION_COUNT = 200;
 
-    @Option(names = "--dry-run", description = "Shows the diff and the recent scans whose verdict would change.")
+    @Option(
+            names = "--dry-run",
+            description = "Shows the diff, its base version, and the recent scans whose verdict would change.")
     private boolean isDryRun;
+
+    @Option(
+            names = "--base-version",
+            paramLabel = "N",
+            description = "Confirms the diff that --dry-run showed against this version, which must still be active.")
+    private @Nullable Long baseVersion;
 
     @Option(names = "--allow-mass-delete", description = "Confirms a large deletion, or a file that looks truncated.")
     private boolean allowsMassDelete;
@@ -29,76 +43,117 @@ final class Publisher {
     @Option(names = "--comment", paramLabel = "TEXT", description = "The reason for the change, shown in the history.")
     private @Nullable String comment;
 
-    private final StringBuilder skippedRefusals = new StringBuilder();
+    private final List<String> skippedRefusals = new ArrayList<>();
 
-    /** Refuses the change. A dry run continues, and reports the refusal after its preview. */
-    void refuse(ErrorCode code, String message) {
-        if (!isDryRun) {
-            throw new ShuntException(code, message);
-        }
-        skippedRefusals
-                .append("Without --dry-run this would be refused: ")
-                .append(message)
-                .append('\n');
+    CatalogRequest createRequest(List<Rule> rules, RuleChange.Kind kind, String defaultComment) {
+        return CatalogCodec.encodeChange(new RuleChange(
+                rules,
+                List.of(),
+                kind,
+                requireNonNullElse(comment, defaultComment),
+                baseVersion,
+                null,
+                allowsMassDelete));
     }
 
+    /** Refuses the change without {@code --allow-mass-delete}. A dry run continues, and reports the refusal after its preview. */
     void requireConfirmation(String reason) {
-        if (!allowsMassDelete) {
-            refuse(
-                    ErrorCode.CONFIRMATION_REQUIRED,
-                    reason + "; check it with --dry-run, and confirm it with --allow-mass-delete");
-        }
-    }
-
-    /** Publishes {@code diff} as one version, unless another version has followed {@code active} meanwhile. */
-    void publish(
-            Catalog catalog,
-            RuleSet active,
-            RuleDiff diff,
-            String defaultComment,
-            ChangeRules options,
-            PrintWriter output) {
-        int ruleCount =
-                active.rules().size() + diff.added().size() - diff.deleted().size();
-        if (ruleCount == 0
-                || Limits.isMassOmission(diff.deleted().size(), active.rules().size())) {
-            requireConfirmation("the change deletes %d of %d rules and leaves %d"
-                    .formatted(diff.deleted().size(), active.rules().size(), ruleCount));
-        }
-        if (isDryRun) {
-            if (!options.getIsRollback()) {
-                diff.getUpserts().forEach(RuleValidator::validateNewItems);
-            }
-            DiffPrinter.print(diff, MAX_PREVIEWED_DIFF_COUNT, output);
-            try {
-                if (!diff.isEmpty() && active.version() > 0) {
-                    new ImpactPreview(catalog::recall, catalog.getScanRetention(), InstantSource.system())
-                            .print(active.version(), diff, output);
-                }
-            } finally {
-                output.append(skippedRefusals)
-                        .append("Dry run: nothing was published\n")
-                        .flush();
-            }
+        if (allowsMassDelete) {
             return;
         }
-        long version = catalog.changeRules(
-                new RuleChange(
-                        diff.getUpserts(),
-                        diff.getDeletedIds(),
-                        /* replaceAll= */ false,
-                        Objects.requireNonNullElse(comment, defaultComment),
-                        active.version(),
-                        UUID.randomUUID().toString(),
-                        allowsMassDelete),
-                options);
-        DiffPrinter.print(diff, MAX_PUBLISHED_DIFF_COUNT, output);
-        output.printf("Published version %d with %d %s%n", version, ruleCount, ruleCount == 1 ? "rule" : "rules");
-        if (active.version() > 0 && !diff.isEmpty()) {
-            output.printf(
-                    "To list the stored scans that this change affects, run: shunt recall --since-version %d%n",
-                    active.version());
+        String message = reason + "; check it with --dry-run, and confirm it with --allow-mass-delete";
+        if (!isDryRun) {
+            throw new ShuntException(ErrorCode.CONFIRMATION_REQUIRED, message);
         }
+        skippedRefusals.add(message);
+    }
+
+    /** {@code onPublished} gets all rules of the new version. */
+    void publishChange(Catalog catalog, CatalogRequest request, PrintWriter output, Consumer<List<Rule>> onPublished) {
+        if (isDryRun) {
+            printDryRun(catalog, catalog.previewChange(request), output);
+            return;
+        }
+        long version;
+        try {
+            version = catalog.changeRules(request);
+        } catch (ShuntException refusal) {
+            version = catalog.changeRules(confirmAtTerminal(catalog, request, refusal, output));
+        }
+        printVersion(catalog, version, output, onPublished);
+    }
+
+    private void printDryRun(Catalog catalog, RuleChangePreview preview, PrintWriter output) {
+        RuleDiff diff = printPreviewDiff(catalog, preview, output);
+        try {
+            if (!diff.isEmpty() && preview.baseVersion() > 0) {
+                new ImpactPreview(catalog::recall, catalog.getScanRetention(), InstantSource.system())
+                        .print(preview.baseVersion(), diff, output);
+            }
+        } finally {
+            preview.refusals().forEach(refusal -> skippedRefusals.add(refusal.message()));
+            skippedRefusals.forEach(message ->
+                    output.println("Without --dry-run this would be refused: " + TextTable.escapeText(message)));
+            output.printf(
+                            "Dry run: nothing was published. To publish exactly this diff, pass --base-version %d%n",
+                            preview.baseVersion())
+                    .flush();
+        }
+    }
+
+    /** Returns {@code request} with the base version whose diff the user has confirmed, or throws {@code refusal}. */
+    @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.
+    private CatalogRequest confirmAtTerminal(
+            Catalog catalog, CatalogRequest request, ShuntException refusal, PrintWriter output) {
+        if (refusal.getCode() != ErrorCode.VERSION_CONFLICT || baseVersion != null) {
+            throw refusal;
+        }
+        Console console = System.console();
+        if (console == null || !console.isTerminal()) {
+            throw refusal;
+        }
+        RuleChangePreview preview = catalog.previewChange(request);
+        printPreviewDiff(catalog, preview, output);
+        preview.refusals().forEach(conflict -> output.println("Conflict: " + TextTable.escapeText(conflict.message())));
         output.flush();
+        String answer = console.readLine("Publish this diff against version %d? [y/N] ", preview.baseVersion());
+        if (answer == null || !answer.strip().matches("(?i)y|yes")) {
+            throw new ShuntException(ErrorCode.VERSION_CONFLICT, "the diff was not confirmed; nothing was published");
+        }
+        CatalogRequest.Builder confirmed = request.toBuilder();
+        confirmed.getChangeRulesBuilder().setBaseVersion(preview.baseVersion());
+        return confirmed.build();
+    }
+
+    /** Lists every deletion and modification, because a confirmation states that the user has seen them. */
+    private static RuleDiff printPreviewDiff(Catalog catalog, RuleChangePreview preview, PrintWriter output) {
+        RuleDiff diff = catalog.computeDiff(preview);
+        DiffPrinter.print(diff, Integer.MAX_VALUE, MAX_PREVIEWED_ADDITION_COUNT, output);
+        return diff;
+    }
+
+    private static void printVersion(
+            Catalog catalog, long version, PrintWriter output, Consumer<List<Rule>> onPublished) {
+        try {
+            VersionInfo info = catalog.getVersionInfo(version);
+            long previousVersion = CatalogCodec.getPreviousVersion(info);
+            List<Rule> rules = catalog.listRules(version);
+            RuleDiff diff = RuleDiff.compute(catalog.listRules(previousVersion), rules);
+            DiffPrinter.print(diff, MAX_PUBLISHED_DIFF_COUNT, MAX_PUBLISHED_DIFF_COUNT, output);
+            output.printf(
+                    "Published version %d with %d %s%n",
+                    version, info.getRuleCount(), info.getRuleCount() == 1 ? "rule" : "rules");
+            if (previousVersion > 0 && !diff.isEmpty()) {
+                output.printf(
+                        "To list the stored scans that this change affects, run: shunt recall --since-version %d%n",
+                        previousVersion);
+            }
+            output.flush();
+            onPublished.accept(rules);
+        } catch (ShuntException e) {
+            // The change is acknowledged, so the command succeeds.
+            output.printf("Published version %d; its diff could not be read: %s%n", version, e.getMessage())
+                    .flush();
+        }
     }
 }

@@ -2,12 +2,12 @@ package io.shunt.cli.rules;
 
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
+import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
 import io.shunt.json.JsonOutput;
 import io.shunt.protocol.codec.CatalogCodec;
-import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.rulefile.RuleCsv;
 import io.shunt.rulefile.RuleFile;
@@ -31,7 +31,7 @@ import tools.jackson.core.JsonGenerator;
 /** {@code shunt rules}. */
 @Command(
         name = "rules",
-        description = "Imports, exports, compares, tests and rolls back rules.",
+        description = "Imports, exports, compares, tests, reverts and rolls back rules.",
         subcommands = {ImportCommand.class, TestCommand.class})
 public final class RulesCommand {
 
@@ -52,21 +52,21 @@ public final class RulesCommand {
                     Format format)
             throws IOException {
         RuleSet ruleSet;
-        VersionInfo base;
         try (Catalog catalog = new Catalog(connection)) {
             ruleSet = catalog.getRules(version);
-            // An import that changes nothing leaves a CSV export identical.
-            base = format == Format.CSV
-                    ? catalog.findLastChange(ruleSet.version())
-                    : catalog.getVersionInfo(ruleSet.version());
+            if (format == Format.CSV) {
+                // An import that changes nothing leaves a CSV export identical.
+                VersionInfo base = catalog.findLastChange(ruleSet.version());
+                ruleSet = new RuleSet(
+                        base.getVersion(), ruleSet.rules(), CatalogCodec.formatDigest(base.getContentHash()));
+            }
         }
-        String digest = CatalogCodec.formatDigest(base.getContentHash());
         PrintStream output = System.out;
         if (format == Format.CSV) {
-            RuleCsv.write(new RuleSet(base.getVersion(), ruleSet.rules()), digest, output);
+            RuleCsv.write(ruleSet, output);
         } else {
             try (JsonGenerator json = JsonOutput.createGenerator(output)) {
-                RuleJson.writeRuleSet(json, ruleSet, digest);
+                RuleJson.writeRuleSet(json, ruleSet);
                 json.writeRaw('\n');
             }
         }
@@ -120,6 +120,7 @@ public final class RulesCommand {
         DiffPrinter.print(
                 computeDiff(connection, from, to),
                 Integer.MAX_VALUE,
+                Integer.MAX_VALUE,
                 spec.commandLine().getOut());
     }
 
@@ -129,17 +130,27 @@ public final class RulesCommand {
             @Mixin Publisher publisher,
             @Parameters(paramLabel = "VERSION", description = "The version to restore.") long version)
             throws IOException {
+        publishChange(connection, publisher, new RuleChange.Rollback(version), "rollback to version " + version);
+    }
+
+    @Command(name = "revert", description = "Undoes the changes of one version, and keeps later ones.")
+    void revertVersion(
+            @Mixin ConnectionOptions connection,
+            @Mixin Publisher publisher,
+            @Parameters(paramLabel = "VERSION", description = "The version to undo.") long version)
+            throws IOException {
+        publishChange(connection, publisher, new RuleChange.Revert(version), "revert of version " + version);
+    }
+
+    private void publishChange(
+            ConnectionOptions connection, Publisher publisher, RuleChange.Kind kind, String defaultComment)
+            throws IOException {
         try (Catalog catalog = new Catalog(connection)) {
-            RuleSet active = catalog.getRules(null);
-            RuleDiff diff =
-                    RuleDiff.compute(active.rules(), catalog.getRules(version).rules());
-            publisher.publish(
+            publisher.publishChange(
                     catalog,
-                    active,
-                    diff,
-                    "rollback to version " + version,
-                    ChangeRules.newBuilder().setIsRollback(true).build(),
-                    spec.commandLine().getOut());
+                    publisher.createRequest(List.of(), kind, defaultComment),
+                    spec.commandLine().getOut(),
+                    _ -> {});
         }
     }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
+import io.shunt.api.RuleChange;
 import io.shunt.api.SweepRequest;
 import io.shunt.cli.TestCluster;
 import io.shunt.cli.query.ApiCaller.Outcome;
@@ -350,6 +351,40 @@ class HttpContractIT {
                 .containsExactly("fur");
         assertThat(listValues(api.get("/v1/rules/search?text=cites").assertSuccess(), "rules", "id"))
                 .containsExactly("ivory");
+    }
+
+    @Test
+    void removesARuleOnlyIfTheAuthorOfTheChangeHasSeenIt() {
+        JsonNode export = api.get("/v1/rules").assertSuccess();
+        long base = export.get("version").asLong();
+        String upsert = "\"upsert\": [{\"id\": \"%1$s\", \"action\": \"block\", \"keyword\": \"%1$s\"}]";
+        String replacement = "\"replace_all\": true, \"upsert\": " + export.get("rules");
+        changeRules(upsert.formatted("feed") + ", \"replace_all\": true, \"source\": \"ofac\"")
+                .assertSuccess();
+        changeRules(upsert.formatted("urgent")).assertSuccess();
+
+        changeRules(replacement).assertError(409, "VERSION_CONFLICT");
+        changeRules("\"rollback_version\": " + base).assertError(409, "VERSION_CONFLICT");
+        changeRules(upsert.formatted("feed") + ", \"source\": \"ofac\"").assertError(400, "INVALID_ARGUMENT");
+        changeRules(replacement + ", \"source\": \"\"").assertError(400, "INVALID_ARGUMENT");
+        changeRules(replacement + ", \"revert_version\": 1").assertError(400, "INVALID_ARGUMENT");
+        changeRules(replacement + ", \"base_digest\": " + export.get("digest")).assertSuccess();
+        JsonNode preview =
+                otherApi.post("/v1/rules/preview", "{" + replacement + "}").assertSuccess();
+        assertThat(preview.get("delete").toString()).isEqualTo("[\"urgent\"]");
+        assertThat(listValues(preview, "refusals", "code")).containsExactly("VERSION_CONFLICT");
+
+        changeRules(replacement + ", \"base_version\": " + preview.get("base_version"))
+                .assertSuccess();
+        assertThat(listValues(api.get("/v1/rules/diff?from=" + base).assertSuccess(), "added", "source"))
+                .containsExactly("ofac");
+        assertThat(CLUSTER.getClient()
+                        .previewRuleChange(RuleChange.revertVersion(base + 1), TestCluster.TIMEOUT)
+                        .join()
+                        .delete())
+                .containsExactly("feed");
+        changeRules("\"revert_version\": " + (base + 1)).assertSuccess();
+        assertThat(api.get("/v1/rules").assertSuccess().get("rules")).isEqualTo(export.get("rules"));
     }
 
     @Test

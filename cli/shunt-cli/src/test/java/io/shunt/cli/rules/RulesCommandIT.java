@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
-import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
@@ -46,7 +45,10 @@ class RulesCommandIT {
 
     @BeforeEach
     void importCatalog() throws IOException {
-        assertSucceeds(importText(CATALOG, "--overwrite", "--allow-mass-delete", "--comment", "base catalog"));
+        String activeVersion =
+                CLUSTER.getClient().getActiveVersion(TestCluster.TIMEOUT).join().toString();
+        assertSucceeds(importText(
+                CATALOG, "--base-version", activeVersion, "--allow-mass-delete", "--comment", "base catalog"));
         baseVersion = getRules().version();
     }
 
@@ -94,8 +96,8 @@ class RulesCommandIT {
         assertSucceeds(importText(CATALOG.replace("Müller 100", cell)));
         String edited = CATALOG.replace("Müller 100", cell.substring(0, 32_767) + "|Quorvane");
 
-        assertFails(importText(edited), "rule \"r100\": party may be truncated");
-        assertSucceeds(importText(edited, "--allow-mass-delete"));
+        assertFails(importText(edited), "spreadsheet loses items: \"r100\"");
+        assertSucceeds(importText(edited, "--base-version", Long.toString(baseVersion + 1)));
     }
 
     @Test
@@ -111,42 +113,32 @@ class RulesCommandIT {
     }
 
     @Test
-    void refusesToOverwriteAnotherAuthorsChangeToTheSameFieldUnlessTheExportHasIt() throws IOException {
-        String tokenFile = createAnalystToken("bob");
-        String stale = addBaseVersion(CATALOG, baseVersion);
-        assertSucceeds(importText(stale.replace("Müller 100", "Müller 100|Bob's alias"), "--token-file", tokenFile));
+    void mergesAStaleExportAndOverwritesAChangedRuleOnlyWithThePreviewedVersion()
+            throws IOException, InterruptedException {
+        String stale = exportRules("csv");
+        assertSucceeds(importText(stale.replace("Müller 100", "Müller 100|Horn Traders")));
 
-        for (String file : List.of(stale, CATALOG)) {
-            assertFails(
-                    importText(file.replace("Müller 100", "Müller 100|My alias")),
-                    "by bob (\"import of rules.txt\") changed \"r100\"");
-        }
-        CommandResult result =
-                importText(addBaseVersion(CATALOG, baseVersion + 1).replace("Müller 100", "My alias"));
-        assertThat(assertSucceeds(result)).contains("1 modified");
-        assertThat(result.errors()).isEmpty();
+        CommandResult merge = importText(stale.replace("Müller 101", "Other"));
+        assertThat(assertSucceeds(merge)).contains("~ r101", "0 added, 1 modified, 0 deleted");
+        assertThat(merge.errors()).contains("kept later changes", "Horn Traders");
+
+        String conflicting = stale.replace("Müller 100", "Third");
+        String activeVersion = Long.toString(baseVersion + 2);
+        assertFails(importText(conflicting), "changed \"r100\"");
+        assertThat(assertSucceeds(importText(conflicting, "--dry-run")))
+                .contains(
+                        "~ r100: party=Müller 100|Horn Traders -> Third",
+                        "would be refused",
+                        "pass --base-version " + activeVersion);
+        assertThat(assertSucceeds(importText(conflicting, "--base-version", activeVersion)))
+                .contains("0 added, 1 modified, 0 deleted");
     }
 
     @Test
-    void refusesAStaleExportEvenIfTheNewerChangeUsedTheSameToken() throws IOException {
-        String stale = addBaseVersion(CATALOG, baseVersion);
-        assertSucceeds(importText(stale.replace("Müller 100", "Müller 100|Colleague's alias")));
+    void takesAnOlderVersionNumberForNoBase() throws IOException {
+        assertSucceeds(importText(CATALOG + "urgent,block,Horn Traders,,\n"));
 
-        assertFails(importText(stale.replace("Müller 101", "My alias")), "changed \"r100\"");
-        assertFails(importText(stale.replace("Müller 100", "My alias")), "changed \"r100\"");
-        assertThat(getRules().version()).isEqualTo(baseVersion + 1);
-        assertSucceeds(importText(stale, "--overwrite"));
-    }
-
-    @Test
-    void refusesAnOldExportOfAVersionThatThisReleaseCreated() throws IOException, InterruptedException {
-        // As in an export of 0.2.0, only base_version follows the fields.
-        String edited = exportRules("csv")
-                .replace("Norte", "Old Norte")
-                .replaceFirst("base_digest=\\w{16},", "")
-                .replace(",\n", "\n");
-
-        assertFails(importText(edited), "lacks base_digest");
+        assertFails(importText(addBaseVersion(CATALOG, baseVersion)), "it has no base_digest");
     }
 
     @Test
@@ -162,68 +154,53 @@ class RulesCommandIT {
     }
 
     @Test
-    void refusesAScriptsImportThatUndoesAChangeOfItsTokenSinceItsLastImport() throws IOException {
-        Rule ban = new Rule(
-                "urgent",
-                Action.BLOCK,
-                "",
-                Conditions.builder().party("Horn Traders").build());
-        CLUSTER.getClient()
-                .changeRules(RuleChange.of(List.of(ban), List.of()), TestCluster.TIMEOUT)
-                .join();
-        String revision = CATALOG.replace("Müller 100", "Other");
+    void remoteImportWithoutABaseRemovesARuleOnlyIfATerminalConfirmsIt() throws IOException, InterruptedException {
+        Path file = Files.writeString(directory.resolve("rules.csv"), CATALOG);
+        Path tokenFile = Files.writeString(
+                directory.resolve("token"), CLUSTER.getDirectory().readToken());
+        String[] arguments = {
+            "rules",
+            "import",
+            file.toString(),
+            "--token-file=" + tokenFile,
+            "--coordinator=" + CLUSTER.getDirectory().getSeedAddresses().getFirst()
+        };
+        assertSucceeds(importText(CATALOG + "urgent,block,Horn Traders,,\n"));
 
-        assertFails(importText(revision), "changed \"urgent\"");
-        assertSucceeds(importText(revision + "urgent,block,Horn Traders,,\n"));
-        assertThat(assertSucceeds(importText(CATALOG))).contains("1 modified, 1 deleted");
-    }
+        assertFails(TestCluster.runCommand(arguments), "changed \"urgent\"");
 
-    @Test
-    void fileWithoutAVersionUndoesAChangeOfTheSameTokenOnlyInAScript() throws IOException, InterruptedException {
         assumeThat(Path.of("/usr/bin/script"))
                 .as("util-linux provides the terminal")
                 .isExecutable();
-        assertSucceeds(importText(CATALOG + "colleague,block,Horn Traders,,\n"));
-        Path file = Files.writeString(directory.resolve("shared.csv"), CATALOG);
-
-        ProcessBuilder command = TestCluster.createCommandProcess(
-                "rules",
-                "import",
-                file.toString(),
-                "--dir",
-                CLUSTER.getDirectory().getRoot().toString());
-        String commandLine = command.command().stream().collect(Collectors.joining("' '", "'", "'"));
-        Process process = command.command("/usr/bin/script", "-qec", commandLine, "/dev/null")
-                .start();
-        assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains("VERSION_CONFLICT");
-        assertThat(process.waitFor()).isOne();
-
-        CommandResult unattended = importText(CATALOG);
-        assertThat(assertSucceeds(unattended)).contains("1 deleted");
-        assertThat(unattended.errors()).contains("warning", "changed \"colleague\"");
+        assertThat(runAtTerminal("\n", arguments)).contains("- urgent: action=block", "[y/N]", "was not confirmed");
+        assertThat(getRules().version()).isEqualTo(baseVersion + 1);
+        assertThat(runAtTerminal("y\n", arguments))
+                .contains("Published version " + (baseVersion + 2) + " with 201 rules");
     }
 
     @Test
-    void refusesToUndoAnotherAuthorsDeletionAfterManyVersions() throws IOException {
-        String withoutRule = CATALOG.replace("r100,block,Müller 100,,list entry\n", "");
-        assertSucceeds(
-                importText(addBaseVersion(withoutRule, baseVersion), "--token-file", createAnalystToken("carol")));
-        for (int count = 0; count < 12; count++) {
-            assertSucceeds(importText(withoutRule.replace("=1+1", "edit " + count)));
+    void replacesOnlyTheRulesOfItsSource() throws IOException, InterruptedException {
+        assertSucceeds(importText(HEADER + "ofac-1,block,Velmatek,,\n", "--source", "ofac"));
+        assertThat(assertSucceeds(importText(HEADER + "ofac-2,block,Quorvane,,\n", "--source", "ofac")))
+                .contains("+ ofac-2: action=block, party=Quorvane, source=ofac", "1 added, 0 modified, 1 deleted");
+
+        for (String text : List.of(CATALOG, exportRules("csv"))) {
+            assertThat(assertSucceeds(importText(text))).contains("0 added, 0 modified, 0 deleted", "with 202 rules");
         }
-
-        assertFails(
-                importText(addBaseVersion(CATALOG, baseVersion).replace("=1+1", "edit 11")), "carol changed \"r100\"");
+        assertFails(importText(CATALOG, "--source", ""), "source=\"\" is invalid");
+        assertThat(assertSucceeds(importText(HEADER, "--source", "ofac", "--allow-mass-delete")))
+                .contains("with 201 rules");
     }
 
     @Test
-    void refusesToUndoAnotherAuthorsChangeToARuleThatTheCallerChangedSince() throws IOException {
-        String withAlias = CATALOG.replace("Müller 100", "Müller 100|Dave's alias");
-        assertSucceeds(importText(addBaseVersion(withAlias, baseVersion), "--token-file", createAnalystToken("dave")));
-        assertSucceeds(
-                importText(addBaseVersion(withAlias, baseVersion + 1).replace("alias,,list entry", "alias,,reviewed")));
+    void revertsOneVersionWhereARollbackWouldRemoveALaterBan() throws IOException {
+        String mistake = CATALOG.replace("r100,block", "r100,inspect");
+        assertSucceeds(importText(mistake));
+        assertSucceeds(importText(mistake + "urgent,block,Horn Traders,,\n"));
 
-        assertFails(importText(CATALOG), "version " + (baseVersion + 1) + " by dave");
+        assertFails(CLUSTER.run("rules", "rollback", Long.toString(baseVersion)), "changed \"urgent\"");
+        assertThat(assertSucceeds(CLUSTER.run("rules", "revert", Long.toString(baseVersion + 1))))
+                .contains("~ r100: action=inspect -> block", "0 added, 1 modified, 0 deleted", "with 202 rules");
     }
 
     @Test
@@ -237,7 +214,7 @@ class RulesCommandIT {
 
     @Test
     void requiresConfirmationIfFileOmitsManyRulesOfALargeOrSmallCatalog() throws IOException {
-        assertSucceeds(importText(createCatalog(2_000), "--overwrite", "--allow-mass-delete"));
+        assertSucceeds(importText(createCatalog(2_000), "--allow-mass-delete"));
         assertFails(importText(createCatalog(1_899)), "deletes 101 of 2000 rules");
         assertSucceeds(importText(createCatalog(1_900)));
         assertSucceeds(importText(createCatalog(80), "--allow-mass-delete"));
@@ -268,7 +245,7 @@ class RulesCommandIT {
         assertThat(assertSucceeds(CLUSTER.run("rules", "diff", base))).contains("~ r100: action=block -> inspect");
 
         assertSucceeds(CLUSTER.run("rules", "rollback", base));
-        assertThat(getRules()).isEqualTo(new RuleSet(baseVersion + 2, original));
+        assertThat(getRules()).extracting(RuleSet::version, RuleSet::rules).containsExactly(baseVersion + 2, original);
         assertThat(assertSucceeds(CLUSTER.run("rules", "history", "--limit", "3"))
                         .lines())
                 .satisfiesExactly(
@@ -327,6 +304,18 @@ class RulesCommandIT {
         String text = new String(process.getInputStream().readAllBytes(), UTF_8);
         assertThat(process.waitFor()).isZero();
         return text;
+    }
+
+    /** Returns the output of a command that reads {@code input} from a pseudoterminal. */
+    private static String runAtTerminal(String input, String... arguments) throws IOException, InterruptedException {
+        ProcessBuilder command = TestCluster.createCommandProcess(arguments);
+        String commandLine = command.command().stream().collect(Collectors.joining("' '", "'", "'"));
+        Process process = command.command("/usr/bin/script", "-qec", commandLine, "/dev/null")
+                .start();
+        process.outputWriter(UTF_8).append(input).flush();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        process.waitFor();
+        return output;
     }
 
     private static String createCatalog(int ruleCount) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.CatalogState;
-import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.ClusterState;
 import java.util.HashMap;
 import java.util.List;
@@ -24,10 +23,11 @@ public final class ChangeCache {
 
     private final Map<ByteString, Long> compiledBytesByUpsert = new HashMap<>();
     private final Map<ByteString, Long> compiledBytesByStoredRule = new HashMap<>();
+    private final Map<ByteString, RuleTable> pastRulesByContentHash = new HashMap<>();
     private long remainingBytes = MAX_INLINE_BYTES;
     private volatile boolean isInterrupted;
     private @Nullable Base base;
-    private @Nullable CatalogCommand command;
+    private RuleChanges.@Nullable Evaluation evaluation;
     private @Nullable ShuntException refusal;
 
     /** The change needs more than {@link #MAX_INLINE_BYTES}, and {@link #removeLimit} was not called, or it is interrupted. */
@@ -51,26 +51,26 @@ public final class ChangeCache {
         isInterrupted = newIsInterrupted;
     }
 
-    void checkLimit(int encodedBytes) {
+    void checkLimit(long encodedBytes) {
         if (encodedBytes > remainingBytes || isInterrupted) {
             throw new InlineLimitException();
         }
     }
 
-    /** Returns or throws what {@code createCommand} does, which runs only if {@code state} has another base than before. */
-    CatalogCommand.Builder getCommand(CatalogState state, Supplier<CatalogCommand.Builder> createCommand) {
-        long head = state.headVersion();
-        var newBase = new Base(head, state.getContentHash(head), state.restoring(), state.topology());
+    /** Returns or throws what {@code evaluateChange} does, which runs only if the base differs from that of the last call. */
+    RuleChanges.Evaluation getEvaluation(
+            CatalogState state, long baseVersion, Supplier<RuleChanges.Evaluation> evaluateChange) {
+        var newBase = new Base(baseVersion, state.getContentHash(baseVersion), state.restoring(), state.topology());
         if (!newBase.equals(base)) {
             if (base != null && !base.getScorerNames().equals(newBase.getScorerNames())) {
                 // An upsert may name a removed scorer.
                 compiledBytesByUpsert.clear();
             }
             base = null;
-            command = null;
+            evaluation = null;
             refusal = null;
             try {
-                command = createCommand.get().build();
+                evaluation = evaluateChange.get();
             } catch (ShuntException e) {
                 refusal = e;
             }
@@ -79,7 +79,15 @@ public final class ChangeCache {
         if (refusal != null) {
             throw refusal;
         }
-        return requireNonNull(command).toBuilder();
+        return requireNonNull(evaluation);
+    }
+
+    /** Returns the rules of {@code pastVersion}, which precedes that of {@code rules}. The first call may replay the history. */
+    RuleTable getPastRules(CatalogState state, RuleTable rules, long pastVersion) {
+        return pastRulesByContentHash.computeIfAbsent(state.getContentHash(pastVersion), _ -> {
+            checkLimit(state.history().getByteCount());
+            return rules.getTable(state, pastVersion).copy();
+        });
     }
 
     boolean hasUpsert(ByteString rule) {

@@ -7,6 +7,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.shunt.protocol.wire.RuleDelta;
+import io.shunt.protocol.wire.RuleRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -61,6 +62,22 @@ final class SortedRules {
             CodedInputStream input = rule.newCodedInput();
             input.readTag();
             return input.readString();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns the source of a stored rule, which is empty if it has none, without decoding its conditions. */
+    static String readSource(ByteString rule) {
+        try {
+            CodedInputStream input = rule.newCodedInput();
+            for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+                if (WireFormat.getTagFieldNumber(tag) == RuleRecord.SOURCE_FIELD_NUMBER) {
+                    return input.readString();
+                }
+                input.skipField(tag);
+            }
+            return "";
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

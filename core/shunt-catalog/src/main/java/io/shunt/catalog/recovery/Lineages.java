@@ -131,8 +131,7 @@ public final class Lineages {
         long skippedCount = Math.max(0, topology.getLineage().getVersionFloor() - headVersion);
         return VersionInfo.newBuilder()
                 .setVersion(headVersion + skippedCount + 1)
-                .setSkippedVersionCount(skippedCount)
-                .setIsUnversionedImport(false);
+                .setSkippedVersionCount(skippedCount);
     }
 
     /**

@@ -50,11 +50,18 @@ public final class CanonicalRuleParser {
         }
         long conditionsSize = input.readInt64();
         canonicalSize += CodedOutputStream.computeInt64Size(RuleRecord.CONDITIONS_FIELD_NUMBER, conditionsSize);
-        hasCanonicalValues &= canonicalSize + conditionsSize == size;
+        long conditionsEnd = canonicalSize + conditionsSize;
+        int outerLimit = input.pushLimit((int) conditionsSize);
         tag = input.readTag();
         Conditions conditions = readConditions();
+        if (canonicalSize != conditionsEnd) {
+            return null;
+        }
+        input.popLimit(outerLimit);
+        tag = input.readTag();
+        String source = readNonEmptyText(RuleRecord.SOURCE_FIELD_NUMBER);
         return hasCanonicalValues && canonicalSize == size
-                ? new Rule(id, blocks == null ? Action.INSPECT : Action.BLOCK, note, conditions)
+                ? new Rule(id, blocks == null ? Action.INSPECT : Action.BLOCK, note, conditions, source)
                 : null;
     }
 

@@ -5,12 +5,15 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
+import io.shunt.api.RuleChangePreview;
 import io.shunt.api.RuleSet;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
+import io.shunt.protocol.wire.ChangePreview;
 import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.RuleRecord;
@@ -48,6 +51,7 @@ public final class CatalogCodec {
                     ACTIVATE_SCORERS -> true;
             case CHANGE_RULES,
                     RESTORE_BACKUP_PAGE,
+                    PREVIEW_CHANGE,
                     GET_RULES,
                     GET_HISTORY,
                     GET_TOPOLOGY,
@@ -69,10 +73,15 @@ public final class CatalogCodec {
     }
 
     public static CatalogRequest encodeChange(RuleChange change) {
-        ChangeRules.Builder options = ChangeRules.newBuilder()
-                .setReplaceAll(change.replaceAll())
-                .setComment(change.comment())
-                .setAllowMassDelete(change.allowMassDelete());
+        ChangeRules.Builder options =
+                ChangeRules.newBuilder().setComment(change.comment()).setAllowMassDelete(change.allowMassDelete());
+        switch (change.kind()) {
+            case RuleChange.Edit() -> {}
+            case RuleChange.Replacement(String source, String baseDigest) ->
+                options.setReplaceAll(true).setSource(source).setBaseDigest(baseDigest);
+            case RuleChange.Revert(long version) -> options.setRevertVersion(version);
+            case RuleChange.Rollback(long version) -> options.setRollbackVersion(version);
+        }
         if (change.baseVersion() != null) {
             options.setBaseVersion(change.baseVersion());
         }
@@ -87,9 +96,31 @@ public final class CatalogCodec {
                 .build();
     }
 
+    /** Returns the request that previews {@code change}, which is a {@code change_rules} request. */
+    public static CatalogRequest toPreviewRequest(CatalogRequest change) {
+        return change.toBuilder().setPreviewChange(change.getChangeRules()).build();
+    }
+
+    public static RuleChangePreview decodePreview(CatalogResponse response) {
+        RuleDelta delta = parse(RuleDelta.parser(), response.getPayload());
+        ChangePreview preview = response.getPreview();
+        return new RuleChangePreview(
+                preview.getBaseVersion(),
+                decodeUpserts(delta),
+                List.copyOf(delta.getDeletedIdsList()),
+                preview.getRuleCount(),
+                preview.getRefusalsList().stream()
+                        .map(refusal -> new RuleChangePreview.Refusal(
+                                ErrorCode.valueOf(refusal.getCode()), refusal.getMessage()))
+                        .toList());
+    }
+
     /** Reads the response to a {@code get_rules} request. */
     public static RuleSet decodeRuleSet(CatalogResponse response) {
-        return new RuleSet(response.getVersion(), decodeUpserts(parse(RuleDelta.parser(), response.getPayload())));
+        return new RuleSet(
+                response.getVersion(),
+                decodeUpserts(parse(RuleDelta.parser(), response.getPayload())),
+                formatDigest(response.getContentHash()));
     }
 
     public static List<Rule> decodeUpserts(RuleDelta delta) {

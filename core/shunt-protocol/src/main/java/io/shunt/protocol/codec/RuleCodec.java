@@ -25,6 +25,7 @@ public final class RuleCodec {
                 .setBlocks(rule.action() == Action.BLOCK)
                 .setNote(checkText(rule.note()))
                 .setConditions(encode(rule.conditions()))
+                .setSource(checkText(rule.source()))
                 .build();
     }
 
@@ -83,7 +84,8 @@ public final class RuleCodec {
                 record.getId(),
                 record.getBlocks() ? Action.BLOCK : Action.INSPECT,
                 record.getNote(),
-                decode(record.getConditions()));
+                decode(record.getConditions()),
+                record.getSource());
     }
 
     public static Conditions decode(ConditionsRecord record) {

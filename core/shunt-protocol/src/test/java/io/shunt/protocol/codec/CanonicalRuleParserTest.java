@@ -30,7 +30,7 @@ class CanonicalRuleParserTest {
                 .exceptParty("Nora Berg")
                 .build();
         return List.of(
-                new Rule("all", Action.BLOCK, "n".repeat(130), everyCondition),
+                new Rule("all", Action.BLOCK, "n".repeat(130), everyCondition, "ofac"),
                 new Rule(
                         "a",
                         Action.INSPECT,

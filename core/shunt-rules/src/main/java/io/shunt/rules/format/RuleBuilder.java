@@ -13,6 +13,7 @@ public final class RuleBuilder {
     private final Conditions.Builder conditions = Conditions.builder();
     private String id = "";
     private String note = "";
+    private String source = "";
     private @Nullable String action;
 
     public void setText(RuleField field, String text) {
@@ -20,6 +21,7 @@ public final class RuleBuilder {
             case ID -> id = text;
             case ACTION -> action = text;
             case NOTE -> note = text;
+            case SOURCE -> source = text;
             case SCORER -> conditions.scorer(text);
             default -> throw new IllegalArgumentException("field=" + field + " is not text");
         }
@@ -73,7 +75,7 @@ public final class RuleBuilder {
         }
         for (Action candidate : Action.values()) {
             if (candidate.name().equalsIgnoreCase(action)) {
-                return new Rule(id, candidate, note, conditions.build());
+                return new Rule(id, candidate, note, conditions.build(), source);
             }
         }
         throw RuleField.ACTION.createError(action, "is invalid, expected \"inspect\" or \"block\"");

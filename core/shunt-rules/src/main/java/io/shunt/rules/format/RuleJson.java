@@ -49,10 +49,10 @@ public final class RuleJson {
     }
 
     /** Writes {@code {"version": 8, "digest": "...", "rules": [...]}}. */
-    public static void writeRuleSet(JsonGenerator generator, RuleSet ruleSet, String digest) {
+    public static void writeRuleSet(JsonGenerator generator, RuleSet ruleSet) {
         generator.writeStartObject();
         generator.writeNumberProperty("version", ruleSet.version());
-        generator.writeStringProperty("digest", digest);
+        generator.writeStringProperty("digest", ruleSet.digest());
         JsonOutput.writeArray(generator, "rules", ruleSet.rules(), RuleJson::writeRule);
         generator.writeEndObject();
     }

@@ -1,0 +1,110 @@
+package io.shunt.catalog.history;
+
+import io.shunt.api.ShuntException;
+import io.shunt.catalog.CatalogState;
+import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.wire.RuleDelta;
+import io.shunt.protocol.wire.StoredVersion;
+import io.shunt.protocol.wire.VersionInfo;
+import io.shunt.rules.RuleField;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The version that a rule change applies to, and the history up to it.
+ *
+ * @param rules those of {@code version}
+ * @param cache moves the evaluation to the compilation thread before it reads much of the history
+ */
+record ChangeBase(CatalogState state, long version, RuleTable rules, ChangeCache cache) {
+    private static final int MAX_LISTED_VERSION_COUNT = 3;
+
+    static Stream<String> streamChangedIds(StoredVersion stored) {
+        RuleDelta delta = CatalogCodec.parse(RuleDelta.parser(), stored.getDelta());
+        return Stream.concat(
+                delta.getUpsertsList().stream().map(SortedRules::readId), delta.getDeletedIdsList().stream());
+    }
+
+    static String describeVersion(VersionInfo info) {
+        String comment = info.getComment().isEmpty() ? "" : " (" + RuleField.quote(info.getComment()) + ")";
+        return "version %d by %s%s".formatted(info.getVersion(), info.getAuthor(), comment);
+    }
+
+    int getRuleCount() {
+        return state.getVersion(version).getInfo().getRuleCount();
+    }
+
+    /** Returns a version that a request names, or throws {@link ShuntException}. */
+    StoredVersion requireVersion(long requestedVersion) {
+        if (requestedVersion < 1 || requestedVersion > version) {
+            throw ShuntException.invalidArgument("version=%d, expected 1 to %d".formatted(requestedVersion, version));
+        }
+        state.checkNotSkipped(requestedVersion);
+        return state.getVersion(requestedVersion);
+    }
+
+    /** Returns the versions above {@code afterVersion}, newest first. */
+    List<StoredVersion> listVersionsAfter(long afterVersion) {
+        cache.checkLimit(state.history().getByteCount());
+        return state.listVersions(afterVersion, version).reversed();
+    }
+
+    @Nullable
+    VersionInfo findVersionByDigest(String digest) {
+        return listVersionsAfter(0).stream()
+                .map(StoredVersion::getInfo)
+                .filter(info -> CatalogCodec.formatDigest(info.getContentHash()).equalsIgnoreCase(digest))
+                .findFirst()
+                .orElse(null);
+    }
+
+    RuleTable getRulesAt(long pastVersion) {
+        return pastVersion == version ? rules : cache.getPastRules(state, rules, pastVersion);
+    }
+
+    /** Names the versions above {@code afterVersion} that last changed a rule in {@code ids}. The result is empty if none did. */
+    String describeLastChanges(long afterVersion, Collection<String> ids) {
+        Set<String> remainingIds = new HashSet<>(ids);
+        List<String> descriptions = new ArrayList<>();
+        for (StoredVersion stored : listVersionsAfter(afterVersion)) {
+            if (remainingIds.isEmpty() || descriptions.size() > MAX_LISTED_VERSION_COUNT) {
+                break;
+            }
+            List<String> changedIds =
+                    streamChangedIds(stored).filter(remainingIds::remove).toList();
+            if (!changedIds.isEmpty()) {
+                descriptions.add(
+                        descriptions.size() == MAX_LISTED_VERSION_COUNT
+                                ? "earlier versions changed more"
+                                : describeVersion(stored.getInfo()) + " changed "
+                                        + ResolvedChange.formatIds(changedIds));
+            }
+        }
+        return String.join("; ", descriptions);
+    }
+
+    /** Returns those of {@code ids} that a token other than {@code author} has written since the rule was last deleted. */
+    List<String> findIdsWrittenByOthers(String author, Collection<String> ids) {
+        Set<String> remainingIds = new HashSet<>(ids);
+        List<String> writtenIds = new ArrayList<>();
+        for (StoredVersion stored : listVersionsAfter(0)) {
+            if (remainingIds.isEmpty()) {
+                break;
+            }
+            RuleDelta delta = CatalogCodec.parse(RuleDelta.parser(), stored.getDelta());
+            delta.getDeletedIdsList().forEach(remainingIds::remove);
+            if (!stored.getInfo().getAuthor().equals(author)) {
+                delta.getUpsertsList().stream()
+                        .map(SortedRules::readId)
+                        .filter(remainingIds::remove)
+                        .forEach(writtenIds::add);
+            }
+        }
+        return writtenIds;
+    }
+}
