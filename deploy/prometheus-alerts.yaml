@@ -9,6 +9,32 @@ groups:
         annotations:
           summary: No coordinator answers the scrape, so the other alerts cannot fire.
 
+      - alert: ShuntMissBurst
+        expr: >
+          sum by (type) (rate(shunt_queries_missed_total[5m])) / sum by (type) (rate(shunt_queries_total[5m])) > 0.01
+          and sum by (type) (increase(shunt_queries_missed_total[5m])) >= 10
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of {{ $labels.type }} queries were refused or timed out in 5 minutes."
+
+      - alert: ShuntScreensRejected
+        expr: >
+          sum(rate(shunt_queries_total{type="screen",
+            outcome=~"INVALID_ARGUMENT|OUTSIDE_RETENTION|UNAUTHENTICATED|PERMISSION_DENIED|LIMIT_EXCEEDED"}[2m]))
+          / sum(rate(shunt_queries_total{type="screen"}[2m])) > 0.01
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of screens get no verdict, because their token or content is invalid."
+
+      - alert: ShuntScreensStopped
+        expr: >
+          sum(rate(shunt_queries_total{type="screen"}[5m])) == 0
+          and sum(rate(shunt_queries_total{type="screen"}[1h])) > 1
+        labels: {severity: ticket}
+        annotations:
+          summary: No screen has arrived for 5 minutes. Unless the belts have stopped, their controllers cannot reach Shunt.
+
       - alert: ShuntMissRateHigh
         expr: >
           sum by (type) (rate(shunt_queries_missed_total[5m])) / sum by (type) (rate(shunt_queries_total[5m])) > 0.0001

@@ -1,0 +1,63 @@
+# Run with: promtool test rules deploy/prometheus-alerts.test.yaml
+rule_files: [prometheus-alerts.yaml]
+evaluation_interval: 1m
+tests:
+  - name: One minute of timeouts pages at once, and the page ends five minutes later
+    interval: 1m
+    input_series:
+      - {series: 'shunt_queries_total{type="screen",outcome="ANSWERED"}', values: 0+60000x10 600000+60000x20}
+      - {series: 'shunt_queries_total{type="screen",outcome="DEADLINE_EXCEEDED"}', values: 0x10 60000x20}
+      - {series: 'shunt_queries_missed_total{type="screen"}', values: 0x10 60000x20}
+    promql_expr_test:
+      - {eval_time: 10m, expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})'}
+      - {eval_time: 11m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntMissBurst"}', value: 1}]}
+      - {eval_time: 17m, expr: *firing}
+
+  - name: A lasting miss rate of 0.05% pages
+    interval: 1m
+    input_series:
+      - {series: 'shunt_queries_total{type="screen",outcome="ANSWERED"}', values: 0+60000x20}
+      - {series: 'shunt_queries_missed_total{type="screen"}', values: 0+30x20}
+    promql_expr_test:
+      - {eval_time: 5m, expr: *firing}
+      - {eval_time: 12m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntMissRateHigh"}', value: 1}]}
+
+  - name: One missed sweep among a few raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'shunt_queries_total{type="sweep",outcome="ANSWERED"}', values: 0+2x30}
+      - {series: 'shunt_queries_missed_total{type="sweep"}', values: 0x10 1x20}
+    promql_expr_test:
+      - {eval_time: 11m, expr: *firing}
+      - {eval_time: 22m, expr: *firing}
+
+  - name: Screens with a revoked token page, although they are not misses
+    interval: 1m
+    input_series:
+      - {series: 'shunt_queries_total{type="screen",outcome="UNAUTHENTICATED"}', values: 0+600x10}
+      - {series: 'shunt_queries_missed_total{type="screen"}', values: 0x10 0}
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntScreensRejected"}', value: 1}]}
+
+  - name: Screens that stop arriving raise an alert
+    interval: 1m
+    input_series:
+      - {series: 'shunt_queries_total{type="screen",outcome="ANSWERED"}', values: 0+600x30 18000x20}
+    promql_expr_test:
+      - {eval_time: 32m, expr: *firing}
+      - {eval_time: 36m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntScreensStopped"}', value: 1}]}
+
+  - name: A catalog of three pages when its leader is down
+    interval: 1m
+    input_series:
+      - {series: 'shunt_node_up{node="catalog-0",role="catalog"}', values: 0+0x5}
+      - {series: 'shunt_node_up{node="catalog-1",role="catalog"}', values: 1+0x5}
+      - {series: 'shunt_node_up{node="catalog-2",role="catalog"}', values: 1+0x5}
+      - {series: 'shunt_ready{node="catalog-1",role="catalog"}', values: 1+0x5}
+      - {series: 'shunt_ready{node="catalog-2",role="catalog"}', values: 1+0x5}
+    promql_expr_test:
+      - eval_time: 3m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="ShuntCatalogHasNoLeader"}', value: 1}
+          - {labels: '{alertname="ShuntCatalogMajorityAtRisk"}', value: 1}
