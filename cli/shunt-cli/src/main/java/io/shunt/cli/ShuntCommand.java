@@ -20,6 +20,7 @@ import io.shunt.cli.query.SweepCommand;
 import io.shunt.cli.rules.DecisionsCommand;
 import io.shunt.cli.rules.RulesCommand;
 import io.shunt.cli.simulate.SimulateCommand;
+import io.shunt.transport.HostResolver;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -67,6 +68,7 @@ public final class ShuntCommand {
     private ShuntCommand() {}
 
     public static void main(String[] arguments) {
+        HostResolver.configureJvmCache();
         // UTF-8 in any locale, so that no character of a scan or rule is printed as a question mark.
         CommandLine commandLine = createCommandLine(arguments)
                 .setOut(new PrintWriter(System.out, true, UTF_8))

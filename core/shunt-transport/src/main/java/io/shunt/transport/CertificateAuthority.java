@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.DEROctetString;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -80,12 +81,27 @@ public final class CertificateAuthority {
         }
         DurableFiles.createDirectories(directory);
         CertificateAuthority authority = new CertificateAuthority(directory, generateKeys());
-        X509v3CertificateBuilder certificate = startCertificate(SUBJECT, authority.keys.getPublic(), CA_VALIDITY)
+        writeKey(keyFile, authority.keys.getPrivate());
+        authority.writeOwnCertificate(CA_VALIDITY);
+        return authority;
+    }
+
+    /**
+     * Renews {@code ca.pem} if it expires before a certificate that is issued now. The key stays, so the previous and
+     * the new {@code ca.pem} verify the same certificates, and machines can get the file in any order.
+     */
+    public void renewOwnCertificateIfDue() throws IOException {
+        if (!readPem(directory.resolve(TlsFiles.CA_CERTIFICATE_NAME), X509CertificateHolder.class)
+                .isValidOn(Date.from(Instant.now().plus(NODE_VALIDITY)))) {
+            writeOwnCertificate(CA_VALIDITY);
+        }
+    }
+
+    void writeOwnCertificate(Duration validity) throws IOException {
+        X509v3CertificateBuilder certificate = startCertificate(SUBJECT, keys.getPublic(), validity)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-        writeKey(keyFile, authority.keys.getPrivate());
-        authority.writeSigned(certificateFile, certificate, authority.keys.getPublic());
-        return authority;
+        writeSigned(directory.resolve(TlsFiles.CA_CERTIFICATE_NAME), certificate, keys.getPublic());
     }
 
     /** Returns whether {@code nodeId} has a certificate for exactly {@code hosts} that is not due for renewal. */
@@ -175,8 +191,10 @@ public final class CertificateAuthority {
     }
 
     private static GeneralName encodeHost(String host) {
-        boolean isAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
-        return new GeneralName(isAddress ? GeneralName.iPAddress : GeneralName.dNSName, host);
+        byte[] address = NetUtil.createByteArrayFromIpAddressString(host);
+        return address == null
+                ? new GeneralName(GeneralName.dNSName, host)
+                : new GeneralName(GeneralName.iPAddress, new DEROctetString(address));
     }
 
     private static KeyPair generateKeys() {

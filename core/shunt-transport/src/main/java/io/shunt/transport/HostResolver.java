@@ -2,6 +2,8 @@ package io.shunt.transport;
 
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.security.Security;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,38 +14,48 @@ import java.util.concurrent.Executors;
  * Resolves host names. A lookup cannot be interrupted and may take half a minute, so each name has a daemon thread for
  * which nothing else waits. Thread-safe.
  */
-final class HostResolver {
-    static final HostResolver SYSTEM = new HostResolver(InetAddress::getByName);
+public final class HostResolver {
+    static final HostResolver SYSTEM = new HostResolver(host -> List.of(InetAddress.getAllByName(host)));
 
     private final Lookup lookup;
-    private final Map<String, CompletableFuture<InetAddress>> runningLookupByHost = new ConcurrentHashMap<>();
+    private final Map<String, CompletableFuture<List<InetAddress>>> runningLookupByHost = new ConcurrentHashMap<>();
     private final Executor executor = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("shunt-resolver").daemon().factory());
 
     interface Lookup {
-        InetAddress resolveHost(String host) throws UnknownHostException;
+        List<InetAddress> resolveHost(String host) throws UnknownHostException;
     }
 
     HostResolver(Lookup lookup) {
         this.lookup = lookup;
     }
 
+    /**
+     * Makes this JVM notice a changed address within 2 s instead of 30 s, and keep the last known one while DNS fails.
+     * It affects the whole JVM and must precede the first lookup, so only a main method calls it.
+     */
+    public static void configureJvmCache() {
+        Security.setProperty("networkaddress.cache.ttl", "2");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
+        Security.setProperty("networkaddress.cache.stale.ttl", "3600");
+    }
+
     /** Starts a lookup of {@code host}, unless one is running. */
-    CompletableFuture<InetAddress> resolveHost(String host) {
-        var address = new CompletableFuture<InetAddress>();
-        CompletableFuture<InetAddress> running = runningLookupByHost.putIfAbsent(host, address);
+    CompletableFuture<List<InetAddress>> resolveHost(String host) {
+        var addresses = new CompletableFuture<List<InetAddress>>();
+        CompletableFuture<List<InetAddress>> running = runningLookupByHost.putIfAbsent(host, addresses);
         if (running != null) {
             return running;
         }
         executor.execute(() -> {
             try {
-                address.complete(lookup.resolveHost(host));
+                addresses.complete(lookup.resolveHost(host));
             } catch (UnknownHostException | RuntimeException e) {
-                address.completeExceptionally(e);
+                addresses.completeExceptionally(e);
             } finally {
                 runningLookupByHost.remove(host);
             }
         });
-        return address;
+        return addresses;
     }
 }

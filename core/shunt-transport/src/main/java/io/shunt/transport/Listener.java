@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +32,7 @@ final class Listener implements Connection.Owner {
 
     private final NetworkContext network;
     private final Function<Channel, Handshake> handshakeFactory;
-    private final @Nullable SslContext tls;
+    private final @Nullable Supplier<SslContext> tls;
     private final SequencedSet<Connection> handshakingConnections = new LinkedHashSet<>();
     private final Set<Connection> establishedConnections = new LinkedHashSet<>();
     private final String address;
@@ -42,7 +43,7 @@ final class Listener implements Connection.Owner {
     Listener(
             NetworkContext network,
             String address,
-            @Nullable SslContext tls,
+            @Nullable Supplier<SslContext> tls,
             Function<Channel, Handshake> handshakeFactory) {
         this.network = network;
         this.handshakeFactory = handshakeFactory;
@@ -137,7 +138,7 @@ final class Listener implements Connection.Owner {
 
     private Connection accept(Channel channel) {
         Connection connection = new Connection(network, handshakeFactory.apply(channel), this);
-        connection.attach(channel, tls == null ? null : tls.newHandler(channel.alloc()));
+        connection.attach(channel, tls == null ? null : tls.get().newHandler(channel.alloc()));
         handshakingConnections.add(connection);
         if (establishedConnections.size() >= MAX_CONNECTION_COUNT) {
             connection.close(new IOException("connection_count=" + MAX_CONNECTION_COUNT + " is the limit"));

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +74,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
     static NettyNetwork createForNode(NetworkContext context, NodeCredentials credentials) {
         ClusterKey key = new ClusterKey(credentials.clusterSecret());
         var revoked = RevokedCertificates.openForNode(credentials);
-        SslContext tls = credentials.tls() == null ? null : TlsContexts.createForNodeConnector(credentials.tls());
+        Supplier<SslContext> tls =
+                credentials.tls() == null ? null : TlsContexts.createForNodeConnector(credentials.tls());
         return new NettyNetwork(
                 context,
                 new OutboundPeer.Connector(
@@ -95,7 +97,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
             throw new IllegalArgumentException(
                     "token has length=%d, expected at most %d".formatted(token.length(), MAX_TOKEN_LENGTH));
         }
-        SslContext tls = caCertificate == null ? null : TlsContexts.createForClientConnector(caCertificate);
+        Supplier<SslContext> tls = caCertificate == null ? null : TlsContexts.createForClientConnector(caCertificate);
         var revoked = new RevokedCertificates(caCertificate);
         return new NettyNetwork(
                 NetworkContext.create(loop, metrics, null, getBufferLimitBytes()),
@@ -135,7 +137,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         NodeCredentials node = requireCredentials();
         ClusterKey key = new ClusterKey(node.clusterSecret());
         var revoked = RevokedCertificates.openForNode(node);
-        SslContext tls = node.tls() == null ? null : TlsContexts.createForNodeListener(node.tls());
+        Supplier<SslContext> tls = node.tls() == null ? null : TlsContexts.createForNodeListener(node.tls());
         return listen(address, tls, _ -> NodeHandshake.createForListener(key, revoked, node.nodeId()));
     }
 
@@ -147,7 +149,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
      */
     public int listenForClients(String address, Predicate<ByteString> isTokenHashKnown) {
         TlsFiles files = requireCredentials().tls();
-        SslContext tls = files == null ? null : TlsContexts.createForClientListener(files);
+        Supplier<SslContext> tls = files == null ? null : TlsContexts.createForClientListener(files);
         return listen(address, tls, channel -> {
             String remoteAddress = NetUtil.toSocketAddressString((InetSocketAddress) channel.remoteAddress());
             return new TokenHandshake(CLIENT_ID_PREFIX + remoteAddress, isTokenHashKnown);
@@ -212,7 +214,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
         return requireNonNull(credentials, "a client's network cannot listen");
     }
 
-    private int listen(String address, @Nullable SslContext tls, Function<Channel, Handshake> handshakeFactory) {
+    private int listen(
+            String address, @Nullable Supplier<SslContext> tls, Function<Channel, Handshake> handshakeFactory) {
         List<Listener> loopListeners = new ArrayList<>();
         for (NettyNetwork network : loopNetworks) {
             loopListeners.add(new Listener(network.context, address, tls, handshakeFactory));

@@ -18,7 +18,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.security.GeneralSecurityException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +37,10 @@ final class OutboundPeer implements Peer, Connection.Owner {
     private final NetworkContext network;
     private final Connector connector;
     private final String peerId;
+
+    /** The IP addresses of the host name that were tried since the last established connection. */
+    private final Set<InetAddress> triedAddresses = new HashSet<>();
+
     private @Nullable InetSocketAddress address;
     private @Nullable Connection connection;
     private long backoffNanos = MIN_BACKOFF_NANOS;
@@ -47,7 +55,7 @@ final class OutboundPeer implements Peer, Connection.Owner {
      */
     record Connector(
             Function<String, Handshake> handshakeFactory,
-            @Nullable SslContext tls,
+            @Nullable Supplier<SslContext> tls,
             boolean isClient) {}
 
     OutboundPeer(NetworkContext network, Connector connector, String peerId) {
@@ -94,6 +102,7 @@ final class OutboundPeer implements Peer, Connection.Owner {
     public void onEstablished(Connection source) {
         backoffNanos = MIN_BACKOFF_NANOS;
         failureLogged = false;
+        triedAddresses.clear();
     }
 
     @Override
@@ -169,7 +178,7 @@ final class OutboundPeer implements Peer, Connection.Owner {
                     .resolveHost(host)
                     .whenComplete((resolved, failure) -> network.loop().execute(() -> {
                         if (failure == null) {
-                            connect(target, host, new InetSocketAddress(resolved, port));
+                            connect(target, host, new InetSocketAddress(selectAddress(resolved), port));
                         } else {
                             target.close(failure);
                         }
@@ -177,11 +186,19 @@ final class OutboundPeer implements Peer, Connection.Owner {
         }
     }
 
+    /** Returns each address in turn, in whatever order successive lookups list them. */
+    private InetAddress selectAddress(List<InetAddress> addresses) {
+        if (triedAddresses.containsAll(addresses)) {
+            triedAddresses.clear();
+        }
+        return addresses.stream().filter(triedAddresses::add).findFirst().orElseThrow();
+    }
+
     private void connect(Connection target, String host, InetSocketAddress resolved) {
         if (target.isClosed()) {
             return;
         }
-        SslContext tls = connector.tls();
+        Supplier<SslContext> tls = connector.tls();
         if (tls == null && !resolved.getAddress().isLoopbackAddress()) {
             target.close(new GeneralSecurityException("host=" + host + " is not loopback, so it requires TLS"));
             return;
@@ -192,7 +209,8 @@ final class OutboundPeer implements Peer, Connection.Owner {
                         channel.pipeline().addLast(LoopPrefix.createWriter(loopIndex));
                     }
                     target.attach(
-                            channel, tls == null ? null : tls.newHandler(channel.alloc(), host, resolved.getPort()));
+                            channel,
+                            tls == null ? null : tls.get().newHandler(channel.alloc(), host, resolved.getPort()));
                 })
                 .connect(resolved)
                 .addListener(attempt -> {

@@ -6,37 +6,59 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 
-/** TLS 1.3 for each kind of connection. Netty uses BoringSSL if it is on the class path, as it is on a node, and otherwise the JDK. */
-final class TlsContexts {
+/**
+ * The TLS context for each kind of connection. A renewed certificate applies from the next connection. Netty uses
+ * BoringSSL if it is on the class path, as it is on a node, and otherwise the JDK.
+ */
+public final class TlsContexts {
+    private static final String TLS_1_3 = "TLSv1.3";
+
     private TlsContexts() {}
 
     /** A node is verified by the id in its certificate, so its address can change. */
-    static SslContext createForNodeConnector(TlsFiles files) {
-        return build(SslContextBuilder.forClient()
-                .keyManager(files.certificate().toFile(), files.privateKey().toFile())
-                .trustManager(files.caCertificate().toFile())
-                .endpointIdentificationAlgorithm(null));
+    static Supplier<SslContext> createForNodeConnector(TlsFiles files) {
+        return watchFiles(
+                files.listPaths(),
+                () -> SslContextBuilder.forClient()
+                        .protocols(TLS_1_3)
+                        .keyManager(
+                                files.certificate().toFile(), files.privateKey().toFile())
+                        .trustManager(files.caCertificate().toFile())
+                        .endpointIdentificationAlgorithm(null));
     }
 
-    static SslContext createForNodeListener(TlsFiles files) {
-        return build(createServerBuilder(files)
-                .trustManager(files.caCertificate().toFile())
-                .clientAuth(ClientAuth.REQUIRE));
+    static Supplier<SslContext> createForNodeListener(TlsFiles files) {
+        return watchFiles(
+                files.listPaths(),
+                () -> createServerBuilder(files)
+                        .protocols(TLS_1_3)
+                        .trustManager(files.caCertificate().toFile())
+                        .clientAuth(ClientAuth.REQUIRE));
     }
 
     /** A client verifies that the certificate names the host that it connects to. */
-    static SslContext createForClientConnector(Path caCertificate) {
-        return build(SslContextBuilder.forClient()
-                .trustManager(caCertificate.toFile())
-                .endpointIdentificationAlgorithm("HTTPS"));
+    static Supplier<SslContext> createForClientConnector(Path caCertificate) {
+        return watchFiles(
+                List.of(caCertificate),
+                () -> SslContextBuilder.forClient()
+                        .protocols(TLS_1_3)
+                        .trustManager(caCertificate.toFile())
+                        .endpointIdentificationAlgorithm("HTTPS"));
     }
 
-    static SslContext createForClientListener(TlsFiles files) {
-        return build(createServerBuilder(files));
+    static Supplier<SslContext> createForClientListener(TlsFiles files) {
+        return watchFiles(files.listPaths(), () -> createServerBuilder(files).protocols(TLS_1_3));
+    }
+
+    /** HTTP callers may also use TLS 1.2. */
+    public static Supplier<SslContext> createForHttpListener(TlsFiles files) {
+        return watchFiles(files.listPaths(), () -> createServerBuilder(files));
     }
 
     /** Returns the subject of the certificate of {@code nodeId}. */
@@ -58,11 +80,13 @@ final class TlsContexts {
                 files.certificate().toFile(), files.privateKey().toFile());
     }
 
-    private static SslContext build(SslContextBuilder builder) {
-        try {
-            return builder.protocols("TLSv1.3").build();
-        } catch (SSLException e) {
-            throw new UncheckedIOException(e);
-        }
+    private static Supplier<SslContext> watchFiles(List<Path> files, Supplier<SslContextBuilder> builder) {
+        return new FileBackedValue<>(files, () -> {
+            try {
+                return builder.get().build();
+            } catch (SSLException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 }

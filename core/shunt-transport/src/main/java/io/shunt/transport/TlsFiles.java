@@ -1,6 +1,7 @@
 package io.shunt.transport;
 
 import java.nio.file.Path;
+import java.util.List;
 
 /** The PEM files of one node: the cluster's CA certificate, and the node's certificate and PKCS #8 key. */
 public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
@@ -12,6 +13,10 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
                 directory.resolve(CA_CERTIFICATE_NAME),
                 directory.resolve(nodeId + ".pem"),
                 directory.resolve(nodeId + ".key"));
+    }
+
+    List<Path> listPaths() {
+        return List.of(caCertificate, certificate, privateKey);
     }
 
     public Path getRevocationFile() {

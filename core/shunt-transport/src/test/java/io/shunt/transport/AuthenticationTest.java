@@ -26,6 +26,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -45,6 +46,47 @@ class AuthenticationTest {
 
     @TempDir
     Path directory;
+
+    @Test
+    void usesARenewedCertificateWithoutARestart() throws IOException {
+        CertificateAuthority authority = CertificateAuthority.openOrCreate(directory);
+        TlsFiles files = authority.issue("b", List.of("b.example"));
+        TestProcess node = processes.startNode(new NodeCredentials("b", SECRET, files));
+        TestProcess client = sendFromClient(node, TOKEN, files.caCertificate());
+        assertThat(takeRefusal(client)).contains("127.0.0.1");
+
+        Files.writeString(files.certificate(), "-----BEGIN CERT");
+        client.send("b", createPing(2));
+        assertThat(takeRefusal(client))
+                .as("the previous certificate stays in use")
+                .contains("127.0.0.1");
+
+        Files.delete(files.certificate());
+        authority.issue("b", List.of("127.0.0.1", "[::1]"));
+        client.send("b", createPing(3));
+        assertThat(node.takeMessage().envelope()).isEqualTo(createPing(3));
+        assertThat(authority.hasCurrentCertificate("b", List.of("127.0.0.1", "::1")))
+                .isTrue();
+    }
+
+    @Test
+    void renewedAuthorityWorksBesideItsPreviousCertificate() throws IOException {
+        CertificateAuthority authority = CertificateAuthority.openOrCreate(directory);
+        authority.writeOwnCertificate(Duration.ofDays(10));
+        Path previous = Files.copy(directory.resolve("ca.pem"), directory.resolve("previous.pem"));
+        authority.renewOwnCertificateIfDue();
+        String renewed = Files.readString(directory.resolve("ca.pem"));
+        authority.renewOwnCertificateIfDue();
+        assertThat(directory.resolve("ca.pem")).content().isEqualTo(renewed).isNotEqualTo(Files.readString(previous));
+
+        TlsFiles files = authority.issue("a", List.of());
+        TestProcess sender = processes.startNode(
+                new NodeCredentials("a", SECRET, new TlsFiles(previous, files.certificate(), files.privateKey())));
+        TestProcess receiver = startTlsNode("b", "b", directory);
+        link(sender, receiver, "b");
+        sender.send("b", createPing(1));
+        assertThat(receiver.takeMessage().envelope()).isEqualTo(createPing(1));
+    }
 
     @Test
     void refusesNodeWithAnotherSecret() {

@@ -31,6 +31,21 @@ class NettyNetworkTest {
     final TestProcesses processes = new TestProcesses();
 
     @Test
+    void triesEveryAddressOfAName() {
+        List<InetAddress> addresses = List.of(InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral("127.0.0.1"));
+        TestProcess sender = processes.startNodeWithResolver("a", _ -> addresses);
+        TestProcess receiver = processes.startNode("b");
+        int port = receiver.network.listenForNodes(TestProcess.ANY_PORT);
+        sender.run(() -> sender.network.setAddress("b", "b.test:" + port));
+
+        sender.send("b", createPing(1));
+        assertThat(sender.takeDisconnect().getId()).isEqualTo("b");
+        sender.send("b", createPing(2));
+
+        assertThat(receiver.takeMessage().envelope()).isEqualTo(createPing(2));
+    }
+
+    @Test
     void deliversQueuedMessagesInOrderAndRepliesOnTheSameConnection() {
         TestProcess sender = processes.startNode("a");
         TestProcess receiver = processes.startNode("b");
@@ -135,7 +150,7 @@ class NettyNetworkTest {
     void slowNameLookupDelaysNeitherOtherLookupsNorLargeFramesNorClosing() {
         var slowAddress = new CompletableFuture<InetAddress>();
         TestProcess sender = processes.startNodeWithResolver(
-                "a", host -> host.equals("slow.test") ? slowAddress.join() : InetAddress.getLoopbackAddress());
+                "a", host -> List.of(host.equals("slow.test") ? slowAddress.join() : InetAddress.getLoopbackAddress()));
         TestProcess receiver = processes.startNode("b");
         int port = receiver.network.listenForNodes(TestProcess.ANY_PORT);
         try {

@@ -15,11 +15,11 @@ import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.transport.SocketBacklog;
 import io.shunt.transport.Sockets;
+import io.shunt.transport.TlsContexts;
 import io.shunt.transport.TlsFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -28,6 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the HTTP API and the console on its own threads, so that no JSON is parsed on a node's event loop. */
@@ -43,13 +44,13 @@ public final class HttpServer implements AutoCloseable {
     private final ExecutorService bulkExecutor =
             Executors.newFixedThreadPool(BULK_THREAD_COUNT, new DefaultThreadFactory("http-bulk", /* daemon= */ true));
     private final AtomicInteger connectionCount = new AtomicInteger();
-    private final @Nullable SslContext tlsContext;
+    private final @Nullable Supplier<SslContext> tlsContext;
     private final ServerContext context;
     private final ChannelFuture binding;
 
     private HttpServer(
             InetSocketAddress address,
-            @Nullable SslContext tlsContext,
+            @Nullable Supplier<SslContext> tlsContext,
             Backend backend,
             Metrics metrics,
             HttpLimits limits) {
@@ -111,11 +112,7 @@ public final class HttpServer implements AutoCloseable {
         if (tls == null && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
             throw new IllegalArgumentException("HTTP address=" + address + " is not loopback, so it requires TLS");
         }
-        SslContext tlsContext = tls == null
-                ? null
-                : SslContextBuilder.forServer(
-                                tls.certificate().toFile(), tls.privateKey().toFile())
-                        .build();
+        Supplier<SslContext> tlsContext = tls == null ? null : TlsContexts.createForHttpListener(tls);
         HttpServer server = new HttpServer(address, tlsContext, backend, metrics, limits);
         Throwable failure = server.binding.awaitUninterruptibly().cause();
         if (failure != null) {
@@ -148,7 +145,7 @@ public final class HttpServer implements AutoCloseable {
             return;
         }
         if (tlsContext != null) {
-            channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+            channel.pipeline().addLast(tlsContext.get().newHandler(channel.alloc()));
         }
         HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
                 .setMaxChunkSize(MAX_CHUNK_BYTES)

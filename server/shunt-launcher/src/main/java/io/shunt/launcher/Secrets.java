@@ -34,6 +34,7 @@ final class Secrets {
         readOrCreateToken(file.getClusterSecretFile());
         if (file.config().tls()) {
             CertificateAuthority authority = CertificateAuthority.openOrCreate(file.getSecretsDirectory());
+            authority.renewOwnCertificateIfDue();
             for (MemberConfig member : file.config().members()) {
                 Stream<String> sharedNames =
                         member.role() == NodeRole.COORDINATOR ? file.config().sharedNames().stream() : Stream.empty();

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.shunt.http.HttpWarmUp;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.MemberConfig;
+import io.shunt.transport.HostResolver;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -20,6 +21,7 @@ public final class NodeMain {
     private NodeMain() {}
 
     public static void main(String[] arguments) throws InterruptedException {
+        HostResolver.configureJvmCache();
         NodeOptions options = NodeOptions.fromSystemProperties();
         LogConfigurator.configureNode(options.nodeId(), options.logFile());
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> fail(failure));

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.shunt.protocol.metrics.Metrics;
+import io.shunt.transport.FileBackedValue;
 import io.shunt.transport.TlsFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.JarURLConnection;
 import java.net.URL;
@@ -15,12 +17,18 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The gauges that describe a node's process: its JVM, its build and its certificates. */
 final class ProcessMetrics {
+    private static final Logger LOG = LoggerFactory.getLogger(ProcessMetrics.class);
+
     private ProcessMetrics() {}
 
     static void registerGauges(Metrics metrics, @Nullable TlsFiles tls) throws IOException {
@@ -64,16 +72,25 @@ final class ProcessMetrics {
         }
     }
 
-    /** The node uses the certificate that it read at its start, so a renewed file counts only after a restart. */
-    private static void registerExpiry(Metrics metrics, String label, Path file) throws IOException {
+    private static void registerExpiry(Metrics metrics, String label, Path file) {
+        var epochSeconds = new FileBackedValue<>(List.of(file), () -> readExpiryEpochSeconds(file));
+        metrics.registerGauge("certificate_expiry_timestamp_seconds{certificate=\"" + label + "\"}", epochSeconds::get);
+    }
+
+    private static double readExpiryEpochSeconds(Path file) {
         try (InputStream input = Files.newInputStream(file)) {
             var certificate =
                     (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
-            double epochSeconds = (double) certificate.getNotAfter().toInstant().getEpochSecond();
-            metrics.registerGauge(
-                    "certificate_expiry_timestamp_seconds{certificate=\"" + label + "\"}", () -> epochSeconds);
-        } catch (CertificateException e) {
-            throw new IOException("cannot read the certificate in file=" + file, e);
+            Instant expiry = certificate.getNotAfter().toInstant();
+            if (expiry.isBefore(Instant.now())) {
+                LOG.error(
+                        "The certificate in file={} expired at {}, so peers refuse it. Renew it with `shunt cluster init`",
+                        file,
+                        expiry);
+            }
+            return (double) expiry.getEpochSecond();
+        } catch (IOException | CertificateException e) {
+            throw new UncheckedIOException("cannot read the certificate in file=" + file, new IOException(e));
         }
     }
 }

@@ -3,6 +3,7 @@ package io.shunt.node.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.opentelemetry.api.common.AttributeKey;
 import io.opentelemetry.api.common.Attributes;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.SpanBuilder;
@@ -35,6 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 final class TraceExporter implements QueryObserver, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TraceExporter.class);
+    private static final AttributeKey<String> SERVICE_NAME = AttributeKey.stringKey("service.name");
     private static final int MAX_PENDING_QUERY_COUNT = 256;
 
     private final OpenTelemetrySdk sdk;
@@ -67,7 +69,6 @@ final class TraceExporter implements QueryObserver, AutoCloseable {
     private static OpenTelemetrySdk configureSdk(String nodeId) {
         return AutoConfiguredOpenTelemetrySdk.builder()
                 .addPropertiesSupplier(() -> Map.of(
-                        "otel.service.name", "shunt",
                         "otel.exporter.otlp.protocol", "http/protobuf",
                         "otel.traces.sampler", "parentbased_traceidratio",
                         "otel.traces.sampler.arg", "0.001"))
@@ -79,6 +80,7 @@ final class TraceExporter implements QueryObserver, AutoCloseable {
                         "otel.logs.exporter", "none"))
                 .addResourceCustomizer((resource, _) -> Resource.create(
                         resource.getAttributes().toBuilder()
+                                .put(SERVICE_NAME, getServiceName(resource))
                                 .put("service.instance.id", nodeId)
                                 .build(),
                         resource.getSchemaUrl()))
@@ -86,6 +88,11 @@ final class TraceExporter implements QueryObserver, AutoCloseable {
                 .disableShutdownHook()
                 .build()
                 .getOpenTelemetrySdk();
+    }
+
+    private static String getServiceName(Resource configured) {
+        String name = configured.getAttribute(SERVICE_NAME);
+        return name == null || name.equals(Resource.getDefault().getAttribute(SERVICE_NAME)) ? "shunt" : name;
     }
 
     /** Returns whether the environment names a collector. */
