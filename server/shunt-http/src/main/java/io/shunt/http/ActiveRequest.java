@@ -3,6 +3,8 @@ package io.shunt.http;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderResult;
@@ -43,6 +45,7 @@ final class ActiveRequest {
     private final ServerContext server;
     private final HttpRequest head;
     private @Nullable Exchange exchange;
+    private @Nullable GzipDecoder gzipDecoder;
 
     /** Present from the headers of a query until its outcome is recorded. */
     private @Nullable HttpQuery query;
@@ -85,8 +88,9 @@ final class ActiveRequest {
                 }
             }
             case Router.Refused(Reply refusal) -> writeRefusal(refusal);
-            case Router.Admitted(Exchange admitted) -> {
+            case Router.Admitted(Exchange admitted, boolean isCompressed) -> {
                 exchange = admitted;
+                gzipDecoder = isCompressed ? new GzipDecoder() : null;
                 if (admitted.hasToken()) {
                     connection.markAuthenticated();
                 }
@@ -114,8 +118,24 @@ final class ActiveRequest {
             }
             return;
         }
-        bodyRead = content instanceof LastHttpContent;
-        boolean revealsDeadline = query != null && deadlineScanner.scanContent(content.content(), bodyRead);
+        boolean isLast = content instanceof LastHttpContent;
+        if (gzipDecoder == null) {
+            onBodyBytes(content.content(), isLast);
+            return;
+        }
+        try {
+            while (exchange != null && content.content().isReadable()) {
+                gzipDecoder.decompressSlice(content.content(), bytes -> onBodyBytes(bytes, /* isLast= */ false));
+            }
+        } catch (ShuntException e) {
+            writeRefusal(Reply.ofFailure(e));
+        }
+        onBodyBytes(Unpooled.EMPTY_BUFFER, isLast);
+    }
+
+    private void onBodyBytes(ByteBuf bytes, boolean isLast) {
+        bodyRead = isLast;
+        boolean revealsDeadline = query != null && deadlineScanner.scanContent(bytes, bodyRead);
         if (exchange == null) {
             if (revealsDeadline) {
                 // The query has a refusal that waits for the majority.
@@ -125,7 +145,7 @@ final class ActiveRequest {
             return;
         }
         try {
-            exchange.getBody().append(content.content());
+            exchange.getBody().append(bytes);
         } catch (ShuntException e) {
             writeRefusal(Reply.ofFailure(e));
             return;
@@ -310,6 +330,9 @@ final class ActiveRequest {
             ended = true;
             server.activeRequestCount().decrement();
             releaseReplyBytes.run();
+            if (gzipDecoder != null) {
+                gzipDecoder.close();
+            }
         }
     }
 

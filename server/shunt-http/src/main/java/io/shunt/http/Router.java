@@ -30,7 +30,7 @@ final class Router {
     /** What the headers of a request lead to. */
     sealed interface Decision {}
 
-    record Admitted(Exchange exchange) implements Decision {}
+    record Admitted(Exchange exchange, boolean isCompressed) implements Decision {}
 
     record Refused(Reply reply) implements Decision {}
 
@@ -91,14 +91,16 @@ final class Router {
             // Only a caller with a token can make the server hold a body.
             RequestBody body = new RequestBody(client == null ? 0 : limits.maxBodyBytes(), bodyBudget);
             body.checkDeclaredSize(HttpUtil.getContentLength(request, 0L));
-            return new Admitted(new Exchange(
-                    route,
-                    client,
-                    uri.parameters(),
-                    request.headers().get(Exchange.IDEMPOTENCY_KEY_HEADER),
-                    body,
-                    bulkExecutor,
-                    arrivalNanos));
+            return new Admitted(
+                    new Exchange(
+                            route,
+                            client,
+                            uri.parameters(),
+                            request.headers().get(Exchange.IDEMPOTENCY_KEY_HEADER),
+                            body,
+                            bulkExecutor,
+                            arrivalNanos),
+                    GzipDecoder.isCompressed(request));
         } catch (ShuntException e) {
             return new Refused(Reply.ofFailure(e));
         }

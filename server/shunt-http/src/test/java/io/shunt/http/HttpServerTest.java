@@ -2,6 +2,7 @@ package io.shunt.http;
 
 import static io.shunt.http.RawConnection.formatPost;
 import static io.shunt.http.RawConnection.formatPostHead;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,6 +34,7 @@ import io.shunt.protocol.wire.TokenRole;
 import io.shunt.rules.RuleSearch;
 import io.shunt.transport.CertificateAuthority;
 import io.shunt.transport.TlsFiles;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -45,6 +47,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -74,6 +77,61 @@ class HttpServerTest {
             connection.close();
         }
         server.close();
+    }
+
+    @Test
+    void readsAGzipBody() throws Exception {
+        RawConnection connection = start(TestServer.LIMITS);
+        connection.send(formatEncodedPost("gzip", compressText(" ".repeat(100_000)) + compressText(STORE_BODY)));
+
+        assertThat(server.respond(Response.newBuilder().setStored(true))
+                        .getStore()
+                        .getScansCount())
+                .isEqualTo(1);
+        RawResponse response = connection.readResponse();
+        assertThat(response.body()).isEqualTo("{\"stored\":true}");
+        assertThat(response.headers()).containsKey("Date");
+    }
+
+    @Test
+    void refusesABadlyEncodedBodyAndKeepsTheConnection() throws Exception {
+        RawConnection connection = start(TestServer.LIMITS);
+        String oversized =
+                compressText(" ".repeat(1 << 20)).repeat((int) (TestServer.LIMITS.maxBodyBytes() >> 20) + 50);
+
+        assertError(connection.send(formatEncodedPost("gzip", oversized)).readResponse(), 413, "LIMIT_EXCEEDED");
+        assertThat(connection
+                        .send(formatEncodedPost("gzip", STORE_BODY))
+                        .readResponse()
+                        .body())
+                .contains("not valid gzip");
+        assertThat(connection
+                        .send(formatEncodedPost("br", STORE_BODY))
+                        .readResponse()
+                        .body())
+                .contains("Content-Encoding=br");
+        assertError(
+                connection
+                        .send(formatEncodedPost("gzip", compressText(STORE_BODY).substring(0, 40)))
+                        .readResponse(),
+                400,
+                "INVALID_ARGUMENT");
+        assertThat(connection.send(READY_REQUEST).readResponse().status()).isEqualTo(200);
+        assertThat(server.hasMessage()).isFalse();
+    }
+
+    /** Returns one character for each compressed byte. */
+    private static String compressText(String text) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        try (var output = new GZIPOutputStream(bytes)) {
+            output.write(text.getBytes(ISO_8859_1));
+        }
+        return bytes.toString(ISO_8859_1);
+    }
+
+    private static byte[] formatEncodedPost(String encoding, String body) {
+        String head = formatPostHead("/v1/scans", "Content-Encoding: " + encoding, "Content-Length: " + body.length());
+        return (head + body).getBytes(ISO_8859_1);
     }
 
     @Test

@@ -50,6 +50,18 @@ final class ApiCaller {
         this.baseUrl = baseUrl;
         this.token = token;
         this.document = JSON.readTree(getText("/openapi.json").replace("#/components/schemas/", "#/$defs/"));
+        forbidUnlistedFields(document);
+    }
+
+    /** The document allows the response fields of later releases, but must list all those of this one. */
+    private static void forbidUnlistedFields(JsonNode node) {
+        node.forEach(ApiCaller::forbidUnlistedFields);
+        if (node instanceof ObjectNode schema
+                && schema.has("type")
+                && schema.has("properties")
+                && !schema.has("additionalProperties")) {
+            schema.put("additionalProperties", false);
+        }
     }
 
     /** Returns a caller of that coordinator, whose token has every role. */
