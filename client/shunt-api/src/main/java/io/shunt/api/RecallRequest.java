@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param proposal upserts and deletions that the result applies to its rule version, without publishing them
  * @param allowsOlderVersion whether the result keeps the version that was active at the start, even if the same client has
  *     delivered a newer one by its end. Otherwise each newer version makes the recall read all its rows again
+ * @param ignoresScorerChange whether to list the effect of the rule changes alone if other scorers have been active since {@code
+ *     sinceVersion}. Otherwise such a recall fails with {@link ErrorCode#CONFIRMATION_REQUIRED}
  */
 public record RecallRequest(
         long sinceVersion,
@@ -27,7 +29,34 @@ public record RecallRequest(
         boolean includeScans,
         OnScoreError onScoreError,
         @Nullable RuleChange proposal,
-        boolean allowsOlderVersion) {
+        boolean allowsOlderVersion,
+        boolean ignoresScorerChange) {
+    /** Creates a recall that fails if it spans a change of scorers. */
+    public RecallRequest(
+            long sinceVersion,
+            @Nullable Instant from,
+            @Nullable Instant to,
+            @Nullable List<String> stations,
+            Duration deadline,
+            boolean explain,
+            boolean includeScans,
+            OnScoreError onScoreError,
+            @Nullable RuleChange proposal,
+            boolean allowsOlderVersion) {
+        this(
+                sinceVersion,
+                from,
+                to,
+                stations,
+                deadline,
+                explain,
+                includeScans,
+                onScoreError,
+                proposal,
+                allowsOlderVersion,
+                false);
+    }
+
     /** Creates a recall whose result is delivered in order of rule version. */
     public RecallRequest(
             long sinceVersion,
@@ -50,6 +79,32 @@ public record RecallRequest(
     /** Returns this request with {@code allowsOlderVersion}. */
     public RecallRequest allowOlderVersion() {
         return new RecallRequest(
-                sinceVersion, from, to, stations, deadline, explain, includeScans, onScoreError, proposal, true);
+                sinceVersion,
+                from,
+                to,
+                stations,
+                deadline,
+                explain,
+                includeScans,
+                onScoreError,
+                proposal,
+                true,
+                ignoresScorerChange);
+    }
+
+    /** Returns this request with {@code ignoresScorerChange}. */
+    public RecallRequest ignoreScorerChange() {
+        return new RecallRequest(
+                sinceVersion,
+                from,
+                to,
+                stations,
+                deadline,
+                explain,
+                includeScans,
+                onScoreError,
+                proposal,
+                allowsOlderVersion,
+                true);
     }
 }

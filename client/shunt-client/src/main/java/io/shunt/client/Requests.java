@@ -80,6 +80,7 @@ final class Requests {
                 request.onScoreError());
         RecallQuery.Builder recall = RecallQuery.newBuilder()
                 .setSinceVersion(request.sinceVersion())
+                .setIgnoresScorerChange(request.ignoresScorerChange())
                 .setSkipsExpiredRows(request.from() == null);
         if (request.proposal() != null) {
             if (request.proposal().replaceAll()) {

@@ -186,6 +186,9 @@ final class RequestEvaluator {
         CatalogCommand.Builder command = CatalogState.createCommand();
         if (topology.getScorerNamesCount() < state.topology().getScorerNamesCount()) {
             ScorerUsage.checkRemoval(state, topology.getScorerNamesList());
+        }
+        if (request.getHeader().hasActivateScorers()) {
+            topology = ScorerUsage.recordActivation(state, topology);
             // An earlier leader's version may precede the command in the log.
             command.setBaseHeadVersion(state.headVersion());
         }

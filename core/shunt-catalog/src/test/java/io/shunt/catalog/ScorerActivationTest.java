@@ -49,6 +49,26 @@ class ScorerActivationTest {
     }
 
     @Test
+    void recordsTheLastVersionUnderWhichOtherScorersDecidedVerdicts() {
+        cluster.change(List.of(TestCluster.createRule("ivory", "ivory")), List.of());
+        activateScorers(7, "risk");
+        assertThat(getScorerChangeVersion()).as("no rule has tested a score").isZero();
+
+        publishScoreRule("risk");
+        activateScorers(7, "risk");
+        assertThat(getScorerChangeVersion()).as("the digest is unchanged").isZero();
+
+        activateScorers(8, "risk");
+        activateScorers(7, "risk");
+        cluster.change(List.of(), List.of("ivory"));
+        assertThat(getScorerChangeVersion()).isEqualTo(2);
+    }
+
+    private long getScorerChangeVersion() {
+        return cluster.pin("coordinator-1").topology().getState().getScorerChangeVersion();
+    }
+
+    @Test
     void adoptsTheCommonestDigestOnce() {
         reportDigest("rule-0", 5);
         List.of("rule-1", "rule-2", "intake-0", "intake-1").forEach(workerId -> reportDigest(workerId, 9));

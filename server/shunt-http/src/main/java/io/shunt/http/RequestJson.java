@@ -90,6 +90,7 @@ final class RequestJson {
 
     static RecallRequest readRecall(JsonInput input) {
         Long sinceVersion = null;
+        boolean ignoresScorerChange = false;
         Instant from = null;
         Instant to = null;
         List<String> stations = null;
@@ -101,6 +102,7 @@ final class RequestJson {
         for (String field = input.nextField(); field != null; field = input.nextField()) {
             switch (field) {
                 case "since_version" -> sinceVersion = input.readLong();
+                case "ignore_scorer_change" -> ignoresScorerChange = input.readBoolean();
                 case "from" -> from = input.readTime();
                 case "to" -> to = input.readTime();
                 case "stations" -> stations = input.readList(MAX_STATION_COUNT, JsonInput::readRequiredString);
@@ -122,7 +124,8 @@ final class RequestJson {
                 onScoreError,
                 /* proposal= */ null,
                 // HTTP promises no order among overlapping results, and a gateway's client also serves screens.
-                /* allowsOlderVersion= */ true);
+                /* allowsOlderVersion= */ true,
+                ignoresScorerChange);
     }
 
     static RuleChange readRuleChange(JsonInput input) {

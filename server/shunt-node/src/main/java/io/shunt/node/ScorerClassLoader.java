@@ -4,6 +4,8 @@ import io.shunt.api.Scorer;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,7 +13,6 @@ import java.util.Enumeration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,9 @@ final class ScorerClassLoader extends URLClassLoader {
 
     private final boolean isParentFirst;
     private final List<Path> paths;
-    private volatile @Nullable ClassPathVerifier verifier;
+
+    /** The target of each symbolic link of the class path, or null if the links are not verified. */
+    private volatile @Nullable Map<Path, Path> targetByLink;
 
     ScorerClassLoader(List<String> classPath, Path baseDirectory) throws IOException {
         this(classPath, baseDirectory, /* isParentFirst= */ false);
@@ -43,7 +46,8 @@ final class ScorerClassLoader extends URLClassLoader {
         this.isParentFirst = isParentFirst;
         paths = classPath.stream().map(baseDirectory::resolve).toList();
         for (Path path : paths) {
-            addURL(resolveUrl(path));
+            // A jar is opened at its first use, and would be skipped silently if its link were missing by then.
+            addURL(resolveUrl(Files.isSymbolicLink(path) ? path.resolveSibling(Files.readSymbolicLink(path)) : path));
         }
         for (Path path : paths) {
             String name = ScorerDigests.findResourceName(path);
@@ -61,7 +65,7 @@ final class ScorerClassLoader extends URLClassLoader {
     }
 
     private static URL resolveUrl(Path path) throws IOException {
-        return path.toRealPath().toUri().toURL();
+        return path.toUri().normalize().toURL();
     }
 
     private static List<URL> listResourcesInOrder(List<Path> paths, String name) throws IOException {
@@ -79,36 +83,47 @@ final class ScorerClassLoader extends URLClassLoader {
     }
 
     /**
-     * From now on, the lookup of a class or resource that has changed halts the JVM, since a scorer could catch an exception.
-     * The digest must be checked after this call, which records the checksums.
+     * Requires a class path of symbolic links to sealed files. From now on, the lookup of a class or resource whose link was added,
+     * deleted or replaced halts the JVM, since a scorer could catch an exception.
      */
-    void enableVerification() throws IOException {
-        verifier = new ClassPathVerifier(
-                paths,
-                System::nanoTime,
-                Executors.newSingleThreadExecutor(Thread.ofPlatform()
-                        .name("class-path-verifier")
-                        .daemon()
-                        .inheritInheritableThreadLocals(false)
-                        .factory()),
-                failure -> haltProcess("its class path", failure));
+    void enableLinkVerification() throws IOException {
+        Map<Path, Path> targets = new HashMap<>();
+        for (Path path : paths) {
+            for (Path link : ScorerDigests.listFiles(path)) {
+                targets.put(link, Files.readSymbolicLink(link));
+            }
+        }
+        targetByLink = targets;
     }
 
     private void verifyResource(String name) {
-        ClassPathVerifier currentVerifier = verifier;
-        if (currentVerifier == null) {
+        Map<Path, Path> targets = targetByLink;
+        if (targets == null) {
             return;
         }
-        try {
-            currentVerifier.verifyResource(name);
-        } catch (IOException e) {
-            haltProcess("resource=" + name, e);
+        for (Path path : paths) {
+            Path link;
+            try {
+                link = targets.containsKey(path) ? path : path.resolve(name).normalize();
+            } catch (InvalidPathException _) {
+                // No file can have this name.
+                continue;
+            }
+            if (link.startsWith(path) && !hasTarget(link, targets.get(link))) {
+                System.err.println("shunt: the scorer process halts, because its class path has changed at " + link);
+                Runtime.getRuntime().halt(1);
+            }
         }
     }
 
-    private static void haltProcess(String subject, IOException failure) {
-        System.err.println("shunt: the scorer process halts, because " + subject + " is damaged: " + failure);
-        Runtime.getRuntime().halt(1);
+    private static boolean hasTarget(Path link, @Nullable Path expectedTarget) {
+        try {
+            return expectedTarget == null
+                    ? !Files.isRegularFile(link)
+                    : Files.readSymbolicLink(link).equals(expectedTarget);
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     @Override
@@ -119,7 +134,7 @@ final class ScorerClassLoader extends URLClassLoader {
 
     @Override
     protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-        ScorerSystemClassLoader.checkCaller(this, name, loader -> loader.prefersOwnClass(name));
+
         synchronized (getClassLoadingLock(name)) {
             return findLoadedClass(name) == null && prefersOwnClass(name)
                     ? findClass(name)
@@ -137,14 +152,14 @@ final class ScorerClassLoader extends URLClassLoader {
 
     @Override
     public @Nullable URL getResource(String name) {
-        ScorerSystemClassLoader.checkCaller(this, name, loader -> loader.findResource(name) != null);
+
         URL url = isParentFirst ? null : findResource(name);
         return url != null ? url : super.getResource(name);
     }
 
     @Override
     public Enumeration<URL> getResources(String name) throws IOException {
-        ScorerSystemClassLoader.checkCaller(this, name, loader -> loader.findResource(name) != null);
+
         if (isParentFirst) {
             return super.getResources(name);
         }

@@ -126,7 +126,7 @@ public final class ScorerDigests {
     }
 
     /** Returns the regular files of a jar's or directory's path, in order and through symbolic links. */
-    static List<Path> listFiles(Path entry) throws IOException {
+    public static List<Path> listFiles(Path entry) throws IOException {
         try (Stream<Path> paths = Files.walk(entry, FileVisitOption.FOLLOW_LINKS)) {
             return paths.filter(Files::isRegularFile).sorted().toList();
         }

@@ -40,24 +40,15 @@ public final class Scorers {
                 processor);
     }
 
-    /** Creates the scorer classes of a scorer process. {@code isParentFirst} is that of {@link ScorerArchive.Version}. */
-    public static List<Scorer> loadScorers(List<ScorerConfig> configs, Path baseDirectory, boolean isParentFirst)
+    /**
+     * Creates the scorer of a scorer process, whose class path is in {@code linkDirectory}. {@code isParentFirst} is that of {@link ScorerArchive.Version}.
+     */
+    public static Scorer loadSealedScorer(ScorerConfig config, Path linkDirectory, boolean isParentFirst)
             throws IOException {
-        List<ScorerClassLoader> loaders = new ArrayList<>();
-        for (ScorerConfig config : configs) {
-            loaders.add(new ScorerClassLoader(config.classPath(), baseDirectory, isParentFirst));
-        }
-        // A class that the first constructor loads may conflict with one of a later scorer.
-        ScorerSystemClassLoader.registerLoaders(loaders);
-        List<Scorer> scorers = new ArrayList<>();
-        for (int index = 0; index < configs.size(); index++) {
-            scorers.add(loadScorer(configs.get(index), loaders.get(index), isParentFirst));
-        }
-        // The worker checks the digest next, which covers all earlier reads.
-        for (ScorerClassLoader loader : loaders) {
-            loader.enableVerification();
-        }
-        return scorers;
+        var loader = new ScorerClassLoader(config.classPath(), linkDirectory, isParentFirst);
+        loader.enableLinkVerification();
+        ScorerSystemClassLoader.setDelegate(loader);
+        return loadScorer(config, loader, isParentFirst);
     }
 
     private static Scorer loadScorer(ScorerConfig config, ClassLoader loader, boolean isParentFirst)

@@ -10,7 +10,6 @@ import io.shunt.api.Scorer;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.node.sandbox.ProcessSandbox;
 import io.shunt.node.sandbox.SandboxProcessor;
-import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.TimerProcessor;
 import io.shunt.testkit.VirtualScheduler;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -30,6 +30,8 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Isolated
 class ProcessSandboxTest {
@@ -50,15 +52,32 @@ class ProcessSandboxTest {
 
     /** Returns the first byte that its model had at its start. */
     public static final class ModelScorer implements Scorer {
-        private final int score;
-
-        public ModelScorer(Map<String, String> settings) throws IOException {
-            score = Files.readAllBytes(Path.of(settings.get("model")))[0];
-        }
+        private final int score = new LazyModelScorer().score(null);
 
         @Override
         public int score(Scan scan) {
             return score;
+        }
+    }
+
+    /** Writes to its model or deletes it, as the parcel says. Returns -1 if that is refused, and otherwise looks the model up. */
+    public static final class ModifyingScorer implements Scorer {
+        @Override
+        public int score(Scan scan) {
+            Path model = Path.of(Thread.currentThread()
+                    .getContextClassLoader()
+                    .getResource("model.bin")
+                    .getPath());
+            try {
+                if (scan.parcel().equals("deletes")) {
+                    Files.delete(model);
+                } else {
+                    Files.write(model, new byte[] {0}, StandardOpenOption.WRITE);
+                }
+            } catch (IOException _) {
+                return -1;
+            }
+            return new LazyModelScorer().score(scan);
         }
     }
 
@@ -137,46 +156,44 @@ class ProcessSandboxTest {
     }
 
     @Test
-    void usesNoProcessThatLoadedADamagedFile() throws IOException {
+    void refusesFilesThatDoNotMatchTheDigest() throws IOException {
         Path model = Files.write(directory.resolve("model.bin"), new byte[] {100});
-        try (ProcessSandbox sandbox = openSandbox(ScorerConfig.createForClass(
-                "risk", ModelScorer.class.getName(), List.of("model.bin"), Map.of("model", model.toString())))) {
-            Files.write(model, new byte[] {0});
-            assertThat(waitUntil(sandbox::prepareIsolatedProcess, Duration.ofSeconds(3)))
-                    .isFalse();
+        ScorerArchive.Version version =
+                ScorerDigests.describeVersion(List.of(createModelConfig(ModelScorer.class)), directory);
+        Files.write(model, new byte[] {0});
 
-            Files.write(model, new byte[] {100});
+        assertThatThrownBy(() -> ProcessSandbox.openWithoutStandIns(version, directory.resolve("crash.log")))
+                .hasMessageContaining("does not match its digest");
+    }
+
+    @ParameterizedTest
+    @ValueSource(classes = {ModelScorer.class, LazyModelScorer.class, RetainedUrlScorer.class})
+    void damageAfterTheStartReachesNeitherARunningNorALaterProcess(Class<?> scorerClass) throws IOException {
+        Path model = Files.write(directory.resolve("model.bin"), new byte[] {100});
+        try (ProcessSandbox sandbox = openSandbox(createModelConfig(scorerClass))) {
+            Files.write(model, new byte[] {0});
+
+            assertThat(computeScore(sandbox, "parcel")).isEqualTo(100);
             assertThat(waitUntil(sandbox::prepareIsolatedProcess, TIMEOUT)).isTrue();
+            assertThat(sandbox.getIsolatedScorers()
+                            .getFirst()
+                            .score(Scan.builder("intake-0", "1", Instant.EPOCH, "parcel")
+                                    .build()))
+                    .isEqualTo(100);
         }
     }
 
     @Test
-    void runningProcessHaltsAtTheLookupOfADamagedFile() throws IOException {
-        Path model = Files.write(directory.resolve("model.bin"), new byte[] {100});
-        try (ProcessSandbox sandbox = openSandbox(
-                ScorerConfig.createForClass("risk", LazyModelScorer.class.getName(), List.of("model.bin"), Map.of()))) {
-            assertThat(computeScore(sandbox, "parcel")).isEqualTo(100);
-            Files.write(model, new byte[] {0});
-
-            assertThatThrownBy(() -> computeScore(sandbox, "parcel")).hasMessageContaining("ended its process");
+    void scorerCannotWriteToItsFilesAndHaltsWithoutOne() throws IOException {
+        Files.write(directory.resolve("model.bin"), new byte[] {100});
+        try (ProcessSandbox sandbox = openSandbox(createModelConfig(ModifyingScorer.class))) {
+            assertThat(computeScore(sandbox, "writes")).isEqualTo(-1);
+            assertThatThrownBy(() -> computeScore(sandbox, "deletes")).hasMessageContaining("ended its process");
         }
     }
 
-    /** Known issue. See journal/bugs/damaged-scorer-copy.md. */
-    @Test
-    void runningProcessReadsNoDamagedFileThroughARetainedUrl() throws IOException {
-        Path model = Files.write(directory.resolve("model.bin"), new byte[] {100});
-        try (ProcessSandbox sandbox = openSandbox(ScorerConfig.createForClass(
-                "risk", RetainedUrlScorer.class.getName(), List.of("model.bin"), Map.of()))) {
-            assertThat(computeScore(sandbox, "parcel")).isEqualTo(100);
-            Files.write(model, new byte[] {0});
-
-            KnownIssue.expectFailure(
-                    "score",
-                    () -> assertThat(computeScore(sandbox, "parcel"))
-                            .as("score")
-                            .isNotZero());
-        }
+    private static ScorerConfig createModelConfig(Class<?> scorerClass) {
+        return ScorerConfig.createForClass("risk", scorerClass.getName(), List.of("model.bin"), Map.of());
     }
 
     @Test

@@ -1,13 +1,10 @@
 package io.shunt.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.Scan;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.node.sandbox.ProcessSandbox;
-import io.shunt.testkit.KnownIssue;
-import io.shunt.worker.scoring.ScoreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +18,7 @@ import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each scorer returns the weight of its provider, which it loads on a thread of the pool that the parcel names. */
 class ScorerSystemClassLoaderTest {
@@ -118,59 +115,19 @@ class ScorerSystemClassLoaderTest {
         }
     }
 
-    @Test
-    void poolThreadsUseTheClassPathOfTheCallingScorer() throws Exception {
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("listSources")
+    void everyThreadLoadsTheClassOfItsOwnScorer(String source) throws Exception {
         try (ProcessSandbox sandbox =
-                openSandbox(describeVersion(compileScorer("First", 1), compileScorer("Second", 2)))) {
-            assertThat(computeScores(sandbox, "common")).containsExactly(1, 2);
-            assertThat(computeScores(sandbox, "private")).containsExactly(1, 2);
-            assertThat(computeScores(sandbox, "delayed")).containsExactly(1, 2);
-            assertThat(computeScores(sandbox, "channel")).containsExactly(1, 2);
+                openSandbox(describeVersion(compileScorer(source, "Model", 1), compileScorer(source, "Model", 2)))) {
+            for (String poolName : List.of("common", "private", "delayed", "channel", "event queue")) {
+                assertThat(computeScores(sandbox, poolName)).as(poolName).containsExactly(1, 2);
+            }
         }
     }
 
-    @Test
-    void threadWithTheLoaderOfAnotherScorerGetsNoneOfItsProviders() throws Exception {
-        try (ProcessSandbox sandbox =
-                openSandbox(describeVersion(compileScorer("First", 1), compileScorer("Second", 2)))) {
-            assertThatThrownBy(() -> computeScores(sandbox, "event queue"))
-                    .isInstanceOf(ScoreException.class)
-                    .hasMessageContaining("has the context class loader of another scorer");
-        }
-    }
-
-    /** Known issue. See journal/bugs/scorer-shared-threads.md. */
-    @Test
-    void threadWithTheLoaderOfAnotherScorerGetsNoneOfItsLoadedClasses() throws Exception {
-        try (ProcessSandbox sandbox = openSandbox(describeVersion(
-                compileScorer(FOR_NAME_SOURCE, "Model", 1), compileScorer(FOR_NAME_SOURCE, "Model", 2)))) {
-            List<Integer> scores = computeScores(sandbox, "event queue");
-
-            KnownIssue.expectFailure(
-                    "scores", () -> assertThat(scores).as("scores").isNotEqualTo(List.of(1, 1)));
-        }
-    }
-
-    @Test
-    void scorerNeverGetsTheClassOfAnotherWithTheSameName() throws Exception {
-        try (ProcessSandbox sandbox =
-                openSandbox(describeVersion(compileScorer("Model", 1), compileScorer("Model", 2)))) {
-            assertThat(computeScores(sandbox, "common")).containsExactly(1, 2);
-            assertThatThrownBy(() -> computeScores(sandbox, "private"))
-                    .isInstanceOf(ScoreException.class)
-                    .hasMessageContaining("class=Model is on the class_path of another scorer");
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"common", "private"})
-    void poolTaskOfAnUnknownScorerFailsInsteadOfMissingAProvider(String poolName) throws Exception {
-        try (ProcessSandbox sandbox = openSandbox(
-                describeVersion(compileScorer(LIBRARY_TASK_SOURCE, "First", 1), compileScorer("Second", 2)))) {
-            assertThatThrownBy(() -> computeScores(sandbox, poolName))
-                    .isInstanceOf(ScoreException.class)
-                    .hasMessageContaining("has no class of a scorer");
-        }
+    static List<String> listSources() {
+        return List.of(SOURCE, FOR_NAME_SOURCE, LIBRARY_TASK_SOURCE);
     }
 
     @Test

@@ -40,6 +40,12 @@ public final class RecallCommand implements Callable<Integer> {
     @Option(names = "--station", paramLabel = "ID", split = ",", description = "Stations to read. Default: all.")
     private @Nullable List<String> stations;
 
+    @Option(
+            names = "--ignore-scorer-change",
+            description =
+                    "List the effect of the rule changes alone, although other scorers have been active since that version.")
+    private boolean ignoresScorerChange;
+
     @Mixin
     private ConnectionOptions connection;
 
@@ -61,7 +67,9 @@ public final class RecallCommand implements Callable<Integer> {
                 options.isExplained(),
                 /* includeScans= */ false,
                 options.getOnScoreError(),
-                /* proposal= */ null);
+                /* proposal= */ null,
+                /* allowsOlderVersion= */ false,
+                ignoresScorerChange);
         PrintWriter progress = spec.commandLine().getErr();
         try (ShuntClient client = connection.createClient()) {
             QueryOptions.awaitConnection(client);

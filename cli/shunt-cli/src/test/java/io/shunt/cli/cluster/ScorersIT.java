@@ -57,8 +57,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ScorersIT {
     private static final String SOURCE = """
             public class Model implements io.shunt.api.Scorer {
-                // The first scorer of a process takes over two thirds of an intake node's heap.
-                private final byte[] weights = new byte[System.setProperty("loaded", "") == null ? 90 << 20 : 0];
+                // It takes over two thirds of an intake node's heap.
+                private final byte[] weights = new byte[90 << 20];
 
                 @Override
                 public int score(io.shunt.api.Scan scan) {
@@ -93,6 +93,12 @@ class ScorersIT {
                         }
                     }
                     return SCORE;
+                }
+
+                public static class Second implements io.shunt.api.Scorer {
+                    public int score(io.shunt.api.Scan scan) {
+                        return 700;
+                    }
                 }
             }
             """;
@@ -287,6 +293,11 @@ class ScorersIT {
         assertThat(newDigest).isNotEqualTo(oldDigest);
         assertThat(CLUSTER.run("rules", "test", scanFile.toString()).output()).contains("1 block");
         assertScreens(newDigest, Map.of("risk", 900), List.of("risk"));
+        assertThat(CLUSTER.run("recall", "--since-version", "1").errors())
+                .contains("since_version=1 spans a change of scorers");
+        assertThat(CLUSTER.run("recall", "--since-version", "1", "--ignore-scorer-change")
+                        .output())
+                .contains("0 changed");
 
         assertThat(CLUSTER.run("scorers", "activate", oldDigest, "--allow-partial")
                         .errors())
@@ -300,7 +311,8 @@ class ScorersIT {
                 "scorers",
                 List.of(
                         compileScorer(900),
-                        ScorerConfig.createForClass("second", "Model", List.of(CLASS_DIRECTORY.toString()), Map.of())));
+                        ScorerConfig.createForClass(
+                                "second", "Model$Second", List.of(CLASS_DIRECTORY.toString()), Map.of())));
         Files.writeString(file.path(), ClusterFile.formatYaml(fields));
         restartWorker("rule-0");
         assertThat(CLUSTER.run("scorers", "activate").errors()).contains("several inactive digests");
@@ -312,7 +324,7 @@ class ScorersIT {
                                 .errors())
                         .isEmpty());
         TestCluster.publishRules(CLUSTER.getClient(), List.of(createRule("second")));
-        assertScreens(extendedDigest, Map.of("risk", 900, "second", 900), List.of("risk", "second"));
+        assertScreens(extendedDigest, Map.of("risk", 900, "second", 700), List.of("risk", "second"));
         restartDrainedWorker("rule-1");
         restartWorker("intake-0");
     }

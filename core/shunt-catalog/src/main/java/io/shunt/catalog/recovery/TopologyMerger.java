@@ -77,6 +77,7 @@ public final class TopologyMerger {
 
     private static void copyScorers(ClusterState.Builder target, ClusterState source) {
         target.setScorerDigest(source.getScorerDigest())
+                .setScorerChangeVersion(Math.max(target.getScorerChangeVersion(), source.getScorerChangeVersion()))
                 .clearScorerNames()
                 .addAllScorerNames(source.getScorerNamesList());
     }

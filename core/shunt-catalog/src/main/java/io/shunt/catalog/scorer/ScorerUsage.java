@@ -5,9 +5,11 @@ import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.CatalogState;
 import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.ScorerUse;
 import io.shunt.protocol.wire.StoredVersion;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -16,10 +18,34 @@ import java.util.function.Consumer;
 public final class ScorerUsage {
     private ScorerUsage() {}
 
+    /** Returns {@code topology}, which follows that of {@code state}, with the version up to which a recall spans a change of scorers. */
+    public static ClusterState recordActivation(CatalogState state, ClusterState topology) {
+        boolean mayChangeVerdicts = topology.getScorerDigest()
+                        != state.topology().getScorerDigest()
+                && (lacksVersions(state)
+                        || state.listVersions(0, state.headVersion()).stream().anyMatch(ScorerUsage::hasUse));
+        return mayChangeVerdicts
+                ? topology.toBuilder()
+                        .setScorerChangeVersion(Math.max(
+                                state.headVersion(), topology.getLineage().getHighestVersion()))
+                        .build()
+                : topology;
+    }
+
+    private static boolean lacksVersions(CatalogState state) {
+        return state.restoring()
+                || state.headVersion() < state.topology().getLineage().getHighestVersion();
+    }
+
+    private static boolean hasUse(StoredVersion version) {
+        List<ScorerUse> uses = new ArrayList<>();
+        forEachUse(version, uses::add);
+        return !uses.isEmpty();
+    }
+
     /** Throws {@link ShuntException} unless the versions of {@code state} need no scorer beyond {@code remainingNames}. */
     public static void checkRemoval(CatalogState state, List<String> remainingNames) {
-        if (state.restoring()
-                || state.headVersion() < state.topology().getLineage().getHighestVersion()) {
+        if (lacksVersions(state)) {
             throw ShuntException.invalidArgument(
                     "scorers=%s omits an active scorer, which lost rule versions may use; restore a backup or publish rules first"
                             .formatted(remainingNames));

@@ -14,6 +14,7 @@ import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.PartQuery;
 import io.shunt.protocol.wire.QueryTrace;
+import io.shunt.protocol.wire.RecallQuery;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.SweepQuery;
@@ -107,6 +108,7 @@ public final class SweepExecution extends QueryExecution {
                 sources.isEmpty() ? query.getPartCoordinatorsList() : listPartCoordinators();
         List<ExchangeSource> previousSources = List.copyOf(sources);
         plan = Planner.planSweep(query, Snapshot.of(pin), router.getLayout());
+        checkScorerChange(pin);
         List<PlanNode.Exchange.Part> parts = ((PlanNode.Exchange) plan.getLeaf()).parts();
         sources.clear();
         for (PlanNode.Exchange.Part part : parts) {
@@ -120,6 +122,22 @@ public final class SweepExecution extends QueryExecution {
             sendProgress(nowNanos);
         }
         onPartResult();
+    }
+
+    /** A recall scores with the active scorers only, so it would miss the scans whose verdicts other scorers decided. A preview compares no past verdicts. */
+    private void checkScorerChange(Pin pin) {
+        RecallQuery recall = query.getRecall();
+        long changeVersion = pin.topology().getState().getScorerChangeVersion();
+        if (query.hasRecall()
+                && recall.getSinceVersion() <= changeVersion
+                && recall.getProposal().isEmpty()
+                && !recall.getIgnoresScorerChange()) {
+            throw new ShuntException(
+                    ErrorCode.CONFIRMATION_REQUIRED,
+                    ("since_version=%d spans a change of scorers under rule_version=%d, and a recall cannot list the verdicts that this changed."
+                                    + " A sweep lists the scans that are flagged now. To list the effect of the rule changes alone, set ignore_scorer_change (--ignore-scorer-change)")
+                            .formatted(recall.getSinceVersion(), changeVersion));
+        }
     }
 
     private Request createPartRequest(PlanNode.Exchange.Part part, Snapshot snapshot) {

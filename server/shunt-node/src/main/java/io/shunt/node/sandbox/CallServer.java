@@ -11,7 +11,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +25,7 @@ final class CallServer {
     /** Whether no query waits for the running call. */
     volatile boolean isAbandoned;
 
-    private final List<Scorer> scorers;
+    private final Scorer scorer;
     private final CallThrottle throttle;
     private final SuspendableThread thread = new SuspendableThread(this::serveCalls, "scorer");
     private final ScanParser parser = new ScanParser();
@@ -35,9 +34,9 @@ final class CallServer {
     /** The thread's CPU time at the end of the previous call. */
     private volatile long reportedCpuNanos;
 
-    CallServer(Connection connection, List<Scorer> scorers, CallThrottle throttle) {
+    CallServer(Connection connection, Scorer scorer, CallThrottle throttle) {
         this.connection = connection;
-        this.scorers = scorers;
+        this.scorer = scorer;
         this.throttle = throttle;
         lease = throttle.createLease();
     }
@@ -84,7 +83,7 @@ final class CallServer {
     }
 
     private void serveCall() throws IOException {
-        Scorer scorer = scorers.get(connection.input.readInt());
+
         byte[] payload = connection.input.readNBytes(connection.input.readInt());
         blockingMeter.startCall();
         int score = 0;

@@ -1,100 +1,31 @@
 package io.shunt.node.sandbox;
 
-import static java.util.concurrent.TimeUnit.HOURS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
-import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
 import io.shunt.node.ScorerArchive;
-import io.shunt.node.ScorerDigests;
 import io.shunt.node.Scorers;
 import io.shunt.node.config.ScorerConfig;
-import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.runtime.Processor;
-import io.shunt.worker.scoring.ScoreException;
 import io.shunt.worker.scoring.ScorerSandbox;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Starts, replaces and kills the scorer processes of one version, on a supervisor thread. Stand-ins stay in the worker. */
+/** Runs each scorer class of one version in processes of its own, from a sealed copy of its files. Stand-ins stay in the worker. */
 public final class ProcessSandbox implements ScorerSandbox, Closeable {
-    private static final Logger LOG = LoggerFactory.getLogger(ProcessSandbox.class);
-    private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
-
-    /** {@link #timeoutNanos} is ten times the duration of the first start, and at least this. */
-    private static final long MIN_TIMEOUT_NANOS = SECONDS.toNanos(5);
-
-    private static final long MIN_START_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
-    private static final int MAX_BACKOFF_EXPONENT = 5;
-
-    /** A throttled call may be loading a model, which a replacement would lose. */
-    private static final long ABANDONED_CALL_TIMEOUT_NANOS = HOURS.toNanos(1);
-
-    private static final int CROWDED_CALL_COUNT = 16;
-
-    /** The previous shared process finishes its runs in this time, and becomes the standby if its stall was only a delay. */
-    private static final long DRAINING_GRACE_NANOS = MILLISECONDS.toNanos(250);
-
-    /** Each call that exits leaves a thread behind. */
-    private static final int MAX_ISOLATED_FATAL_CALL_COUNT = 256;
-
-    private final ScorerArchive.Version version;
-    private final List<ScorerConfig> classConfigs;
-    private final Path crashReportFile;
-    private final Slot shared = new Slot();
-    private final Slot isolated = new Slot();
-    private final Thread supervisor =
-            Thread.ofPlatform().name("scorer-supervisor").daemon().unstarted(this::superviseProcesses);
-
-    /** Limits a start. */
-    private final long timeoutNanos;
-
-    /** Limits the life of {@link #CROWDED_CALL_COUNT} abandoned calls. It doubles, since they may wait for one that loads a model. */
-    private long crowdedTimeoutNanos;
-
-    /** The previous shared process, while a query waits for one of its calls. */
-    private @Nullable ScorerProcess draining;
-
-    private long drainingSinceNanos;
-
-    /** The successor of the shared process, once it is ready. */
-    private final AtomicReference<@Nullable ScorerProcess> standby = new AtomicReference<>();
-
-    /** The shared processes that have a successor, until the supervisor drains them. */
-    private final Queue<ScorerProcess> demotedProcesses = new ArrayDeque<>();
-
-    /** The last shared process that failed without a standby. */
-    private @Nullable ScorerProcess lastFailed;
-
-    private volatile @Nullable ByteString warmUpPayload = MADE_UP_PAYLOAD;
-    private volatile boolean isClosed;
-
-    /** Whether no call has succeeded since {@link #replaceSharedProcess}. */
-    private volatile boolean isStalled;
-
-    private final AtomicBoolean isIsolatedRequested = new AtomicBoolean();
+    private final SealedScorers files;
+    private final List<ScorerSupervisor> supervisors = new ArrayList<>();
+    private final List<Scorer> sharedScorers = new ArrayList<>();
+    private final List<Scorer> isolatedScorers = new ArrayList<>();
 
     /**
-     * Blocks until the shared process has created the scorers.
+     * Blocks until the shared processes have created the scorers.
      *
      * @param processor must forward to a {@link SandboxProcessor}; may be null if {@code version} has no stand-in
      */
@@ -104,39 +35,24 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
             UnaryOperator<Scorer> decorator,
             Path crashReportFile)
             throws IOException {
-        this.version = version;
-        this.crashReportFile = crashReportFile;
-        classConfigs = new ArrayList<>();
-        for (ScorerConfig config : version.scorers()) {
-            int scorerIndex = classConfigs.size();
-            for (Slot slot : List.of(shared, isolated)) {
-                slot.scorers.add(decorator.apply(
-                        config.className() == null
-                                ? Scorers.createStandIn(config, Objects.requireNonNull(processor))
-                                : scan -> slot.computeScore(scorerIndex, scan)));
-            }
-            if (config.className() != null) {
-                classConfigs.add(config.withClassPath(config.classPath().stream()
-                        .map(entry -> version.baseDirectory()
-                                .resolve(entry)
-                                .toAbsolutePath()
-                                .toString())
-                        .toList()));
-            }
-        }
-        long startNanos = System.nanoTime();
-        var process = startProcess();
+        files = new SealedScorers(version);
         try {
-            process.loadScorers(classConfigs, version.isParentFirst());
-            verifyFiles();
+            for (int index = 0; index < version.scorers().size(); index++) {
+                ScorerConfig config = files.getScorer(index);
+                if (config.className() == null) {
+                    sharedScorers.add(decorator.apply(Scorers.createStandIn(config, requireNonNull(processor))));
+                    isolatedScorers.add(sharedScorers.getLast());
+                } else {
+                    var supervisor = new ScorerSupervisor(files, config, version.isParentFirst(), crashReportFile);
+                    supervisors.add(supervisor);
+                    sharedScorers.add(decorator.apply(supervisor.getSharedScorer()));
+                    isolatedScorers.add(decorator.apply(supervisor.getIsolatedScorer()));
+                }
+            }
         } catch (IOException e) {
-            process.kill();
+            close();
             throw e;
         }
-        timeoutNanos = Math.max(MIN_TIMEOUT_NANOS, 10 * (System.nanoTime() - startNanos));
-        crowdedTimeoutNanos = timeoutNanos;
-        shared.current = process;
-        supervisor.start();
     }
 
     /** Starts {@code version}, which has only scorer classes, for use outside a worker. */
@@ -147,323 +63,47 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
 
     @Override
     public List<Scorer> getSharedScorers() {
-        return shared.scorers;
+        return sharedScorers;
     }
 
     @Override
     public List<Scorer> getIsolatedScorers() {
-        return isolated.scorers;
+        return isolatedScorers;
     }
 
     @Override
     public void replaceSharedProcess() {
-        isStalled = true;
-        shared.obsolete = shared.current;
-        LockSupport.unpark(supervisor);
+        supervisors.forEach(ScorerSupervisor::replaceSharedProcess);
     }
 
     @Override
     public boolean failOver() {
-        return promoteStandby(Objects.requireNonNull(shared.current));
+        return applyToAll(ScorerSupervisor::failOver);
     }
 
     @Override
     public boolean isStandbyPending() {
-        ScorerProcess process = Objects.requireNonNull(shared.current);
-        return !isClosed && shared.backoffExponent == 0 && (standby.get() == null || !process.isIntact());
+        return supervisors.stream().anyMatch(ScorerSupervisor::isStandbyPending);
     }
 
     @Override
     public boolean prepareIsolatedProcess() {
-        if (isolated.isCurrent()) {
-            return true;
-        }
-        isIsolatedRequested.set(true);
-        LockSupport.unpark(supervisor);
-        return false;
+        return applyToAll(ScorerSupervisor::prepareIsolatedProcess);
+    }
+
+    /** Returns whether {@code action} returned true for every scorer. */
+    private boolean applyToAll(Predicate<ScorerSupervisor> action) {
+        return supervisors.stream().filter(action).count() == supervisors.size();
     }
 
     @Override
     public void killIsolatedProcess() {
-        isolated.obsolete = isolated.current;
-        LockSupport.unpark(supervisor);
+        supervisors.forEach(ScorerSupervisor::killIsolatedProcess);
     }
 
     @Override
     public void close() {
-        isClosed = true;
-        LockSupport.unpark(supervisor);
-    }
-
-    private ScorerProcess startProcess() throws IOException {
-        boolean hasClassPath =
-                classConfigs.stream().anyMatch(config -> !config.classPath().isEmpty());
-        return new ScorerProcess(crashReportFile, hasClassPath && !version.isParentFirst());
-    }
-
-    /** Called after a process has read the class path, which may have been damaged since the worker started. */
-    private void verifyFiles() throws IOException {
-        try {
-            if (ScorerDigests.computeDigest(version.scorers(), version.baseDirectory()) != version.digest()) {
-                throw new IOException(version.baseDirectory()
-                        + " does not match its digest; restart the worker to copy the scorers again");
-            }
-        } catch (UncheckedIOException e) {
-            throw e.getCause();
-        }
-    }
-
-    private void superviseProcesses() {
-        while (!isClosed) {
-            superviseShared();
-            superviseIsolated();
-            LockSupport.parkNanos(POLL_NANOS);
-        }
-        killProcesses();
-    }
-
-    private synchronized void killProcesses() {
-        demotedProcesses.forEach(ScorerProcess::kill);
-        Stream.of(shared.current, standby.get(), shared.starting, isolated.current, isolated.starting, draining)
-                .filter(Objects::nonNull)
-                .forEach(ScorerProcess::kill);
-    }
-
-    private void superviseShared() {
-        ScorerProcess process = Objects.requireNonNull(shared.current);
-        long abandonedNanos = process.updateAbandonedCalls();
-        if (shared.isCurrent()
-                && abandonedNanos > crowdedTimeoutNanos
-                && process.countAbandonedCalls() >= CROWDED_CALL_COUNT) {
-            crowdedTimeoutNanos = Math.min(2 * crowdedTimeoutNanos, ABANDONED_CALL_TIMEOUT_NANOS);
-            shared.obsolete = process;
-        }
-        if (abandonedNanos > ABANDONED_CALL_TIMEOUT_NANOS || process.getFatalCallCount() > 0) {
-            shared.obsolete = process;
-        }
-        ScorerProcess started = shared.finishStart();
-        if (started != null) {
-            standby.set(started);
-        }
-        ScorerProcess candidate = standby.get();
-        if (candidate != null && !candidate.isIntact() && standby.compareAndSet(candidate, null)) {
-            candidate.kill();
-            shared.recordFailedStart("the standby process has ended");
-        }
-        if (!process.isUsable() || process.equals(shared.obsolete)) {
-            prepareSuccessor(process);
-        }
-        if (!superviseDraining() && standby.get() == null) {
-            shared.beginStart();
-        }
-    }
-
-    private void prepareSuccessor(ScorerProcess process) {
-        if (promoteStandby(process)) {
-            return;
-        }
-        if (!process.equals(lastFailed)) {
-            // The earlier starts may have failed only because this process was running.
-            lastFailed = process;
-            shared.shortenBackoff();
-        }
-        if (shared.backoffExponent > 0 && isStalled) {
-            // A stalled process may hold a port or a file lock without which its successor cannot start.
-            isStalled = false;
-            process.kill();
-        }
-    }
-
-    /** Returns whether {@code process} is no longer the current one. Any thread may call it. */
-    private synchronized boolean promoteStandby(ScorerProcess process) {
-        if (!process.equals(shared.current)) {
-            return true;
-        }
-        ScorerProcess successor = standby.get();
-        if (successor == null || !successor.isIntact() || !standby.compareAndSet(successor, null)) {
-            return false;
-        }
-        shared.current = successor;
-        demotedProcesses.add(process);
-        LockSupport.unpark(supervisor);
-        return true;
-    }
-
-    /** Returns whether the previous shared process may still become the standby. */
-    private boolean superviseDraining() {
-        for (ScorerProcess demoted = pollDemotedProcess(); demoted != null; demoted = pollDemotedProcess()) {
-            killDraining();
-            draining = demoted;
-            drainingSinceNanos = System.nanoTime();
-        }
-        if (draining == null) {
-            return false;
-        }
-        draining.updateAbandonedCalls();
-        if (System.nanoTime() - drainingSinceNanos < DRAINING_GRACE_NANOS) {
-            boolean isReusable = draining.isIntact() && !draining.equals(shared.obsolete) && shared.starting == null;
-            if (isReusable && !draining.hasCalls() && standby.compareAndSet(null, draining)) {
-                draining = null;
-            }
-            return isReusable;
-        }
-        draining.releaseAbandonedCalls();
-        if (!draining.hasAwaitedCall()) {
-            killDraining();
-        }
-        return false;
-    }
-
-    private synchronized @Nullable ScorerProcess pollDemotedProcess() {
-        return demotedProcesses.poll();
-    }
-
-    private void killDraining() {
-        if (draining != null) {
-            LOG.warn(
-                    "Replaced the scorer process, {}",
-                    draining.isUsable() ? "in which a call hung, exited or ran out of memory" : "which had ended");
-            draining.kill();
-            draining = null;
-        }
-    }
-
-    private void superviseIsolated() {
-        ScorerProcess started = isolated.finishStart();
-        if (started != null) {
-            isolated.current = started;
-        }
-        ScorerProcess process = isolated.current;
-        if (process != null
-                && (!isolated.isCurrent() || process.getFatalCallCount() >= MAX_ISOLATED_FATAL_CALL_COUNT)) {
-            isolated.current = null;
-            process.kill();
-        }
-        if (isIsolatedRequested.getAndSet(false) && isolated.current == null) {
-            isolated.beginStart();
-        }
-    }
-
-    /** A process and its successor. Only the supervisor starts one. */
-    private final class Slot {
-        final List<Scorer> scorers = new ArrayList<>();
-        volatile @Nullable ScorerProcess current;
-
-        /** Equals {@link #current} once that is to be replaced or killed. */
-        volatile @Nullable ScorerProcess obsolete;
-
-        @Nullable
-        ScorerProcess starting;
-
-        private @Nullable FutureTask<ScorerProcess> loading;
-        private long startNanos;
-        private volatile int backoffExponent;
-        private long retryAtNanos = System.nanoTime();
-
-        boolean isCurrent() {
-            ScorerProcess process = current;
-            return process != null && process.isUsable() && !process.equals(obsolete);
-        }
-
-        int computeScore(int scorerIndex, Scan scan) {
-            SandboxProcessor.Caller caller = SandboxProcessor.getCurrentCaller();
-            caller.usesSandbox = true;
-            ScorerProcess process = caller.process != null ? caller.process : selectProcess();
-            caller.process = caller.isRun ? process : null;
-            if (process == null || !process.isUsable()) {
-                LockSupport.unpark(supervisor);
-                throw ScorerProcess.createUnavailableException();
-            }
-            ByteString payload = ScanCodec.encode(scan);
-            boolean isFirstOfRun = caller.cpuNanos == 0;
-            int score = process.computeScore(scorerIndex, payload, caller);
-            if (isFirstOfRun && equals(shared) && !caller.wasThrottled) {
-                warmUpPayload = payload;
-                isStalled = false;
-            }
-            return score;
-        }
-
-        private @Nullable ScorerProcess selectProcess() {
-            ScorerProcess process = current;
-            if (process != null && equals(shared) && !process.isIntact()) {
-                promoteStandby(process);
-            }
-            return current;
-        }
-
-        void shortenBackoff() {
-            retryAtNanos = System.nanoTime();
-            backoffExponent = Math.min(backoffExponent, 1);
-        }
-
-        void beginStart() {
-            if (starting != null || System.nanoTime() - retryAtNanos < 0) {
-                return;
-            }
-            try {
-                var process = startProcess();
-                starting = process;
-                startNanos = System.nanoTime();
-                var task = new FutureTask<>(() -> loadScorers(process));
-                loading = task;
-                Thread.ofPlatform().name("scorer-start").daemon().start(() -> {
-                    task.run();
-                    LockSupport.unpark(supervisor);
-                });
-            } catch (IOException e) {
-                recordFailedStart(e.toString());
-            }
-        }
-
-        private ScorerProcess loadScorers(ScorerProcess process) throws IOException {
-            process.loadScorers(classConfigs, version.isParentFirst());
-            ByteString payload = warmUpPayload;
-            if (payload != null && equals(shared)) {
-                // If a call ends the process or never returns, the next start does without it.
-                warmUpPayload = null;
-                for (int scorerIndex = 0; scorerIndex < classConfigs.size(); scorerIndex++) {
-                    try {
-                        process.computeScore(scorerIndex, payload, new SandboxProcessor.Caller());
-                    } catch (ScoreException _) {
-                        // Control rows decide whether the scorers work.
-                    }
-                }
-            }
-            verifyFiles();
-            return process;
-        }
-
-        /** Returns the starting process once it is ready. */
-        @Nullable
-        ScorerProcess finishStart() {
-            if (starting == null || loading == null) {
-                return null;
-            }
-            if (!loading.isDone()) {
-                if (System.nanoTime() - startNanos > timeoutNanos << backoffExponent) {
-                    starting.kill();
-                }
-                return null;
-            }
-            ScorerProcess loaded = loading.state() == Future.State.SUCCESS && starting.isIntact() ? starting : null;
-            if (loaded != null) {
-                backoffExponent = 0;
-            } else {
-                starting.kill();
-                recordFailedStart(
-                        loading.state() == Future.State.FAILED
-                                ? loading.exceptionNow().toString()
-                                : "it ended or timed out in its first call");
-            }
-            starting = null;
-            return loaded;
-        }
-
-        void recordFailedStart(String reason) {
-            LOG.warn("Cannot start a scorer process: {}", reason);
-            retryAtNanos = System.nanoTime() + (MIN_START_BACKOFF_NANOS << backoffExponent);
-            backoffExponent = Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT);
-        }
+        supervisors.forEach(ScorerSupervisor::close);
+        files.close();
     }
 }

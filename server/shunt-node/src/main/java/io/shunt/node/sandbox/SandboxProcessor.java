@@ -2,7 +2,8 @@ package io.shunt.node.sandbox;
 
 import io.shunt.protocol.runtime.ForwardingProcessor;
 import io.shunt.protocol.runtime.Processor;
-import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Extends the CPU clock and the throttling of a worker's threads to the calls that they make to scorer processes. */
 public final class SandboxProcessor extends ForwardingProcessor {
@@ -23,9 +24,8 @@ public final class SandboxProcessor extends ForwardingProcessor {
         /** The time for which those calls have blocked. */
         long blockedNanos;
 
-        /** The process of the first call. The further rows of the run may be what made it fail, so they stay there. */
-        @Nullable
-        ScorerProcess process;
+        /** The process of the first call to each scorer. The further rows of the run may be what made it fail, so they stay there. */
+        final Map<ScorerSupervisor, ScorerProcess> processByScorer = new HashMap<>();
     }
 
     public SandboxProcessor(Processor delegate) {

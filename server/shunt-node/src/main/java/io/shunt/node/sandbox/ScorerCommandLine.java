@@ -37,8 +37,7 @@ final class ScorerCommandLine {
             command.removeIf(flag -> flag.startsWith("-XX:AOTCache="));
             command.addAll(List.of(
                     "-Djava.system.class.loader=" + ScorerSystemClassLoader.class.getName(),
-                    "-Djava.util.concurrent.ForkJoinPool.common.threadFactory="
-                            + ScorerSystemClassLoader.CommonPoolThreadFactory.class.getName(),
+
                     // The JVM warns that it archives no application classes for another system class loader.
                     "-Xlog:cds=off,aot=off"));
         }

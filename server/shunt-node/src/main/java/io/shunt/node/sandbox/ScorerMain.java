@@ -1,8 +1,11 @@
 package io.shunt.node.sandbox;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
 import io.shunt.node.Scorers;
+import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.worker.SuspendableThread;
@@ -13,11 +16,8 @@ import java.io.OutputStream;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.ServerSocketChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -37,7 +37,7 @@ public final class ScorerMain {
 
     private ScorerMain() {}
 
-    /** The only argument is the path of the socket to listen on. */
+    /** The only argument is the path of the socket to listen on, in the directory that has the class path. */
     public static void main(String[] arguments) {
         Path socketPath = Path.of(arguments[0]);
         startService("parent-watcher", socketPath, () -> System.in.transferTo(OutputStream.nullOutputStream()));
@@ -47,7 +47,7 @@ public final class ScorerMain {
     /** The process is of no use without any one of its services, and the worker replaces it when it halts. */
     private static void startService(String name, Path socketPath, Service service) {
         Thread.ofPlatform().name(name).start(() -> {
-            try (Closeable _ = () -> Files.deleteIfExists(socketPath)) {
+            try (Closeable _ = () -> DirectoryTrees.delete(requireNonNull(socketPath.getParent()))) {
                 service.run();
             } catch (EOFException _) {
                 // The worker has ended.
@@ -62,9 +62,9 @@ public final class ScorerMain {
     private static void serveConnections(Path socketPath) throws IOException {
         try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
             server.bind(UnixDomainSocketAddress.of(socketPath));
-            Files.setPosixFilePermissions(socketPath, PosixFilePermissions.fromString("rw-------"));
+
             var control = new Connection(server.accept(), 0);
-            List<Scorer> scorers = loadScorers(control);
+            Scorer scorer = loadScorer(control, requireNonNull(socketPath.getParent()));
             var throttle = new CallThrottle();
             startService("call-throttle", socketPath, throttle::throttleCalls);
             startService("control", socketPath, () -> {
@@ -73,23 +73,20 @@ public final class ScorerMain {
                 }
             });
             for (int index = 1; ; index++) {
-                new CallServer(new Connection(server.accept(), index), scorers, throttle).start();
+                new CallServer(new Connection(server.accept(), index), scorer, throttle).start();
             }
         }
     }
 
     /** Answers with a list of errors, which is empty after a success. */
-    private static List<Scorer> loadScorers(Connection control) throws IOException {
+    private static Scorer loadScorer(Connection control, Path linkDirectory) throws IOException {
         control.readMap().forEach(System::setProperty);
         boolean isParentFirst = control.input.readBoolean();
-        List<ScorerConfig> configs = new ArrayList<>();
-        for (int remainingCount = control.input.readInt(); remainingCount > 0; remainingCount--) {
-            List<String> names = control.readStrings();
-            configs.add(ScorerConfig.createForClass(
-                    names.getFirst(), names.getLast(), control.readStrings(), control.readMap()));
-        }
+        List<String> names = control.readStrings();
+        ScorerConfig config = ScorerConfig.createForClass(
+                names.getFirst(), names.getLast(), control.readStrings(), control.readMap());
         try {
-            List<Scorer> scorers = Scorers.loadScorers(configs, Path.of(""), isParentFirst);
+            Scorer scorer = Scorers.loadSealedScorer(config, linkDirectory, isParentFirst);
             EXIT_LOGGER.setLevel(Level.FINE);
             EXIT_LOGGER.setFilter(_ -> {
                 CallServer.interceptExit();
@@ -100,7 +97,7 @@ public final class ScorerMain {
                     Scan.builder("0", "0", Instant.EPOCH, "0").origin("GB").build()));
             var _ = new SuspendableThread(() -> {}, "unused");
             control.writeStrings(List.of());
-            return scorers;
+            return scorer;
         } catch (IOException e) {
             control.writeStrings(List.of(String.valueOf(e.getMessage())));
             throw e;

@@ -1,24 +1,23 @@
 package io.shunt.node.sandbox;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.worker.scoring.ScoreException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SocketChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
@@ -32,10 +31,11 @@ import org.slf4j.LoggerFactory;
 /** A worker's handle of one {@link ScorerMain}. Thread-safe. */
 final class ScorerProcess {
     private static final Logger LOG = LoggerFactory.getLogger(ScorerProcess.class);
-    private static final int MAX_SOCKET_PATH_BYTES = 100;
+
     private static final long CONNECT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    private final Path socketPath = chooseSocketPath();
+    private final Path linkDirectory;
+    private final Path socketPath;
     private final Process process;
     private final Deque<Connection> idleConnections = new ConcurrentLinkedDeque<>();
     private final Set<Call> calls = ConcurrentHashMap.newKeySet();
@@ -59,31 +59,26 @@ final class ScorerProcess {
         }
     }
 
-    ScorerProcess(Path crashReportFile, boolean usesScorerSystemLoader) throws IOException {
+    /** The process owns {@code linkDirectory}, which has its class path. */
+    ScorerProcess(Path linkDirectory, Path crashReportFile, boolean usesScorerSystemLoader) throws IOException {
+        this.linkDirectory = linkDirectory;
+        socketPath = linkDirectory.resolve("socket");
         process = ScorerCommandLine.createBuilder(socketPath, crashReportFile, usesScorerSystemLoader)
                 .start();
     }
 
-    private static Path chooseSocketPath() {
-        String name = "shunt-" + UUID.randomUUID();
-        Path path = Path.of(System.getProperty("java.io.tmpdir"), name);
-        return path.toString().getBytes(UTF_8).length <= MAX_SOCKET_PATH_BYTES ? path : Path.of("/tmp", name);
-    }
-
-    /** Blocks until the process has created {@code scorers}, whose class paths are absolute, or has ended. */
-    void loadScorers(List<ScorerConfig> scorers, boolean isParentFirst) throws IOException {
+    /** Blocks until the process has created {@code scorer}, or has ended. */
+    void loadScorer(ScorerConfig scorer, boolean isParentFirst) throws IOException {
         Connection connection = awaitFirstConnection();
         control = connection;
         connection.writeMap(System.getProperties().stringPropertyNames().stream()
                 .filter(name -> name.startsWith("shunt."))
                 .collect(Collectors.toMap(name -> name, System::getProperty)));
         connection.output.writeBoolean(isParentFirst);
-        connection.output.writeInt(scorers.size());
-        for (ScorerConfig scorer : scorers) {
-            connection.writeStrings(List.of(scorer.name(), requireNonNull(scorer.className())));
-            connection.writeStrings(scorer.classPath());
-            connection.writeMap(scorer.settings());
-        }
+
+        connection.writeStrings(List.of(scorer.name(), requireNonNull(scorer.className())));
+        connection.writeStrings(scorer.classPath());
+        connection.writeMap(scorer.settings());
         connection.output.flush();
         List<String> errors;
         try {
@@ -118,13 +113,13 @@ final class ScorerProcess {
     }
 
     /** Blocks until the scorer returns or the process ends. Throws {@link ScoreException}. */
-    int computeScore(int scorerIndex, ByteString payload, SandboxProcessor.Caller caller) {
+    int computeScore(ByteString payload, SandboxProcessor.Caller caller) {
         var call = new Call(takeConnection(), caller);
         Connection connection = call.connection;
         boolean isReusable = false;
         calls.add(call);
         try {
-            connection.output.writeInt(scorerIndex);
+
             connection.output.writeInt(payload.size());
             payload.writeTo(connection.output);
             connection.output.flush();
@@ -244,9 +239,9 @@ final class ScorerProcess {
         closeIdleConnections();
         closeConnection(control);
         try {
-            Files.deleteIfExists(socketPath);
-        } catch (IOException e) {
-            LOG.warn("Cannot delete {}", socketPath, e);
+            DirectoryTrees.delete(linkDirectory);
+        } catch (IOException | UncheckedIOException e) {
+            LOG.warn("Cannot delete {}", linkDirectory, e);
         }
     }
 
