@@ -7,7 +7,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: No coordinator answers the scrape, so the other alerts cannot fire.
+          summary: No coordinator answers the scrape, so the other alerts cannot fire. All are down, or the catalog has no majority.
 
       - alert: ShuntMissBurst
         expr: >

@@ -21,6 +21,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [CPU limits with cgroups](decisions/cpu-limits.md)
 - [The decision log's backlog](decisions/decision-log-backlog.md)
 - [Searching the decision logs](decisions/decision-search.md)
+- [Diagnosing a node without a token](decisions/monitor-port.md)
 - [Design review](decisions/design-review.md)
 - [CPU time for each scan, with the second engine](decisions/engine-overhead.md)
 - [An event loop for each core](decisions/event-loops.md)

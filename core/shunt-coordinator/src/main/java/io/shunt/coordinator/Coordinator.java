@@ -49,7 +49,7 @@ public final class Coordinator implements Component {
     private final EventLoop loop;
     private final QueryEngine engine;
     private final ForwardedRequests forwardedRequests;
-    private final TokenRefresh tokenRefresh;
+    private final TokenVerifier tokenVerifier;
     private final VersionPinner pinner;
     private final CatalogGateway catalog;
     private final AdminHandler admin;
@@ -72,7 +72,7 @@ public final class Coordinator implements Component {
         this.loop = context.loop();
         this.engine = new QueryEngine(context, policy, heap, pinner, deltas, scanWriter, observers);
         this.forwardedRequests = new ForwardedRequests(loop, this, engine::requestPin);
-        this.tokenRefresh = new TokenRefresh(loop, this::confirmMajority);
+        this.tokenVerifier = new TokenVerifier(loop, pinner, engine);
         this.pinner = pinner;
         this.catalog = catalog;
         this.admin = admin;
@@ -184,14 +184,17 @@ public final class Coordinator implements Component {
                     searchDecisions(request, grant);
                 } else if (message.getAdmin().hasReadiness()) {
                     requireController(grant);
-                    reportReadiness(request, request.deadlineNanos() - remainingNanos / 2);
-                } else if (pinner.hasTokenLease()) {
-                    callAdmin(request, grant, remainingNanos);
+                    long endNanos = request.deadlineNanos() - remainingNanos / 2;
+                    tokenVerifier.verifyToken(request, grant, _ -> reportReadiness(request, endNanos));
                 } else {
-                    tokenRefresh.runAfterRefresh(() -> callAdminIfGranted(request, grant.getTokenHash()));
+                    tokenVerifier.verifyToken(request, grant, verifiedGrant -> callAdmin(request, verifiedGrant));
                 }
             }
-            case DISCOVERY -> request.respond(Response.newBuilder().setDiscovery(describeCoordinators()));
+            case DISCOVERY ->
+                tokenVerifier.verifyToken(
+                        request,
+                        grant,
+                        _ -> request.respond(Response.newBuilder().setDiscovery(describeCoordinators())));
             case KIND_NOT_SET -> throw ShuntException.invalidArgument("the request has no known kind");
         }
     }
@@ -207,7 +210,7 @@ public final class Coordinator implements Component {
                     if (response.hasFailure()) {
                         request.fail(response.getFailure());
                     } else {
-                        callAdmin(request, grant, request.deadlineNanos() - loop.nanoTime());
+                        callAdmin(request, grant);
                     }
                 });
     }
@@ -224,19 +227,11 @@ public final class Coordinator implements Component {
         }
     }
 
-    private void callAdminIfGranted(ClientRequest request, ByteString tokenHash) {
-        try {
-            callAdmin(request, requireGrant(tokenHash), request.deadlineNanos() - loop.nanoTime());
-        } catch (ShuntException e) {
-            request.fail(Failures.fromException(e));
-        }
-    }
-
-    private void callAdmin(ClientRequest request, TokenGrant grant, long remainingNanos) {
+    private void callAdmin(ClientRequest request, TokenGrant grant) {
         admin.handle(
                 request.message().getAdmin(),
                 grant,
-                Math.max(0, remainingNanos),
+                Math.max(0, request.deadlineNanos() - loop.nanoTime()),
                 response -> request.respond(Response.newBuilder().setAdmin(response)),
                 request::fail);
     }

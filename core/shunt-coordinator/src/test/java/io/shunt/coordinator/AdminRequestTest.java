@@ -6,11 +6,14 @@ import io.shunt.api.Scorer;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.DiscoveryRequest;
 import io.shunt.protocol.wire.MetricsRequest;
 import io.shunt.protocol.wire.ReadinessRequest;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
+import io.shunt.protocol.wire.StatusRequest;
 import io.shunt.protocol.wire.TokenRole;
+import io.shunt.protocol.wire.TracesRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,13 +35,27 @@ class AdminRequestTest {
         assertThat(requestMetrics(deadlineMs).getFailure().getCode()).isEqualTo("UNAUTHENTICATED");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void servesMetricsWithoutATokenLease(boolean isCatalogAvailable) {
-        cluster.catalogAvailable = isCatalogAvailable;
+    @Test
+    void servesMetricsWithoutATokenLeaseAfterANewPin() {
         cluster.hasTokenLease = false;
 
         assertThat(requestMetrics(5_000).hasAdmin()).isTrue();
+    }
+
+    @Test
+    void refusesEveryReadToATokenThatCannotBeVerified() {
+        cluster.catalogAvailable = false;
+        cluster.hasTokenLease = false;
+
+        assertThat(List.of(
+                        requestMetrics(5_000),
+                        callAdmin(AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()), 5_000),
+                        callAdmin(AdminRequest.newBuilder().setTraces(TracesRequest.getDefaultInstance()), 5_000),
+                        requestReadiness(),
+                        cluster.await(cluster.submit(
+                                Request.newBuilder().setDiscovery(DiscoveryRequest.getDefaultInstance()), 5_000))))
+                .extracting(response -> response.getFailure().getCode())
+                .containsOnly("CATALOG_UNAVAILABLE");
     }
 
     @ParameterizedTest

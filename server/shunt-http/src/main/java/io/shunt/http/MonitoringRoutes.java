@@ -24,15 +24,15 @@ final class MonitoringRoutes {
 
     static List<Route> createRoutes(Backend backend) {
         return List.of(
-                Route.createPublicGet("/health/ready", _ -> checkReadiness(backend)),
+                Route.createPublicGet("/health/ready", _ -> createReadinessReply(backend.checkReadiness())),
                 Route.createGet("/metrics", exchange -> getMetrics(exchange, /* allNodes= */ false)),
                 Route.createGet("/metrics/cluster", exchange -> getMetrics(exchange, /* allNodes= */ true)),
                 Route.createGet("/v1/status", MonitoringRoutes::getStatus),
                 Route.createGet("/v1/traces", MonitoringRoutes::getTraces, "query_id"));
     }
 
-    private static CompletableFuture<Reply> checkReadiness(Backend backend) {
-        return backend.checkReadiness()
+    static CompletableFuture<Reply> createReadinessReply(CompletableFuture<Optional<String>> readiness) {
+        return readiness
                 .completeOnTimeout(Optional.of("the event loop is not responding"), 1, SECONDS)
                 .thenApply(unreadyReason -> unreadyReason
                         .map(reason -> Reply.ofError(503, "NOT_READY", reason))

@@ -31,7 +31,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code shunt node}. */
-@Command(name = "node", description = "Runs one node, or changes the members of a running cluster.")
+@Command(
+        name = "node",
+        description = "Runs one node, or changes the members of a running cluster.",
+        subcommands = NodeStatusCommand.class)
 public final class NodeCommand {
     private static final Duration TIMEOUT = Duration.ofSeconds(15);
 

@@ -77,6 +77,10 @@ class ConsoleFaultIT {
 
         browser.waitForText("#warnings", "The catalog has no majority");
         ApiCaller api = ApiCaller.create(CLUSTER, "coordinator-1");
+        api.get("/v1/status").assertError(503, "CATALOG_UNAVAILABLE");
+        assertThat(CLUSTER.run("node", "status").output()).contains("catalog-0: stopped", "rule-0: ready");
+        assertThat(CLUSTER.run("node", "status", "coordinator-1", "--metrics").output())
+                .contains("shunt_running_queries");
         // A stalled process can still cause a plain timeout.
         TestCluster.waitUntilAsserted(() -> {
             for (int count = 0; count < 3; count++) {
@@ -95,10 +99,15 @@ class ConsoleFaultIT {
         assertThat(api.post("/v1/screen", "{\"deadline_ms\": 150, \"scans\": []}")
                         .status())
                 .isIn(503, 504);
+        browser.reload();
+        browser.waitForText("#warnings", "The catalog has no majority");
+        browser.saveScreenshot("console-no-catalog");
+
+        CLUSTER.start("catalog-0", "coordinator-0");
+        browser.waitForText("#source", "coordinator-1");
         browser.submit("#query-id", queryId);
         browser.waitForText("#timeline h2", queryId);
         browser.reload();
         browser.waitForText("#timeline h2", queryId);
-        browser.saveScreenshot("console-no-catalog");
     }
 }

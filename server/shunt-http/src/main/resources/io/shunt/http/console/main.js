@@ -24,7 +24,7 @@ async function loadOverview() {
     await renderOverview(...await Promise.all([fetchJson('v1/status'), fetchJson('v1/traces')]));
   } catch (error) {
     if (error.code !== 'PERMISSION_DENIED') {
-      markStale();
+      markStale(error);
       throw error;
     }
     isOverviewDenied = true;

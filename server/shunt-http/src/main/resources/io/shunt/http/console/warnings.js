@@ -7,18 +7,23 @@ const STALE_AFTER_MILLIS = 2500;
 const HISTORY_MILLIS = 120_000;
 // Nodes that started within this time of each other started together, and have lost no history.
 const START_SPREAD_MILLIS = 30_000;
+const CATALOG_OUTAGE_WARNING = 'The catalog has no majority that this server can reach, so it refuses queries, rule changes and the status. '
+  + 'Diagnose a node on its machine with: shunt node status';
 
 let lastStatus = null;
 let staleTimer;
 
-export function markStale() {
+export function markStale(error) {
+  clearTimeout(staleTimer);
+  const outageWarnings = error?.code === 'CATALOG_UNAVAILABLE' ? [CATALOG_OUTAGE_WARNING] : [];
   if (lastStatus === null) {
+    showWarnings(false, outageWarnings);
     return;
   }
   const links = lastStatus.nodes
     .filter(node => /^https?:/.test(node.http_url) && node.id !== lastStatus.coordinator && node.health !== 'unreachable')
     .flatMap(node => [' ', createElement('a', {href: `${node.http_url}/${location.hash}`, 'data-key': node.id}, `Open ${node.id}`)]);
-  showWarnings(true, [[
+  showWarnings(true, [...outageWarnings, [
     `These figures are stale: ${lastStatus.coordinator} has not answered since ${formatTime(lastStatus.collected_at_millis)}.`, ...links,
   ]]);
 }
@@ -27,19 +32,7 @@ export function renderWarnings(status) {
   lastStatus = status;
   clearTimeout(staleTimer);
   staleTimer = setTimeout(markStale, STALE_AFTER_MILLIS);
-  showWarnings(false, [describeCatalogOutage(status), describeMissingHistory(status)].filter(warning => warning !== null));
-}
-
-function describeCatalogOutage(status) {
-  const isServing = node => node.health !== 'unreachable' && !node.unready_reason;
-  const replicas = status.nodes.filter(node => node.role === 'catalog');
-  const reachableCount = replicas.filter(node => node.health !== 'unreachable').length;
-  const servingCount = replicas.filter(isServing).length;
-  const hasServingCoordinator = status.nodes.some(node => node.role === 'coordinator' && isServing(node));
-  return replicas.length > 0 && (hasServingCoordinator ? reachableCount : servingCount) <= replicas.length / 2
-    ? `The catalog has no majority: of ${replicas.length} replicas, ${status.coordinator} reaches ${reachableCount}, `
-      + `with ${servingCount} ready. Queries and rule changes get CATALOG_UNAVAILABLE.`
-    : null;
+  showWarnings(false, [describeMissingHistory(status)].filter(warning => warning !== null));
 }
 
 function describeMissingHistory(status) {

@@ -32,11 +32,18 @@ public record MemberConfig(
         @Nullable Address httpAddress,
         @Nullable Listen listen,
         @Nullable Double cores) {
-    /** Each absent address is the advertised one. */
+    /** An absent {@code monitorAddress} is a free port on loopback, and each other absent address is the advertised one. */
     public record Listen(
             @Nullable Address address,
             @Nullable Address clientAddress,
-            @Nullable Address httpAddress) {}
+            @Nullable Address httpAddress,
+            @Nullable Address monitorAddress) {
+        public Listen {
+            Validation.check(
+                    monitorAddress == null || List.of("127.0.0.1", "0.0.0.0").contains(monitorAddress.host()),
+                    () -> "listen.monitor_address=" + monitorAddress + ", expected the host 127.0.0.1 or 0.0.0.0");
+        }
+    }
 
     /** The roles that a node can have. */
     public static final List<NodeRole> ROLES =

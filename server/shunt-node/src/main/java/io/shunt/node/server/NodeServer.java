@@ -6,7 +6,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.shunt.http.Backend;
 import io.shunt.http.HttpServer;
 import io.shunt.http.LoopBackends;
+import io.shunt.http.MonitorServer;
 import io.shunt.node.config.Address;
+import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.MemberConfig;
 import io.shunt.protocol.metrics.Metrics;
@@ -14,6 +16,7 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.transport.NodeCredentials;
 import io.shunt.transport.TlsFiles;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,12 +29,13 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One running node: its event loops and its listeners. */
-final class NodeServer implements AutoCloseable {
+final class NodeServer implements MonitorServer.Source, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
@@ -39,6 +43,7 @@ final class NodeServer implements AutoCloseable {
 
     private final ClusterFile clusterFile;
     private final List<ServerLoop> loops = new ArrayList<>();
+    private final MonitorServer monitorServer;
     private @Nullable HttpServer httpServer;
 
     /** Starts the node, and returns once it listens. */
@@ -69,6 +74,27 @@ final class NodeServer implements AutoCloseable {
             first.getNetwork()
                     .listenForClients(String.valueOf(local.clientAddress()), first.getTokenLease()::isTokenKnown);
         }
+        monitorServer = startMonitorServer(clusterFile.config(), member);
+        MonitorPort.publishPort(
+                options.dataDirectory(), monitorServer.getAddress().getPort());
+    }
+
+    private MonitorServer startMonitorServer(ClusterConfig config, MemberConfig member) throws IOException {
+        Address address = member.listen() == null ? null : member.listen().monitorAddress();
+        if (address != null) {
+            return MonitorServer.start(new InetSocketAddress(address.host(), address.port()), this);
+        }
+        while (true) {
+            MonitorServer server =
+                    MonitorServer.start(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), this);
+            // The kernel can pick the port of a node on this machine that is not running now.
+            if (config.members().stream()
+                    .flatMap(other -> other.withListenAddresses().listAddresses())
+                    .noneMatch(other -> other.port() == server.getAddress().getPort())) {
+                return server;
+            }
+            server.close();
+        }
     }
 
     static NodeCredentials readCredentials(ClusterFile clusterFile, String nodeId) throws IOException {
@@ -84,23 +110,31 @@ final class NodeServer implements AutoCloseable {
                 .serve(settings -> loops.forEach(loop -> loop.applyFaults(settings)), this::readMetrics);
     }
 
-    private SortedMap<String, Double> readMetrics() throws IOException {
-        List<Map<String, Double>> snapshots = new ArrayList<>();
-        for (ServerLoop loop : loops) {
-            snapshots.add(loop.readMetrics());
-        }
-        return Metrics.mergeSnapshots(snapshots);
+    @Override
+    public CompletableFuture<Map<String, Double>> collectMetrics() {
+        return collectFromLoops(ServerLoop::collectMetrics).thenApplyAsync(Metrics::mergeSnapshots);
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> checkReadiness() {
+        return collectFromLoops(ServerLoop::checkReadiness)
+                .thenApply(reasons -> reasons.stream().flatMap(Optional::stream).findFirst());
+    }
+
+    private <T> CompletableFuture<List<T>> collectFromLoops(Function<ServerLoop, CompletableFuture<T>> reader) {
+        List<CompletableFuture<T>> results = loops.stream().map(reader).toList();
+        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+    }
+
+    private SortedMap<String, Double> readMetrics() {
+        return Metrics.mergeSnapshots(
+                collectFromLoops(ServerLoop::collectMetrics).join());
     }
 
     /** Returns {@link StatusFile#READY}, or what the node waits for. */
-    String readStatus() throws IOException {
-        for (ServerLoop loop : loops) {
-            Optional<String> reason = loop.readUnreadyReason();
-            if (reason.isPresent()) {
-                return reason.get();
-            }
-        }
-        return StatusFile.READY;
+    String readStatus() {
+        return checkReadiness().join().orElse(StatusFile.READY);
     }
 
     /** Compares the cluster file with the catalog's topology, which a ready node has. The settings of a catalog that awaits a restore are unknown. */
@@ -111,7 +145,7 @@ final class NodeServer implements AutoCloseable {
         }
     }
 
-    boolean holdsManyRows() throws IOException {
+    boolean holdsManyRows() {
         return httpServer != null && readMetrics().getOrDefault("buffered_row_bytes", 0.0) > MANY_ROWS_BYTES;
     }
 
@@ -132,6 +166,7 @@ final class NodeServer implements AutoCloseable {
                 loops,
                 (loop, onClosed) -> loop.getNetwork().closeSockets(onClosed));
         awaitCallbacks("Closing the decision log", loops.subList(0, 1), ServerLoop::closeDecisionLog);
+        monitorServer.close();
         loops.reversed().forEach(ServerLoop::close);
     }
 

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop of a running node, with its components and connections. Only a coordinator has several. */
@@ -104,12 +105,12 @@ final class ServerLoop implements AutoCloseable {
         requireNonNull(faults).applySettings(settings);
     }
 
-    Map<String, Double> readMetrics() throws IOException {
-        return EventLoops.call(loop, metrics::takeSnapshot);
+    CompletableFuture<Map<String, Double>> collectMetrics() {
+        return CompletableFuture.supplyAsync(metrics::takeSnapshot, loop::execute);
     }
 
-    Optional<String> readUnreadyReason() throws IOException {
-        return EventLoops.call(loop, () -> Optional.ofNullable(assembly.getUnreadyReason()));
+    CompletableFuture<Optional<String>> checkReadiness() {
+        return CompletableFuture.supplyAsync(() -> Optional.ofNullable(assembly.getUnreadyReason()), loop::execute);
     }
 
     Topology readTopology() throws IOException {
