@@ -96,6 +96,13 @@ final class Requests {
         return build(Request.newBuilder().setStore(StoreRequest.newBuilder().addAllScans(encodeScans(scans))));
     }
 
+    static Request encodeResend(List<Scan> scans) {
+        return build(Request.newBuilder()
+                .setStore(StoreRequest.newBuilder()
+                        .addAllScans(encodeScans(scans))
+                        .setSkipsScansOutsideRetention(true)));
+    }
+
     /** Returns a request that stores the scans of {@code screen}. */
     static Request encodeStoreOf(Request screen) {
         return screen.toBuilder()

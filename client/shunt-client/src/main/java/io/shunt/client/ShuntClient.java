@@ -172,6 +172,15 @@ public final class ShuntClient implements AutoCloseable {
     }
 
     /**
+     * Stores the scans of a screen whose {@link ScreenResult#storeOutcome} has failed. Unlike {@link #store}, it stores the
+     * other scans even if it fails with {@code OUTSIDE_RETENTION}, and accepts a refusal only from two coordinators.
+     */
+    public CompletableFuture<Void> resend(List<Scan> scans, Duration timeout) {
+        Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
+        return engine.submit(context -> StoreCall.createResend(context, scans, deadline));
+    }
+
+    /**
      * Publishes a change and returns its version. The client adds an idempotency key if the change has none, so its own
      * retries apply it once. Supply a key in order to repeat the change safely after {@code OUTCOME_UNKNOWN}.
      */

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
+import io.shunt.api.Scan;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Request;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +62,13 @@ final class StoreCall extends RoutedCall<Void> {
         call.screen = screen;
         call.continuesScreen = true;
         var _ = screen.getFuture().whenComplete((_, _) -> context.getLoop().execute(() -> call.screen = null));
+        return call;
+    }
+
+    /** Resends the scans of a screen that an earlier call or process has left unconfirmed. */
+    static StoreCall createResend(CallContext context, List<Scan> scans, Deadline deadline) {
+        StoreCall call = new StoreCall(context, Requests.encodeResend(scans), deadline, Requests.findStation(scans));
+        call.continuesScreen = true;
         return call;
     }
 

@@ -1,9 +1,11 @@
 package io.shunt.http;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.Scan;
 import io.shunt.client.ShuntClient;
 import io.shunt.protocol.metrics.OutcomeRecorder;
 import io.shunt.protocol.wire.TokenRole;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -25,6 +27,16 @@ public interface Backend {
     Executor getExecutor();
 
     OutcomeRecorder getOutcomeRecorder();
+
+    /**
+     * Completes when a result with {@code stored=false} may be sent. If it fails, the caller gets that error instead.
+     *
+     * @param deadlineNanos a value of {@link System#nanoTime}, by which it completes
+     */
+    default CompletableFuture<Void> keepUnconfirmedScans(
+            List<Scan> scans, CompletableFuture<Void> storeOutcome, long deadlineNanos) {
+        return CompletableFuture.allOf();
+    }
 
     /** Returns how many event loops serve the requests. The server has an I/O thread for each. */
     default int getLoopCount() {

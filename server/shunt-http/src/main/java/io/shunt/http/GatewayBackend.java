@@ -1,13 +1,16 @@
 package io.shunt.http;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.Scan;
 import io.shunt.client.ShuntClient;
+import io.shunt.http.spool.ScanSpool;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.metrics.OutcomeRecorder;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.ReadinessRequest;
 import io.shunt.protocol.wire.TokenRole;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -21,10 +24,12 @@ public final class GatewayBackend implements Backend {
             .build();
 
     private final ShuntClient client;
+    private final ScanSpool spool;
     private final ByteString tokenHash;
     private final MajorityCheck majorityCheck;
 
-    public GatewayBackend(ShuntClient client, String token) {
+    public GatewayBackend(ShuntClient client, String token, ScanSpool spool) {
+        this.spool = spool;
         this.client = client;
         this.tokenHash = Tokens.hashToken(token);
         this.majorityCheck = new MajorityCheck(client.getExecutor(), outcome -> {
@@ -36,6 +41,12 @@ public final class GatewayBackend implements Backend {
     @Override
     public @Nullable ShuntClient findClient(ByteString tokenHash) {
         return tokenHash.equals(this.tokenHash) ? client : null;
+    }
+
+    @Override
+    public CompletableFuture<Void> keepUnconfirmedScans(
+            List<Scan> scans, CompletableFuture<Void> storeOutcome, long deadlineNanos) {
+        return spool.addScans(scans, storeOutcome, deadlineNanos);
     }
 
     /** Only a coordinator knows the roles. */

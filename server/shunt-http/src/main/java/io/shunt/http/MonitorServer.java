@@ -92,7 +92,13 @@ public final class MonitorServer implements AutoCloseable {
     }
 
     private void acceptConnection(Channel channel) {
-        var timer = channel.eventLoop().schedule(() -> channel.close(), CONNECTION_TIMEOUT_SECONDS, SECONDS);
+        var timer = channel.eventLoop()
+                .schedule(
+                        () -> {
+                            var _ = channel.close();
+                        },
+                        CONNECTION_TIMEOUT_SECONDS,
+                        SECONDS);
         var _ = channel.closeFuture().addListener(_ -> {
             connectionCount--;
             timer.cancel(false);

@@ -33,19 +33,25 @@ final class QueryRoutes {
 
     private QueryRoutes() {}
 
-    static List<Route> createRoutes() {
+    static List<Route> createRoutes(Backend backend) {
         return List.of(
-                Route.createPost(SCREEN_PATH, TokenRole.CONTROLLER, QueryRoutes::screenScans),
+                Route.createPost(SCREEN_PATH, TokenRole.CONTROLLER, exchange -> screenScans(exchange, backend)),
                 Route.createPost(SWEEP_PATH, TokenRole.CONTROLLER, QueryRoutes::sweepScans),
                 Route.createPost(RECALL_PATH, TokenRole.CONTROLLER, QueryRoutes::recallScans),
                 Route.createPost("/v1/scans", TokenRole.CONTROLLER, QueryRoutes::storeScans));
     }
 
-    private static CompletableFuture<Reply> screenScans(Exchange exchange) {
+    private static CompletableFuture<Reply> screenScans(Exchange exchange, Backend backend) {
         ScreenRequest request = exchange.readBody(input -> RequestJson.readScans(input, /* isQuery= */ true));
         long deadlineNanos = exchange.getArrivalNanos() + request.deadline().toNanos();
         return exchange.call(client -> client.screen(request, exchange.getArrivalNanos(), exchange.getQueryId()))
-                .thenApply(screened -> createReply(screened.result(), screened.stored(), deadlineNanos));
+                .thenCompose(screened -> {
+                    Reply reply = createReply(screened.result(), screened.stored(), deadlineNanos);
+                    return screened.stored()
+                            ? CompletableFuture.completedFuture(reply)
+                            : backend.keepUnconfirmedScans(request.scans(), screened.storeOutcome(), deadlineNanos)
+                                    .thenApply(_ -> reply);
+                });
     }
 
     private static CompletableFuture<Reply> sweepScans(Exchange exchange) {

@@ -52,7 +52,7 @@ final class Router {
 
     static List<Route> createRoutes(Backend backend) {
         return Stream.of(
-                        QueryRoutes.createRoutes(),
+                        QueryRoutes.createRoutes(backend),
                         new RuleRoutes().createRoutes(),
                         DecisionRoutes.createRoutes(),
                         MonitoringRoutes.createRoutes(backend),

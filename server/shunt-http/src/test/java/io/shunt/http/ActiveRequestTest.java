@@ -81,8 +81,10 @@ class ActiveRequestTest {
     @ValueSource(booleans = {false, true})
     void timesOutAQueryThatWaitsForItsBodyOrItsParser(boolean isBodyComplete) throws Exception {
         try (var server = new TestServer(TestServer.LIMITS, null)) {
-            EmbeddedChannel channel =
-                    connect(server.getBackend(), QueryRoutes.createRoutes(), new LoadShedder(Runnable::run, () -> 0));
+            EmbeddedChannel channel = connect(
+                    server.getBackend(),
+                    QueryRoutes.createRoutes(server.getBackend()),
+                    new LoadShedder(Runnable::run, () -> 0));
             var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/screen");
             head.headers().set("Authorization", "Bearer " + TestServer.TOKEN);
             var body = Unpooled.copiedBuffer("{\"deadline_ms\": 1, \"scans\": []}" + " ".repeat(20_000), UTF_8);
@@ -119,7 +121,7 @@ class ActiveRequestTest {
             // maxBufferedBytes=30000 admits one of the two bodies.
             var router = new Router(
                     new FixedMajorityBackend(server.getBackend(), hasMajority),
-                    QueryRoutes.createRoutes(),
+                    QueryRoutes.createRoutes(server.getBackend()),
                     HttpLimits.createForHeap(180_000),
                     bulkTasks::add);
             EmbeddedChannel admitted = sendLargeScreen(router, 30_000, Upload.DEADLINE_FIRST);
@@ -223,7 +225,7 @@ class ActiveRequestTest {
         }
         EmbeddedChannel channel = connect(
                 new FixedMajorityBackend(server.getBackend(), CompletableFuture.completedFuture(hasMajority)),
-                QueryRoutes.createRoutes(),
+                QueryRoutes.createRoutes(server.getBackend()),
                 shedder);
         var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/screen");
         head.headers().set("Authorization", "Bearer " + TestServer.TOKEN);

@@ -28,8 +28,8 @@ import org.junit.jupiter.api.condition.OS;
 @EnabledOnOs(OS.LINUX)
 class SocketBacklogTest {
     private final TestServer server = new TestServer(TestServer.LIMITS, null);
-    private final Router router =
-            new Router(server.getBackend(), QueryRoutes.createRoutes(), TestServer.LIMITS, Runnable::run);
+    private final Router router = new Router(
+            server.getBackend(), QueryRoutes.createRoutes(server.getBackend()), TestServer.LIMITS, Runnable::run);
     private final EventLoopGroup ioThread = new MultiThreadIoEventLoopGroup(1, Sockets.createIoHandlerFactory());
     private final CompletableFuture<Void> resumed = new CompletableFuture<>();
 

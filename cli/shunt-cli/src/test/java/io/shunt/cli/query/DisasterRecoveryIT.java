@@ -6,6 +6,7 @@ import io.shunt.cli.TestCluster;
 import io.shunt.client.ShuntClient;
 import io.shunt.http.GatewayBackend;
 import io.shunt.http.HttpServer;
+import io.shunt.http.spool.ScanSpool;
 import io.shunt.launcher.ClusterDirectory;
 import io.shunt.launcher.ProcessFile;
 import io.shunt.node.config.ClusterFile;
@@ -124,10 +125,12 @@ class DisasterRecoveryIT {
         upsertRule(api, "lost").assertSuccess();
         String token = CLUSTER.getDirectory().readToken();
         try (ShuntClient client = CLUSTER.getDirectory().connectClient();
+                ScanSpool spool =
+                        ScanSpool.open(CLUSTER.getDirectory().getRoot().resolve("spool"), List.of("test"), 1, client);
                 HttpServer server = HttpServer.start(
                         new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
                         null,
-                        new GatewayBackend(client, token),
+                        new GatewayBackend(client, token, spool),
                         client.getMetrics())) {
             var gateway = new ApiCaller("http://127.0.0.1:" + server.getPort(), token);
             assertSweep(gateway, 2);

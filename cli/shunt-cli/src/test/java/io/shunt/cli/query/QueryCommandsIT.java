@@ -227,6 +227,36 @@ class QueryCommandsIT {
         }
     }
 
+    @Test
+    void restartedGatewayStoresTheScansThatItHadAnsweredAsUnconfirmed() throws Exception {
+        Process gateway = startGateway();
+        try {
+            var api = new ApiCaller(
+                    gateway.inputReader().readLine().replace("Listening on ", ""),
+                    CLUSTER.getDirectory().readToken());
+            String body = "{\"deadline_ms\": 2000, \"scans\": [" + formatScan("intake-1", "SPOOLED", "ivory") + "]}";
+            CLUSTER.getProcesses().kill(List.of("intake-0", "intake-1"));
+            TestCluster.waitUntilAsserted(() -> assertThat(api.post("/v1/screen", body)
+                            .assertSuccess()
+                            .get("stored")
+                            .asBoolean())
+                    .isFalse());
+        } finally {
+            gateway.destroyForcibly().waitFor();
+            // They hold the write too.
+            CLUSTER.getProcesses().kill(List.of("coordinator-0", "coordinator-1"));
+            CLUSTER.start("intake-0", "intake-1", "coordinator-0", "coordinator-1");
+        }
+
+        Process restartedGateway = startGateway();
+        try {
+            TestCluster.waitUntilAsserted(() ->
+                    assertThat(CLUSTER.run("sweep", "--from", "5m").output()).contains("SPOOLED"));
+        } finally {
+            restartedGateway.destroyForcibly().waitFor();
+        }
+    }
+
     private static Process startGateway() throws IOException {
         return TestCluster.createCommandProcess(
                         "gateway",

@@ -1,0 +1,139 @@
+package io.shunt.http.spool;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
+import io.shunt.api.Scan;
+import io.shunt.api.ShuntException;
+import io.shunt.client.ShuntClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/**
+ * Keeps on disk the scans of each screen that a gateway answers with {@code stored=false}, until the cluster has confirmed
+ * them. They survive the end of the process. A reply waits for no {@code fsync}, so a power loss can take the newest.
+ * Thread-safe.
+ */
+public final class ScanSpool implements AutoCloseable {
+    public static final int DEFAULT_MAX_MIB = 1_024;
+
+    private static final Duration RESEND_TIMEOUT = Limits.MAX_DEADLINE;
+
+    /** Bounds the heap of the screens that wait for a stalled disk. */
+    private static final int MAX_UNWRITTEN_SCAN_COUNT = 10_000;
+
+    private final SpoolDirectory directory;
+    private final long maxBytes;
+    private final ScheduledExecutorService writeExecutor = createExecutor("spool-write");
+    private final ScheduledExecutorService resendExecutor = createExecutor("spool-resend");
+    private final ResendQueue resends;
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicInteger screenCount = new AtomicInteger();
+    private final AtomicInteger unwrittenScanCount = new AtomicInteger();
+
+    ScanSpool(Path root, List<String> clusterKeys, long maxBytes, Function<List<Scan>, CompletableFuture<Void>> sender)
+            throws IOException {
+        this.maxBytes = maxBytes;
+        directory = SpoolDirectory.open(root, clusterKeys);
+        resends = new ResendQueue(resendExecutor, sender, file -> updateUsage(file, -1));
+        for (Path path : SpoolFile.listFiles(directory.path())) {
+            SpoolFile file = SpoolFile.open(path);
+            updateUsage(file, 1);
+            resendExecutor.execute(() -> resends.addFile(file));
+        }
+    }
+
+    /**
+     * Opens a spool under {@code root}, and starts to resend the scans of stopped gateways.
+     *
+     * @param clusterKeys lines of ASCII text that identify the cluster. Gateways with a key in common serve the same cluster
+     */
+    public static ScanSpool open(Path root, List<String> clusterKeys, int maxMib, ShuntClient client)
+            throws IOException {
+        return new ScanSpool(root, clusterKeys, (long) maxMib << 20, scans -> client.resend(scans, RESEND_TIMEOUT));
+    }
+
+    public Path getDirectory() {
+        return directory.path();
+    }
+
+    /** Returns the number of screens whose scans are on disk. */
+    public int getScreenCount() {
+        return screenCount.get();
+    }
+
+    /**
+     * Writes {@code scans}, and resends them if {@code storeOutcome} fails. The result fails with {@code OUTCOME_UNKNOWN}
+     * unless they are written or confirmed by {@code deadlineNanos}, a value of {@link System#nanoTime}.
+     */
+    public CompletableFuture<Void> addScans(
+            List<Scan> scans, CompletableFuture<Void> storeOutcome, long deadlineNanos) {
+        CompletableFuture<Void> write;
+        if (scans.isEmpty()) {
+            write = CompletableFuture.allOf();
+        } else if (unwrittenScanCount.get() >= MAX_UNWRITTEN_SCAN_COUNT) {
+            write = CompletableFuture.failedFuture(new TimeoutException());
+        } else {
+            unwrittenScanCount.addAndGet(scans.size());
+            write = CompletableFuture.runAsync(() -> writeFile(scans, storeOutcome), writeExecutor);
+        }
+        var _ = storeOutcome.thenAccept(write::complete);
+        return write.orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+                .exceptionally(failure -> {
+                    String cause = failure.getCause() instanceof UncheckedIOException e
+                            ? e.getMessage()
+                            : "its disk is too slow";
+                    throw new ShuntException(
+                            ErrorCode.OUTCOME_UNKNOWN,
+                            "cause=spool: the scans are not confirmed as stored, and the gateway cannot keep them: "
+                                    + cause);
+                });
+    }
+
+    private void writeFile(List<Scan> scans, CompletableFuture<Void> storeOutcome) {
+        try {
+            SpoolFile file = SpoolFile.create(directory.path(), scans, maxBytes - usedBytes.get());
+            updateUsage(file, 1);
+            var _ = storeOutcome.whenCompleteAsync((_, failure) -> resends.onStoreEnded(file, failure), resendExecutor);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        } finally {
+            unwrittenScanCount.addAndGet(-scans.size());
+        }
+    }
+
+    private void updateUsage(SpoolFile file, int sign) {
+        usedBytes.addAndGet(sign * file.diskBytes());
+        screenCount.addAndGet(sign);
+    }
+
+    /** Stops the resends, and leaves the files for the next start. */
+    @Override
+    public void close() {
+        writeExecutor.shutdownNow();
+        resendExecutor.shutdownNow();
+        writeExecutor.close();
+        resendExecutor.close();
+        try {
+            directory.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static ScheduledExecutorService createExecutor(String name) {
+        return new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().name(name).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    }
+}

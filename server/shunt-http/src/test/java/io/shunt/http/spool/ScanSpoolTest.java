@@ -1,0 +1,155 @@
+package io.shunt.http.spool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Scan;
+import io.shunt.api.ShuntException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class ScanSpoolTest {
+    private static final int FILE_BYTES = 4 << 10;
+
+    private record Resend(List<Scan> scans, CompletableFuture<Void> outcome) {}
+
+    private final BlockingQueue<Resend> resends = new LinkedBlockingQueue<>();
+
+    @TempDir
+    private Path root;
+
+    @Test
+    void resendsAfterARestartUntilTheWriteIsConfirmed() throws Exception {
+        try (ScanSpool spool = openSpool(10, "a")) {
+            addScreen(spool, "intake-0", new CompletableFuture<>());
+        }
+
+        try (ScanSpool spool = openSpool(10, "a")) {
+            resends.take().outcome().completeExceptionally(new ShuntException(ErrorCode.UNAUTHENTICATED, "revoked"));
+            Resend resend = resends.take();
+            assertThat(resend.scans()).isEqualTo(createScans("intake-0"));
+            resend.outcome().complete(null);
+            waitUntilEmpty(spool);
+            assertThat(SpoolFile.listFiles(spool.getDirectory())).isEmpty();
+        }
+    }
+
+    @Test
+    void resendsScansThatTheClientsBufferCannotHold() throws Exception {
+        try (ScanSpool spool = openSpool(10, "a")) {
+            addScreen(spool, "intake-0", createFailedOutcome());
+
+            assertThat(resends.take().scans()).isEqualTo(createScans("intake-0"));
+        }
+    }
+
+    @Test
+    void refusesScansAtItsLimitUntilEarlierOnesExpire() throws Exception {
+        try (ScanSpool spool = openSpool(1, "a")) {
+            var outcome = new CompletableFuture<Void>();
+            addScreen(spool, "intake-0", outcome);
+
+            assertThatThrownBy(() -> addScreen(spool, "intake-1", new CompletableFuture<>()))
+                    .cause()
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN)
+                    .hasMessageContaining("the spool is full");
+
+            outcome.completeExceptionally(new ShuntException(ErrorCode.OUTSIDE_RETENTION, "expired"));
+            waitUntilEmpty(spool);
+            addScreen(spool, "intake-1", new CompletableFuture<>());
+            assertThat(SpoolFile.listFiles(spool.getDirectory())).hasSize(1);
+        }
+    }
+
+    @Test
+    void resendsOtherStationsWhileOneIsUnavailable() throws Exception {
+        try (ScanSpool spool = openSpool(100, "a")) {
+            for (int count = 0; count < 2 * ResendQueue.MAX_RESENDS_PER_STATION; count++) {
+                addScreen(spool, "intake-0", createFailedOutcome());
+            }
+            addScreen(spool, "intake-1", createFailedOutcome());
+
+            for (int count = 0; count < ResendQueue.MAX_RESENDS_PER_STATION; count++) {
+                assertThat(resends.take().scans()).isEqualTo(createScans("intake-0"));
+            }
+            assertThat(resends.take().scans()).isEqualTo(createScans("intake-1"));
+        }
+    }
+
+    @Test
+    void adoptsOnlyTheFilesOfStoppedGatewaysOfItsCluster() throws Exception {
+        try (ScanSpool running = openSpool(10, "address")) {
+            try (ScanSpool foreign = openSpool(10, "other address", "other token");
+                    ScanSpool first = openSpool(10, "address", "old token");
+                    ScanSpool second = openSpool(10, "old address", "token")) {
+                addScreen(running, "running", new CompletableFuture<>());
+                addScreen(foreign, "foreign", new CompletableFuture<>());
+                addScreen(first, "first", new CompletableFuture<>());
+                addScreen(second, "second", new CompletableFuture<>());
+            }
+
+            try (ScanSpool spool = openSpool(10, "address", "token")) {
+                assertThat(spool.getScreenCount()).isEqualTo(2);
+                assertThat(List.of(resends.take().scans(), resends.take().scans()))
+                        .containsExactlyInAnyOrderElementsOf(List.of(createScans("first"), createScans("second")));
+            }
+        }
+    }
+
+    @Test
+    void keepsADamagedFileButNeverSendsIt() throws Exception {
+        try (ScanSpool spool = openSpool(10, "a")) {
+            addScreen(spool, "intake-0", new CompletableFuture<>());
+        }
+        Path file = SpoolFile.listFiles(root.resolve("0")).getFirst();
+        byte[] content = Files.readAllBytes(file);
+        content[content.length - 1] ^= 1;
+        Files.write(file, content);
+
+        try (ScanSpool spool = openSpool(10, "a")) {
+            waitUntilEmpty(spool);
+        }
+
+        assertThat(resends).isEmpty();
+        assertThat(Path.of(file + ".damaged")).exists();
+    }
+
+    private ScanSpool openSpool(int maxFileCount, String... clusterKeys) throws IOException {
+        return new ScanSpool(root, List.of(clusterKeys), (long) maxFileCount * FILE_BYTES, scans -> {
+            var resend = new Resend(scans, new CompletableFuture<>());
+            resends.add(resend);
+            return resend.outcome();
+        });
+    }
+
+    private static void addScreen(ScanSpool spool, String station, CompletableFuture<Void> storeOutcome) {
+        spool.addScans(createScans(station), storeOutcome, System.nanoTime() + TimeUnit.MINUTES.toNanos(1))
+                .join();
+    }
+
+    private static CompletableFuture<Void> createFailedOutcome() {
+        return CompletableFuture.failedFuture(new ShuntException(ErrorCode.OUTCOME_UNKNOWN, "the buffer is full"));
+    }
+
+    private static List<Scan> createScans(String station) {
+        return List.of(Scan.builder(station, "1", Instant.EPOCH, "Pä").build());
+    }
+
+    private static void waitUntilEmpty(ScanSpool spool) throws InterruptedException {
+        while (spool.getScreenCount() > 0) {
+            Thread.sleep(5);
+        }
+    }
+}
