@@ -250,6 +250,11 @@
         <artifactId>icu4j</artifactId>
         <version>78.3</version>
       </dependency>
+      <dependency>
+        <groupId>org.jsoup</groupId>
+        <artifactId>jsoup</artifactId>
+        <version>1.24.1</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

@@ -30,6 +30,10 @@
       <artifactId>icu4j</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.jsoup</groupId>
+      <artifactId>jsoup</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.shunt</groupId>
       <artifactId>shunt-checker</artifactId>
       <scope>test</scope>

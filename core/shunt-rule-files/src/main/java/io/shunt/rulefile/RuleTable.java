@@ -2,6 +2,7 @@ package io.shunt.rulefile;
 
 import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
+import io.shunt.rules.LegalForms;
 import io.shunt.rules.RuleField;
 import io.shunt.rules.format.ListCell;
 import io.shunt.rules.format.RuleBuilder;
@@ -125,11 +126,34 @@ final class RuleTable {
         for (int index = 0; index < cells.size(); index++) {
             try {
                 parseCell(index, cells.get(index), builder);
+                checkNotContinuation(cells, index);
             } catch (ShuntException e) {
                 throw ShuntException.invalidArgument(e.getMessage() + " (" + formatAddress(rowIndex, index) + ")");
             }
         }
         return builder.build();
+    }
+
+    /** An unquoted comma moves the rest of a name or keyword into the next column, where it narrows the rule. */
+    private void checkNotContinuation(List<String> cells, int index) {
+        RuleField previousField = index == 0 ? null : getField(index - 1);
+        RuleField field = getField(index);
+        String cell = cells.get(index);
+        if ((previousField != RuleField.PARTY && previousField != RuleField.KEYWORD)
+                || (field != RuleField.PARTY && field != RuleField.KEYWORD)
+                || cell.isBlank()
+                || cells.get(index - 1).isBlank()) {
+            return;
+        }
+        boolean isOnlyIndentedCell = cell.startsWith(" ")
+                && !cell.endsWith(" ")
+                && cells.subList(0, index).stream().noneMatch(earlier -> earlier.startsWith(" "));
+        if (!cell.contains("|")
+                && (isOnlyIndentedCell || (field == RuleField.KEYWORD && LegalForms.hasOnlyForms(cell)))) {
+            throw ShuntException.invalidArgument(
+                    "%s and %s may be one value that a comma split; put it in one cell, in CSV with quotes, or append | if the second is a %s"
+                            .formatted(RuleField.quote(cells.get(index - 1)), RuleField.quote(cell), field));
+        }
     }
 
     private void parseCell(int columnIndex, String cell, RuleBuilder builder) {

@@ -5,6 +5,7 @@ import io.shunt.rulefile.Worksheet.Cell;
 import io.shunt.rulefile.Worksheet.InvalidCell;
 import io.shunt.rulefile.Worksheet.NumberCell;
 import io.shunt.rulefile.Worksheet.TextCell;
+import io.shunt.rules.HsPrefixes;
 import io.shunt.rules.RuleField;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -184,7 +185,9 @@ final class RuleWorkbook {
         String first = pair.group(1);
         String second = pair.group(2);
         // 8471.41 and 84.71 are how the nomenclature writes one code, but 84.85 is also two chapters in order.
-        return second.length() > 2 || (first.length() == 2 && second.compareTo(first) > 0);
+        return second.length() > 2
+                || HsPrefixes.isListOfCodes(first + " " + second)
+                || (first.length() == 2 && second.compareTo(first) > 0);
     }
 
     /** Returns the digits of {@code number} from the first that is not 0. */

@@ -18,7 +18,6 @@ import io.shunt.rules.RuleDiff;
 import io.shunt.rules.RuleField;
 import io.shunt.rules.RuleIndex;
 import io.shunt.rules.format.RuleJson;
-import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.RandomRules;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -149,21 +148,20 @@ class RuleFileTest {
             hs_prefix = 36 93
             hs_prefix = 36. 93.
             hs_prefix = 9301 93.02
-            hs_prefix = 9306 30.10
             """)
     void rejectsAmbiguousCellButImportsItsExport(String field, String text) throws IOException {
         assertThatThrownBy(() -> parse(createCsv(field, text.replace("~", "\r\n"))))
                 .hasMessageStartingWith("line 2: " + field + "=")
                 .hasMessageEndingWith("(cell C2)");
 
-        List<Rule> rules = parse("[{\"id\": \"a\", \"action\": \"block\", \"%s\": \"%s\"}]"
+        List<Rule> rules = parse("[{\"id\": \"a\", \"action\": \"block\", \"%s\": [\"%s\"]}]"
                 .formatted(field, text.replace("~", "\\r\\n"))
                 .getBytes(UTF_8));
         assertThat(parse(exportCsv(rules))).isEqualTo(rules);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"93.06", "93 06 30", "93.06.30", "93.06 30", "9306 30 10", "9306.30 10"})
+    @ValueSource(strings = {"93.06", "9306 30.10", "93 06 30", "93.06.30", "93.06 30", "9306 30 10", "9306.30 10"})
     void readsAnHsPrefixWithSeparatorsAsOneItem(String prefix) throws IOException {
         assertThat(parse(createCsv("hs_prefix", prefix)))
                 .singleElement()
@@ -249,13 +247,49 @@ class RuleFileTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "id,action,hs_prefix\na,block,28 29 36\n",
-                "id,action,hs_prefix\na,block,9301 36\n",
-                "id,action,party,keyword\na,block,Acme Co.,Ltd.,\nb,block,Norte Co.,Ltd.,\n"
+                "id,action,party,keyword\na,block,Acme Co.,Ltd.,\nb,block,Norte Co.,Ltd.,\n",
+                "id,action,party,keyword\na,block,Acme Co., Ltd.\nb,block,,ivory\n",
+                "id,action,party,keyword\na,block,Acme,S.A. de C.V.\n",
+                "id,action,party,keyword\na,block,TARVELLI, Osvin\n",
+                "id,action,keyword,party\na,block,ivory, rhino horn\n"
             })
-    void knownIssueAcceptsASlipThatEqualsAnOrdinaryFile(String csv) {
-        KnownIssue.expectFailure(
-                "Expecting code to raise a throwable", () -> assertRejected(csv.getBytes(UTF_8), "may be one"));
+    void rejectsAValueThatContinuesInTheNextColumn(String csv) {
+        assertRejected(csv.getBytes(UTF_8), "may be one value");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a,block,Acme,spa|", "a, block, Acme, ivory", "a,block,Acme,ivory", "a,block,,spa"})
+    void acceptsAKeywordAfterAParty(String row) {
+        assertThat(parse(("id,action,party,keyword\n" + row).getBytes(UTF_8))).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            keyword   => ivory, rhino horn
+            keyword   => coral\\ntortoise shell
+            keyword   => #N/A
+            party     => Velmatek; Quorvane Metals
+            party     => Norte|Velmatek; Quorvane Metals
+            hs_prefix => 9301 9306
+            hs_prefix => 36.01 36.02
+            hs_prefix => 2844..2845
+            hs_prefix => 8708\\n9306
+            """)
+    void rejectsAnAmbiguousJsonStringButReadsAnArrayElement(String field, String value) {
+        String json = "[{\"id\": \"a\", \"action\": \"block\", \"" + field + "\": VALUE}]";
+
+        assertRejected(json.replace("VALUE", '"' + value + '"').getBytes(UTF_8), "an array");
+        assertThat(parse(json.replace("VALUE", "[\"" + value + "\"]").getBytes(UTF_8)))
+                .hasSize(1);
+    }
+
+    @Test
+    void readsASpacedCodeWhoseSecondWordIsNoHeading() {
+        assertThat(parse(createCsv("hs_prefix", "8471 3010"))
+                        .getFirst()
+                        .conditions()
+                        .hsPrefix())
+                .containsExactly("8471 3010");
     }
 
     @Test
@@ -303,7 +337,7 @@ class RuleFileTest {
     @ParameterizedTest
     @ValueSource(strings = {"#E;", "#N/A,", "#A|"})
     void importsTheExportOfAKeywordWithPunctuation(String keyword) throws IOException {
-        List<Rule> rules = parse("[{\"id\": \"a\", \"action\": \"block\", \"keyword\": \"%s\"}]"
+        List<Rule> rules = parse("[{\"id\": \"a\", \"action\": \"block\", \"keyword\": [\"%s\"]}]"
                 .formatted(keyword)
                 .getBytes(UTF_8));
 

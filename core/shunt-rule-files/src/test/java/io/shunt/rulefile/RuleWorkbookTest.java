@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.Rule;
 import io.shunt.rules.RuleField;
-import io.shunt.testkit.KnownIssue;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Collections;
@@ -71,6 +70,8 @@ class RuleWorkbookTest {
             hs_prefix;       8471.8473; General; may be one code or several
             hs_prefix;       93.9601;   General; may be one code or several
             hs_prefix;       84.85;     General; may be one code or several
+            hs_prefix;       93.36;     General; may be one code or several
+            hs_prefix;       9301.36;   General; may be one code or several
             min_score;       1;      0%;        min_score="100%" is invalid
             min_value_cents; 450;    $0.00;     min_value_cents="$450.00" is invalid
             min_weight_g;    1200.5; 0;         min_weight_g="1200.5" is invalid
@@ -78,14 +79,6 @@ class RuleWorkbookTest {
     void rejectsNumberOfUncertainMeaning(String field, double value, String format, String expectedMessage) {
         assertThatThrownBy(() -> readValues(createWithNumber(field, value, format), field))
                 .hasMessageContainingAll("row 2", "cell D2", expectedMessage);
-    }
-
-    @Test
-    void knownIssueTakesTwoChaptersThatADecimalCommaJoinedForAHeading() {
-        KnownIssue.expectFailure(
-                "Expecting code to raise a throwable",
-                () -> assertThatThrownBy(() -> readValues(createWithNumber("hs_prefix", 93.36, "General"), "hs_prefix"))
-                        .hasMessageContaining("may be one code or several"));
     }
 
     @ParameterizedTest

@@ -8,7 +8,7 @@ import java.util.BitSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Folds one code point, as "Readings" in docs/matching.md defines. */
+/** Folds one code point, as "Readings" in docs/matching-specification.md defines. */
 final class CharacterFolding {
     /**
      * A code point in the two readings of a text. Each has lower-case letters and digits, a space for whitespace, a comma

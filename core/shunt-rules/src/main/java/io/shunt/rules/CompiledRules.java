@@ -19,12 +19,20 @@ public final class CompiledRules {
      * Raise it with every change of the encoded bytes or their meaning: the layout, the normalization, the legal forms, the
      * terms or a hash. A process that used another release's compiled rules would miss matches.
      */
-    static final int FORMAT_VERSION = 6;
+    static final int FORMAT_VERSION = 7;
 
     final RuleStore store;
     private final List<String> scorerNames;
 
+    private final MatchingVersion version;
+
+    /** Compiles for {@link MatchingVersion#LATEST}. */
     public CompiledRules(List<String> scorerNames, int expectedRuleCount) {
+        this(scorerNames, MatchingVersion.LATEST, expectedRuleCount);
+    }
+
+    public CompiledRules(List<String> scorerNames, MatchingVersion version, int expectedRuleCount) {
+        this.version = version;
         this.scorerNames = scorerNames;
         store = new RuleStore(expectedRuleCount);
     }
@@ -45,7 +53,7 @@ public final class CompiledRules {
      */
     public long add(Rule rule, long maxBytes) {
         CompiledConditions conditions = RuleValidator.compile(rule, scorerNames);
-        return store.add(rule.id(), rule.action() == Action.BLOCK, conditions, maxBytes);
+        return store.add(rule.id(), rule.action() == Action.BLOCK, conditions, version, maxBytes);
     }
 
     /** Returns what {@link #add(Rule, long)} returns, whichever scorer {@code rule} names. */

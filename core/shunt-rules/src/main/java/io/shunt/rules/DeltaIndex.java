@@ -131,13 +131,15 @@ public final class DeltaIndex {
                     Integer.toString(forms.size()),
                     blocks,
                     RuleValidator.compile(rule, scorerNames),
+                    MatchingVersion.LATEST,
                     maxBytes - formBytes - ruleBytes);
             if (formBytes + ruleBytes > maxBytes) {
                 return null;
             }
             forms.add(new Form(rule.id(), blocks, form.getFirstVersion(), form.getLastVersion()));
         }
-        return new DeltaIndex(forms, formBytes, new RuleIndex(List.copyOf(scorerNames), rules, checkpoint));
+        return new DeltaIndex(
+                forms, formBytes, new RuleIndex(List.copyOf(scorerNames), MatchingVersion.LATEST, rules, checkpoint));
     }
 
     public long getHeapBytes() {

@@ -3,6 +3,7 @@ package io.shunt.rules;
 import io.shunt.protocol.codec.ScanFields;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +22,12 @@ final class FieldText {
     /** The keys of the phrases that may occur in this field. */
     final IntList phraseKeys = new IntList();
 
+    private MatchingVersion version = MatchingVersion.LATEST;
     private @Nullable Cache cache;
 
     private static final class Cache {
         final NormalizedText[] readings;
+        final int textLength;
 
         /** Many rules can share a phrase. */
         final Map<String, Boolean> resultByPhrase = new HashMap<>();
@@ -32,7 +35,8 @@ final class FieldText {
         @Nullable
         String exemptionName;
 
-        Cache(NormalizedText[] readings) {
+        Cache(NormalizedText[] readings, int textLength) {
+            this.textLength = textLength;
             this.readings = readings;
         }
     }
@@ -43,7 +47,8 @@ final class FieldText {
     }
 
     /** Must precede the first use with another scan. */
-    void clear() {
+    void reset(MatchingVersion newVersion) {
+        version = newVersion;
         phraseKeys.clear();
         cache = null;
     }
@@ -75,8 +80,16 @@ final class FieldText {
 
     private Cache getCache(ScanFields scan) {
         if (cache == null) {
-            NormalizedText[] readings = createReadings(scan.getText(fieldNumber));
-            cache = new Cache(kind == Terms.PARTY ? NameAffixes.addReadingsWithoutAffixes(readings) : readings);
+            String text = scan.getText(fieldNumber);
+            Set<String> decodings = Decodings.listDecodingsAndGuesses(text, version);
+            NormalizedText[] readings = decodings.size() == 1
+                    ? createReadings(text)
+                    : decodings.stream()
+                            .map(FieldText::createReadings)
+                            .flatMap(Stream::of)
+                            .toArray(NormalizedText[]::new);
+            cache = new Cache(
+                    kind == Terms.PARTY ? NameAffixes.addReadingsWithoutAffixes(readings) : readings, text.length());
         }
         return cache;
     }
@@ -108,9 +121,14 @@ final class FieldText {
     }
 
     private boolean searchReadings(ScanFields scan, CharSequence phrases, int start, int end) {
+        NameScope scope = NameScope.of(phrases.charAt(start));
+        if (scope == NameScope.TRUNCATED && getCache(scan).textLength < NameScope.MIN_TRUNCATED_FIELD_LENGTH) {
+            return false;
+        }
         for (NormalizedText reading : getReadings(scan)) {
-            if (reading.contains(phrases, start, end)
-                    || (kind == Terms.PARTY && reading.containsInverted(phrases, start, end))) {
+            if (kind == Terms.PARTY
+                    ? scope.matches(reading, phrases, start, end)
+                    : reading.contains(phrases, start, end)) {
                 return true;
             }
         }

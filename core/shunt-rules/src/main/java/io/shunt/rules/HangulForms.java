@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 
 /** The Korean legal forms. Korean has spaces between words, but often none between a name and its legal form. */
 final class HangulForms {
-    /** A test compares this list with docs/matching.md. */
+    /** A test compares this list with docs/matching-specification.md. */
     static final Set<String> FORMS = Set.of("사단법인 유한공사 유한책임회사 유한회사 재단법인 주식회사 합명회사 합자회사 협동조합".split(" "));
 
     private static final String COMPOSED_FORMS = String.join("|", FORMS);

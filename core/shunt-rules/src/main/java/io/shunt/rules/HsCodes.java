@@ -16,7 +16,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Finds the codes in an {@code hs_code}, as "HS codes" in docs/matching.md defines. An instance reads one segment. Its
+ * Finds the codes in an {@code hs_code}, as "HS codes" in docs/matching-specification.md defines. An instance reads one segment. Its
  * ranges are indexes of groups, which are runs of digits.
  */
 final class HsCodes {
@@ -48,7 +48,18 @@ final class HsCodes {
     }
 
     /** Returns the first {@link Terms#MAX_HS_DIGITS} digits of each reading of each code. */
-    static Set<String> findCodes(String field) {
+    static Set<String> findCodes(String field, MatchingVersion version) {
+        Set<String> codes = new LinkedHashSet<>();
+        for (String decoding : Decodings.listDecodings(field, version)) {
+            codes.addAll(findWrittenCodes(decoding));
+            if (version.isAtLeast(MatchingVersion.V4)) {
+                HsCodeSequence.addCodes(WrittenCodes.simplifyField(decoding), codes);
+            }
+        }
+        return codes;
+    }
+
+    private static Set<String> findWrittenCodes(String field) {
         Set<String> codes = new LinkedHashSet<>();
         String simplified = WrittenCodes.simplifyField(field);
         addSegments(simplified, codes);

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Finds the names or keywords in a list item that may hold several, as "Parts of an item" in docs/matching.md defines. */
+/** Finds the names or keywords in a list item that may hold several, as "Parts of an item" in docs/matching-specification.md defines. */
 final class ItemParts {
     private static final String SEPARATORS = "|｜/／";
     private static final Pattern BAR = Pattern.compile("[|｜]");
@@ -34,17 +34,12 @@ final class ItemParts {
                                 .map(code -> ULocale.getDisplayCountry("und_" + code, ULocale.ENGLISH)))
                 .map(name -> name.toLowerCase(Locale.ROOT))
                 .collect(Collectors.toUnmodifiableSet());
-
-        /** Compares the text as written, because the readings of "Ma Li" and "M. Ali" would match Mali. */
-        static boolean isCountry(String side) {
-            return NAMES.contains(side.toLowerCase(Locale.ROOT));
-        }
     }
 
     private ItemParts() {}
 
     static List<String> splitItem(RuleField field, String item) {
-        if (!hasSeparator(item)) {
+        if (!containsAny(item, SEPARATORS)) {
             return Collections.emptyList();
         }
         List<String> parts = new ArrayList<>();
@@ -59,9 +54,18 @@ final class ItemParts {
         return List.copyOf(parts);
     }
 
-    private static boolean hasSeparator(String item) {
-        for (int index = 0; index < SEPARATORS.length(); index++) {
-            if (item.indexOf(SEPARATORS.charAt(index)) >= 0) {
+    static Stream<String> splitSides(String name) {
+        return SLASH.splitAsStream(name);
+    }
+
+    /** Compares the text as written, because the readings of "Ma Li" and "M. Ali" would match Mali. */
+    static boolean isCountry(String side) {
+        return Countries.NAMES.contains(side.toLowerCase(Locale.ROOT));
+    }
+
+    static boolean containsAny(String item, String characters) {
+        for (int index = 0; index < characters.length(); index++) {
+            if (item.indexOf(characters.charAt(index)) >= 0) {
                 return true;
             }
         }
@@ -75,19 +79,19 @@ final class ItemParts {
             String previous = index == 0 ? "" : sides[index - 1];
             boolean followsForm = hasTrailingForm(previous);
             if (isName(side)
-                    && !(followsForm && Countries.isCountry(side))
+                    && !(followsForm && isCountry(side))
                     && (countTokens(getPlainReading(previous)) <= 2
                             || followsForm
                             || CharacterFolding.isWhitespace(previous.charAt(previous.length() - 1))
                             || CharacterFolding.isWhitespace(side.charAt(0))
-                            || hasSeveralWords(LegalForms.ALL.getCore(getPlainReading(side))))) {
+                            || hasSeveralWords(side))) {
                 parts.add(side);
             }
         }
     }
 
     /** "Velmatek NV/SA" does not ban every SA. */
-    private static boolean isName(String part) {
+    static boolean isName(String part) {
         NormalizedText name = getPlainReading(part);
         String core = LegalForms.ALL.getCore(name);
         return name.toString().codePoints().count() > 1 && !LegalForms.ALL.isForm(core) && !TRADE_WORDS.hasEntry(core);
@@ -98,7 +102,9 @@ final class ItemParts {
         return countTokens(name) > 1 && LegalForms.ALL.findEnds(name).cardinality() > 1;
     }
 
-    private static boolean hasSeveralWords(String phrase) {
+    /** Legal forms do not count. */
+    static boolean hasSeveralWords(String name) {
+        String phrase = LegalForms.ALL.getCore(getPlainReading(name));
         return phrase.indexOf(NormalizedText.HARD_GAP) >= 0
                 || phrase.codePoints().filter(CharacterFolding::isUnspaced).count() > 2;
     }
@@ -111,7 +117,7 @@ final class ItemParts {
                         .count();
     }
 
-    private static NormalizedText getPlainReading(String text) {
+    static NormalizedText getPlainReading(String text) {
         return NormalizedText.createReadings(text)[0];
     }
 }

@@ -34,6 +34,7 @@ final class KeyFilter {
 
     private int spareEntryCount;
     private int maxPhraseLength;
+    private boolean hasLongName;
 
     /** A bit for each field that a {@code missing} condition names. */
     private int missingFieldMask;
@@ -99,6 +100,11 @@ final class KeyFilter {
 
     /** Adds the phrase in a range of {@code phrases}, and its prefixes. */
     void addPhrase(int kind, CharSequence phrases, int start, int end) {
+        if (NameScope.of(phrases.charAt(start)) == NameScope.TRUNCATED) {
+            addKey(PhraseHash.computeTruncatedKey(phrases, start, end));
+            hasLongName = true;
+            return;
+        }
         getTrigrams(kind).addPhrase(phrases, start, end);
         var hash = new PhraseHash();
         for (int index = start; index < end; index++) {
@@ -112,6 +118,11 @@ final class KeyFilter {
         }
         addKey(hash.getKey(kind));
         maxPhraseLength = Math.max(maxPhraseLength, hash.getLength());
+    }
+
+    /** Returns whether a phrase has the scope {@link NameScope#TRUNCATED}. */
+    boolean hasLongName() {
+        return hasLongName;
     }
 
     TrigramFilter getTrigrams(int kind) {

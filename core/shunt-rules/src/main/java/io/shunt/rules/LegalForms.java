@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Finds the leading and trailing legal forms of party names. A test compares the lists with docs/matching.md. */
+/** Finds the leading and trailing legal forms of party names. A test compares the lists with docs/matching-specification.md. */
 public final class LegalForms {
     /** The common forms, which can lead or trail, in lower case and without gaps. */
     public static final Set<String> FORMS = Set.of("""
@@ -116,6 +116,12 @@ public final class LegalForms {
     String getCore(NormalizedText name) {
         int end = findEnds(name).nextSetBit(0);
         return name.getPhrase(findStarts(name, end).length() - 1, end);
+    }
+
+    /** Returns whether {@code text} has nothing but legal forms, like {@code Co. KG}. */
+    public static boolean hasOnlyForms(String text) {
+        NormalizedText name = NormalizedText.createReadings(text)[0];
+        return ALL.findEnds(name).stream().anyMatch(end -> ALL.isForm(name.getPhrase(0, end)));
     }
 
     boolean isForm(String phrase) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Removes the titles and suffixes of personal names, which do not move with their neighbors when a name is inverted. */
 final class NameAffixes {
-    // A test compares these lists with docs/matching.md.
+    // A test compares these lists with docs/matching-specification.md.
     static final Set<String> TITLES =
             Set.of("dr dra frau herr ing lic miss mlle mme mr mrs ms prof sir sr sra".split(" "));
     static final Set<String> SUFFIXES = Set.of("""

@@ -184,14 +184,32 @@ final class NormalizedText {
     }
 
     /** Returns the end of the whole tokens from {@code start} that equal the phrase, or else {@link #NO_MATCH}. */
-    private int findMatchEnd(int start, CharSequence phrases, int phraseStart, int phraseEnd) {
+    int findMatchEnd(int start, CharSequence phrases, int phraseStart, int phraseEnd) {
+        return comparePhrase(start, phrases, phraseStart, phraseEnd, /* resultAtTextEnd= */ NO_MATCH);
+    }
+
+    /** Returns whether the phrase starts with the text from {@code start}, which may end inside one of its tokens. */
+    boolean isPrefixOf(int start, CharSequence phrases, int phraseStart, int phraseEnd) {
+        return comparePhrase(start, phrases, phraseStart, phraseEnd, /* resultAtTextEnd= */ length) == length;
+    }
+
+    /** Returns the number of token characters from {@code start}. */
+    int countLetters(int start) {
+        int count = 0;
+        for (int index = start; index < length; index++) {
+            count += isGap(characters[index]) ? 0 : 1;
+        }
+        return count;
+    }
+
+    private int comparePhrase(int start, CharSequence phrases, int phraseStart, int phraseEnd, int resultAtTextEnd) {
         if (!isTokenStart(start)) {
             return NO_MATCH;
         }
         int index = start;
         for (int phraseIndex = phraseStart; phraseIndex < phraseEnd; ) {
             if (index == length) {
-                return NO_MATCH;
+                return resultAtTextEnd;
             }
             char actual = characters[index];
             char expected = phrases.charAt(phraseIndex);

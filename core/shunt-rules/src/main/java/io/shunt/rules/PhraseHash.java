@@ -35,6 +35,26 @@ final class PhraseHash {
         return hash;
     }
 
+    /** Returns the key of a {@link NameScope#TRUNCATED} phrase, which depends only on its first 16 symbols. */
+    static int computeTruncatedKey(CharSequence phrases, int start, int end) {
+        long hash = 0;
+        int symbolCount = 0;
+        for (int index = start; index < end; index++) {
+            char character = phrases.charAt(index);
+            for (int symbols = NormalizedText.isGap(character) ? 0 : getSymbols(character);
+                    symbols != 0 && symbolCount < NameScope.MIN_TRUNCATED_LETTER_COUNT;
+                    symbols >>>= Byte.SIZE) {
+                hash = concatenate(hash, symbolCount++, symbols & 0xFF);
+            }
+        }
+        return computeTruncatedKey(hash);
+    }
+
+    /** The negative length sets these keys apart from those of whole phrases. */
+    static int computeTruncatedKey(long hash) {
+        return computeKey(Terms.PARTY, hash, Integer.MIN_VALUE);
+    }
+
     /** Returns whether {@code nextLength} symbols, which must fit in a word, complete a block after {@code length}. */
     static boolean completesBlock(int length, int nextLength) {
         return (length & (BLOCK_LENGTH - 1)) + nextLength >= BLOCK_LENGTH && nextLength <= Long.BYTES;

@@ -48,6 +48,9 @@ final class PhraseSearch {
 
     private int tokenCount;
 
+    /** Whether the current field is long enough to be the start of a longer name. */
+    private boolean mayBeTruncated;
+
     /** Bit {@code i % 64} is set if a phrase can start with token {@code i} and the next. */
     private long runStartMask;
 
@@ -73,7 +76,10 @@ final class PhraseSearch {
     private int addField(ScanFields scan, FieldText field, KeyFilter filter) {
         int start = scan.getStart(field.fieldNumber);
         int end = scan.getEnd(field.fieldNumber);
-        if (filter.getTrigrams(field.kind).mayOccur(scan.getBytes(), start, end)
+        mayBeTruncated = end - start >= NameScope.MIN_TRUNCATED_FIELD_LENGTH
+                && field.kind == Terms.PARTY
+                && filter.hasLongName();
+        if ((mayBeTruncated || filter.getTrigrams(field.kind).mayOccur(scan.getBytes(), start, end))
                 && !addAsciiText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys)
                 && !addLatinText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys)) {
             addReadings(field.kind, field.getReadings(scan), filter, field.phraseKeys);
@@ -89,7 +95,8 @@ final class PhraseSearch {
         int asciiEnd = 1;
         for (int index = start; index < end; index++) {
             int character = bytes[index];
-            if ((character & 0xE0) == 0xC0) {
+            // Two such characters in a row may be misdecoded UTF-8.
+            if ((character & 0xE0) == 0xC0 && (index == start || bytes[index - 1] >= 0)) {
                 character = CharacterFolding.foldToAscii((character & 0x1F) << 6 | (bytes[++index] & 0x3F));
             }
             if (character < 0) {
@@ -149,7 +156,7 @@ final class PhraseSearch {
     }
 
     /**
-     * Returns false, and adds no token, if the text is not ASCII, has an ampersand, or is a name with a comma. It reads one
+     * Returns false, and adds no token, if the text is not ASCII, has one of {@link Decodings#ASCII_MARKS}, or is a name with a comma. It reads one
      * byte before the text, and the padding after it.
      */
     private boolean addAsciiText(int kind, byte[] bytes, int start, int end, KeyFilter filter, IntList keys) {
@@ -164,7 +171,13 @@ final class PhraseSearch {
             do {
                 long word = (long) WORDS.get(bytes, window + offset) & getByteMask(length - offset);
                 // Subtracting 1 sets the high bit of a zero byte.
-                allBits |= word | ((word ^ AMPERSANDS) - EACH_BYTE) | ((word ^ commas) - EACH_BYTE);
+                allBits |= word
+                        | ((word ^ AMPERSANDS) - EACH_BYTE)
+                        | ((word ^ commas) - EACH_BYTE)
+                        | ((word ^ ('%' * EACH_BYTE)) - EACH_BYTE)
+                        | ((word ^ ('<' * EACH_BYTE)) - EACH_BYTE)
+                        | ((word ^ ('?' * EACH_BYTE)) - EACH_BYTE)
+                        | ((word ^ ('\\' * EACH_BYTE)) - EACH_BYTE);
                 tokenMask |= findTokenBytes(word) << offset;
                 offset += Long.BYTES;
             } while ((1L << offset >>> length) == 0);
@@ -174,7 +187,26 @@ final class PhraseSearch {
             }
             addTokens(kind, bytes, window, tokenMask, tokenCount > firstToken ? 1 : 0, filter, keys);
         }
+        if (mayBeTruncated) {
+            probeTruncatedNames(bytes, start, end, filter, keys);
+        }
         return true;
+    }
+
+    /** Probes the 16 symbols from the start of each token. It reads backwards, and keeps them in two words. */
+    private static void probeTruncatedNames(byte[] bytes, int start, int end, KeyFilter filter, IntList keys) {
+        long firstWord = 0;
+        long secondWord = 0;
+        for (int index = end - 1; index >= start; index--) {
+            if (findTokenBytes(bytes[index]) != 0) {
+                secondWord = secondWord << Byte.SIZE | firstWord >>> (Long.SIZE - Byte.SIZE);
+                firstWord = firstWord << Byte.SIZE | bytes[index] | 0x20;
+                boolean isFull = secondWord >>> (Long.SIZE - Byte.SIZE) != 0;
+                if (isFull && (index == start || findTokenBytes(bytes[index - 1]) == 0)) {
+                    probe(PhraseHash.computeTruncatedKey(firstWord ^ secondWord), filter, keys);
+                }
+            }
+        }
     }
 
     /** Returns a bit for each byte of an ASCII {@code word}, which is set for a letter or digit. */

@@ -24,10 +24,16 @@ final class Phrases {
     /** The index of the current item's first phrase. */
     private int itemStart;
 
+    private final MatchingVersion version;
+
+    /** That of the name whose variants are being added. */
+    private NameScope scope = NameScope.TOKENS;
+
     private long remainingBytes;
 
     /** One item can expand to thousands of times its size, so the expansion ends when the phrases exceed {@code maxBytes}. */
-    Phrases(long maxBytes) {
+    Phrases(MatchingVersion version, long maxBytes) {
+        this.version = version;
         remainingBytes = maxBytes;
     }
 
@@ -59,9 +65,11 @@ final class Phrases {
             }
             itemStart = phrases.size();
             furtherPhrases.clear();
-            addPart(field, item);
-            for (String part : ItemParts.splitItem(field, item)) {
-                addPart(field, part);
+            for (String decoding : Decodings.listDecodings(item, version)) {
+                addPart(field, decoding);
+                for (String part : ItemParts.splitItem(field, decoding)) {
+                    addPart(field, part);
+                }
             }
         }
         // A stored rule version can have an item of only filler letters. Its condition must not become absent.
@@ -80,6 +88,10 @@ final class Phrases {
     }
 
     private void addVariant(String phrase) {
+        addPhrase(scope.markPhrase(phrase));
+    }
+
+    private void addPhrase(String phrase) {
         if (!isTooLarge() && isNewVariant(phrase)) {
             phrases.add(phrase);
             remainingBytes -= PHRASE_OVERHEAD_BYTES + (long) Character.BYTES * phrase.length();
@@ -108,12 +120,22 @@ final class Phrases {
     }
 
     private void addPart(RuleField field, String part) {
-        addSpellings(field, part);
-        if (field == RuleField.PARTY) {
-            String name = LegalForms.removeAbbreviations(part);
-            if (!name.equals(part)) {
-                addSpellings(field, name);
-            }
+        if (field != RuleField.PARTY) {
+            addSpellings(field, part);
+            return;
+        }
+        addParty(part, NameScope.TOKENS);
+        if (version.isAtLeast(MatchingVersion.V4)) {
+            DerivedNames.forEachName(part, this::addParty);
+        }
+    }
+
+    private void addParty(String name, NameScope nameScope) {
+        scope = nameScope;
+        addSpellings(RuleField.PARTY, name);
+        String withoutAbbreviations = LegalForms.removeAbbreviations(name);
+        if (!withoutAbbreviations.equals(name)) {
+            addSpellings(RuleField.PARTY, withoutAbbreviations);
         }
     }
 
@@ -133,9 +155,28 @@ final class Phrases {
         for (NormalizedText reading : NormalizedText.createReadings(item)) {
             if (reading.length() > 0 && field == RuleField.PARTY) {
                 addName(reading);
+                addLongName(reading);
             } else if (reading.length() > 0) {
-                addVariant(reading.toString());
+                addPhrase(reading.toString());
             }
+        }
+    }
+
+    /** Adds the orders in which a label that is too short for the name may start it. */
+    private void addLongName(NormalizedText name) {
+        if (!version.isAtLeast(MatchingVersion.V4)
+                || scope != NameScope.TOKENS
+                || name.countLetters(0) < NameScope.MIN_LONG_NAME_LETTER_COUNT) {
+            return;
+        }
+        int coreEnd = LegalForms.ALL.findEnds(name).nextSetBit(0);
+        int coreStart = LegalForms.ALL.findStarts(name, coreEnd).length() - 1;
+        addPhrase(NameScope.TRUNCATED.markPhrase(name.toString()));
+        if (coreStart > 0) {
+            addPhrase(NameScope.TRUNCATED.markPhrase(name.getPhrase(coreStart, name.length())));
+        }
+        if (name.findComma(coreStart) < coreEnd) {
+            addPhrase(NameScope.TRUNCATED.markPhrase(invertName(name, 0, name.length())));
         }
     }
 

@@ -26,6 +26,7 @@ public final class RuleIndex implements RowMatcher {
     private static final BitSet NO_ORDINALS = new BitSet();
 
     private final List<String> scorerNames;
+    private final MatchingVersion version;
     private final int dimensionCount;
     private final Segment base;
     private final BitSet deletedBaseOrdinals;
@@ -33,7 +34,8 @@ public final class RuleIndex implements RowMatcher {
     private final KeyFilter filter;
 
     /** Creates an index in which {@code rules} are the base. */
-    RuleIndex(List<String> scorerNames, RuleStore rules, Runnable checkpoint) {
+    RuleIndex(List<String> scorerNames, MatchingVersion version, RuleStore rules, Runnable checkpoint) {
+        this.version = version;
         this.scorerNames = scorerNames;
         dimensionCount = Bounds.getDimensionCount(scorerNames.size());
         base = new Segment(rules, dimensionCount, checkpoint);
@@ -45,6 +47,7 @@ public final class RuleIndex implements RowMatcher {
     /** Creates an index that shares the base of {@code previous}, whose filter must have {@code deltaRules}. */
     private RuleIndex(RuleIndex previous, BitSet deletedBaseOrdinals, RuleStore deltaRules, Runnable checkpoint) {
         scorerNames = previous.scorerNames;
+        version = previous.version;
         dimensionCount = previous.dimensionCount;
         base = previous.base;
         this.deletedBaseOrdinals = deletedBaseOrdinals;
@@ -53,12 +56,16 @@ public final class RuleIndex implements RowMatcher {
     }
 
     /**
-     * Indexes {@code rules}. {@link #match} takes scores in the order of {@code scorerNames}.
+     * Indexes {@code rules} for {@link MatchingVersion#LATEST}. {@link #match} takes scores in the order of {@code scorerNames}.
      *
      * @throws ShuntException if a rule is invalid or an id is repeated
      */
     public static RuleIndex build(Collection<Rule> rules, List<String> scorerNames) {
-        return new RuleIndex(List.copyOf(scorerNames), new RuleStore(0), () -> {}).apply(rules, List.of());
+        return build(rules, scorerNames, MatchingVersion.LATEST);
+    }
+
+    public static RuleIndex build(Collection<Rule> rules, List<String> scorerNames, MatchingVersion version) {
+        return new RuleIndex(List.copyOf(scorerNames), version, new RuleStore(0), () -> {}).apply(rules, List.of());
     }
 
     /**
@@ -78,7 +85,7 @@ public final class RuleIndex implements RowMatcher {
      * @param checkpoint runs between short steps, and may pause the thread
      */
     public RuleIndex apply(Collection<Rule> upserts, Collection<String> deletedIds, Runnable checkpoint) {
-        var compiled = new CompiledRules(scorerNames, upserts.size() + delta.rules.size());
+        var compiled = new CompiledRules(scorerNames, version, upserts.size() + delta.rules.size());
         for (Rule rule : upserts) {
             checkpoint.run();
             compiled.add(rule);
@@ -120,7 +127,7 @@ public final class RuleIndex implements RowMatcher {
             return new RuleIndex(this, deletedOrdinals, rules, checkpoint);
         }
         base.copyRules(deletedOrdinals, rules, checkpoint);
-        return new RuleIndex(scorerNames, rules, checkpoint);
+        return new RuleIndex(scorerNames, version, rules, checkpoint);
     }
 
     /**
@@ -134,7 +141,11 @@ public final class RuleIndex implements RowMatcher {
         var rules = new RuleStore(getRuleCount());
         delta.copyRules(NO_ORDINALS, rules, checkpoint);
         base.copyRules(deletedBaseOrdinals, rules, checkpoint);
-        return new RuleIndex(List.copyOf(newNames), rules, checkpoint);
+        return new RuleIndex(List.copyOf(newNames), version, rules, checkpoint);
+    }
+
+    public MatchingVersion getMatchingVersion() {
+        return version;
     }
 
     public List<String> getScorerNames() {
@@ -196,7 +207,7 @@ public final class RuleIndex implements RowMatcher {
     }
 
     private ScanFeatures loadFeatures(ScanFields scan, int[] scores) {
-        ScanFeatures features = ScanFeatures.load(scan, scores, filter);
+        ScanFeatures features = ScanFeatures.load(scan, scores, filter, version);
         features.prepareSearch(filter, dimensionCount);
         return features;
     }

@@ -104,16 +104,12 @@ final class RuleStore {
         return size;
     }
 
-    void add(String id, boolean blocks, CompiledConditions conditions) {
-        add(id, blocks, conditions, Long.MAX_VALUE);
-    }
-
     /**
      * Returns the rule's compiled size. If that exceeds {@code maxBytes}, it may stop early and return any larger number,
      * and this store must be discarded.
      */
-    long add(String id, boolean blocks, CompiledConditions conditions, long maxBytes) {
-        var expansion = new Phrases(maxBytes);
+    long add(String id, boolean blocks, CompiledConditions conditions, MatchingVersion version, long maxBytes) {
+        var expansion = new Phrases(version, maxBytes);
         List<String> partyPhrases = expansion.expand(RuleField.PARTY, conditions.party);
         List<String> keywordPhrases = expansion.expand(RuleField.KEYWORD, conditions.keyword);
         if (expansion.isTooLarge()) {
@@ -370,9 +366,16 @@ final class RuleStore {
         }
         long[] keysAndIndexes = new long[phrases.size()];
         for (int index = 0; index < phrases.size(); index++) {
-            var hash = PhraseHash.of(phrases.get(index));
-            addToNewRecord(PREFIX_COUNT, hash.countPrefixes());
-            keysAndIndexes[index] = ((long) hash.getKey(kind) << Integer.SIZE) | index;
+            String phrase = phrases.get(index);
+            int key;
+            if (NameScope.of(phrase.charAt(0)) == NameScope.TRUNCATED) {
+                key = PhraseHash.computeTruncatedKey(phrase, 0, phrase.length());
+            } else {
+                var hash = PhraseHash.of(phrase);
+                addToNewRecord(PREFIX_COUNT, hash.countPrefixes());
+                key = hash.getKey(kind);
+            }
+            keysAndIndexes[index] = ((long) key << Integer.SIZE) | index;
         }
         if (keysAndIndexes.length > 1) {
             Arrays.sort(keysAndIndexes);

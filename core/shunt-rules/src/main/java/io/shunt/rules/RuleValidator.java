@@ -5,6 +5,7 @@ import io.shunt.api.ShuntException;
 import io.shunt.protocol.codec.ScanCodec;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Checks rules. {@link RuleIndex} accepts exactly the rules that pass. */
 public final class RuleValidator {
@@ -30,14 +31,12 @@ public final class RuleValidator {
         compile(rule, scorerNames);
     }
 
-    /** Throws {@link ShuntException} if an item has only filler letters. It matches nothing, but stored rules may have one. */
-    public static void validateNewItems(Rule rule) {
-        for (RuleField field : List.of(RuleField.PARTY, RuleField.KEYWORD)) {
-            for (String item : field.getValues(rule)) {
-                if (!Phrases.hasToken(item)) {
-                    throw addRuleId(rule, field.createError(item, "has no letter or digit"));
-                }
-            }
+    /** Throws {@link ShuntException} if an item is damaged or ambiguous, unless {@code storedRule} already has it. */
+    public static void validateNewItems(Rule rule, @Nullable Rule storedRule) {
+        try {
+            NewItems.validate(rule, storedRule);
+        } catch (ShuntException e) {
+            throw addRuleId(rule, e);
         }
     }
 

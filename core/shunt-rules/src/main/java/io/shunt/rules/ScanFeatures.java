@@ -40,7 +40,7 @@ final class ScanFeatures {
     }
 
     /** Returns the features of {@code scan} for the rules of {@code filter}. They are valid until this thread's next call. */
-    static ScanFeatures load(ScanFields scan, int[] scores, KeyFilter filter) {
+    static ScanFeatures load(ScanFields scan, int[] scores, KeyFilter filter, MatchingVersion version) {
         ScanFeatures features = INSTANCES.get();
         if (features == null) {
             features = new ScanFeatures(scan, scores);
@@ -48,11 +48,11 @@ final class ScanFeatures {
         }
         features.fields = scan;
         features.scores = scores;
-        features.shipper.clear();
-        features.consignee.clear();
-        features.description.clear();
+        features.shipper.reset(version);
+        features.consignee.reset(version);
+        features.description.reset(version);
         features.terms.truncate(0);
-        ScanTerms.extract(scan, filter.getMissingFieldMask(), features.terms);
+        ScanTerms.extract(scan, filter.getMissingFieldMask(), version, features.terms);
         features.keys.clear();
         if (filter.getMaxPhraseLength() > 0) {
             features.collectPhraseKeys(filter);

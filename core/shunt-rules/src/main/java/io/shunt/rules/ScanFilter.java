@@ -41,7 +41,8 @@ public final class ScanFilter implements Predicate<ScanFields> {
     /** Also throws {@link ShuntException} with {@code LIMIT_EXCEEDED}, as soon as the compiled size exceeds {@code maxBytes}. */
     public static ScanFilter compile(Conditions where, long maxBytes) {
         var rules = new RuleStore(1);
-        if (rules.add("where", /* blocks= */ false, parseConditions(where), maxBytes) > maxBytes) {
+        if (rules.add("where", /* blocks= */ false, parseConditions(where), MatchingVersion.LATEST, maxBytes)
+                > maxBytes) {
             throw createSizeError(maxBytes);
         }
         return new ScanFilter(rules, where.parcel());
@@ -71,7 +72,7 @@ public final class ScanFilter implements Predicate<ScanFields> {
     @Override
     public boolean test(ScanFields scan) {
         return (parcels.isEmpty() || parcels.contains(scan.getText(ScanRecord.PARCEL_FIELD_NUMBER)))
-                && rules.matches(0, ScanFeatures.load(scan, NO_SCORES, filter));
+                && rules.matches(0, ScanFeatures.load(scan, NO_SCORES, filter, MatchingVersion.LATEST));
     }
 
     public long getHeapBytes() {

@@ -11,12 +11,14 @@ import static io.shunt.protocol.wire.ScanRecord.UN_NUMBER_FIELD_NUMBER;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shunt.api.CountryCodes;
+import io.shunt.api.HsNomenclature;
 import io.shunt.protocol.codec.ScanFields;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Extracts the {@link Terms} of a scan. It reads a field with one ASCII code from the encoded bytes, and leaves any other
- * to {@link WrittenCodes} and {@link HsCodes}.
+ * to {@link UnNumbers} and {@link HsCodes}.
  */
 final class ScanTerms {
     private static final int MAX_UN_NUMBER = 9_999;
@@ -60,11 +62,11 @@ final class ScanTerms {
      *
      * @param missingFieldMask a bit for each of {@link Terms#OPTIONAL_FIELDS} whose absence a rule tests
      */
-    static void extract(ScanFields scan, int missingFieldMask, LongList terms) {
+    static void extract(ScanFields scan, int missingFieldMask, MatchingVersion version, LongList terms) {
         // Each call returns its field's bit if the field has no content.
         int absenceMask = ~scan.getPresenceMask()
-                | addUnNumbers(scan, terms)
-                | addHsPrefixes(scan, terms)
+                | addUnNumbers(scan, version, terms)
+                | addHsPrefixes(scan, version, terms)
                 | addCountries(Terms.ORIGIN, scan, ORIGIN_FIELD_NUMBER, terms)
                 | addCountries(Terms.DESTINATION, scan, DESTINATION_FIELD_NUMBER, terms);
         int testedTextMask = (missingFieldMask << SCANNER_FIELD_NUMBER) & TEXT_FIELD_MASK;
@@ -76,7 +78,7 @@ final class ScanTerms {
         }
     }
 
-    private static int addUnNumbers(ScanFields scan, LongList terms) {
+    private static int addUnNumbers(ScanFields scan, MatchingVersion version, LongList terms) {
         if (!scan.has(UN_NUMBER_FIELD_NUMBER)
                 || tryAddUnNumber(
                         scan.getBytes(),
@@ -85,23 +87,18 @@ final class ScanTerms {
                         terms)) {
             return 0;
         }
-        String field = scan.getText(UN_NUMBER_FIELD_NUMBER);
-        var codes = WrittenCodes.findUnNumbers(WrittenCodes.simplifyField(field));
-        String dotted = SplitHsCodes.replaceInnerMarks(field);
-        if (!dotted.equals(field)) {
-            codes.addAll(WrittenCodes.findUnNumbers(WrittenCodes.simplifyField(dotted)));
-        }
+        Set<String> codes = UnNumbers.findCodes(scan.getText(UN_NUMBER_FIELD_NUMBER), version);
         codes.forEach(code -> tryAddUnNumber(code.getBytes(US_ASCII), 0, code.length(), terms));
         return codes.isEmpty() ? 1 << UN_NUMBER_FIELD_NUMBER : 0;
     }
 
-    /** Returns false, and adds nothing, unless the text is ASCII and ends with its only run of digits. */
+    /** Returns false, and adds nothing, unless the text is ASCII, has no escape and ends with its only run of digits. */
     private static boolean tryAddUnNumber(byte[] bytes, int start, int end, LongList terms) {
         int value = -1;
         for (int index = start; index < end; index++) {
             if (Terms.isDigit(bytes[index])) {
                 value = Math.min(Math.max(value, 0) * 10 + (bytes[index] - '0'), MAX_UN_NUMBER + 1);
-            } else if (value >= 0 || bytes[index] < 0) {
+            } else if (value >= 0 || !isLabelByte(bytes[index])) {
                 return false;
             }
         }
@@ -111,11 +108,11 @@ final class ScanTerms {
         return value >= 0;
     }
 
-    private static int addHsPrefixes(ScanFields scan, LongList terms) {
+    private static int addHsPrefixes(ScanFields scan, MatchingVersion version, LongList terms) {
         int previousSize = terms.size();
         if (!tryAddHsCode(
                 scan.getBytes(), scan.getStart(HS_CODE_FIELD_NUMBER), scan.getEnd(HS_CODE_FIELD_NUMBER), terms)) {
-            for (String code : HsCodes.findCodes(scan.getText(HS_CODE_FIELD_NUMBER))) {
+            for (String code : HsCodes.findCodes(scan.getText(HS_CODE_FIELD_NUMBER), version)) {
                 addEvenPrefixes(/* leadingZeroCount= */ 0, code.getBytes(US_ASCII), 0, code.length(), terms);
             }
         }
@@ -125,7 +122,7 @@ final class ScanTerms {
     /** Returns false, and adds nothing, unless the text is one code in ASCII. */
     private static boolean tryAddHsCode(byte[] bytes, int start, int end, LongList terms) {
         int codeStart = start;
-        while (codeStart < end && bytes[codeStart] >= 0 && !Terms.isDigit(bytes[codeStart])) {
+        while (codeStart < end && isLabelByte(bytes[codeStart])) {
             codeStart++;
         }
         if (!isRegularHsCode(bytes, codeStart, end)) {
@@ -137,7 +134,15 @@ final class ScanTerms {
         return true;
     }
 
-    /** Accepts up to 10 digits: one run, or a heading and groups of 2 or 4 digits that all follow the same separator. */
+    /** Returns whether a byte is ASCII, and neither a digit nor the start of an escape. */
+    private static boolean isLabelByte(byte character) {
+        return character >= 0 && !Terms.isDigit(character) && Decodings.ASCII_MARKS.indexOf(character) < 0;
+    }
+
+    /**
+     * Accepts up to 10 digits: one run, or a heading and groups of 2 or 4 digits that all follow the same separator. With 8 or
+     * more digits, such groups must start with an existing subheading.
+     */
     private static boolean isRegularHsCode(byte[] bytes, int start, int end) {
         int firstEnd = start;
         int firstValue = 0;
@@ -164,7 +169,9 @@ final class ScanTerms {
             }
             digitCount += length;
         }
-        return digitCount <= Terms.MAX_HS_DIGITS;
+        int subheading = 100 * firstValue + 10 * (bytes[firstEnd + 1] - '0') + (bytes[firstEnd + 2] - '0');
+        return digitCount <= Terms.MAX_HS_DIGITS
+                && (digitCount < 2 * WrittenCodes.CODE_LENGTH || HsNomenclature.isSubheading(subheading));
     }
 
     /** Adds the prefixes of the digits of one code, and returns the number of digits. */

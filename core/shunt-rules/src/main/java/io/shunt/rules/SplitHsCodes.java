@@ -7,7 +7,7 @@ import static io.shunt.rules.WrittenCodes.PERIOD;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Rewrites HS codes that have list separators inside, as "HS codes" in docs/matching.md defines. */
+/** Rewrites HS codes that have list separators inside, as "HS codes" in docs/matching-specification.md defines. */
 final class SplitHsCodes {
     private static final String LINK = "(?:,| , )";
     private static final Pattern SPLIT_CODE =

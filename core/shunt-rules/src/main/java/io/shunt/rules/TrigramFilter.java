@@ -30,7 +30,7 @@ final class TrigramFilter {
 
     static {
         for (int character = 0; character < CODES.length; character++) {
-            if (character >= 0x80 || character == '&') {
+            if (character >= 0x80 || Decodings.ASCII_MARKS.indexOf(character) >= 0) {
                 CODES[character] = Integer.MIN_VALUE;
             } else if (Character.isLetterOrDigit(character)) {
                 CODES[character] =

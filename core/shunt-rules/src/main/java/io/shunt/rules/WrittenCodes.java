@@ -1,13 +1,9 @@
 package io.shunt.rules;
 
 import com.ibm.icu.text.UnicodeSet;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Classifies the characters of a code field, and finds UN numbers, as "Code fields" in docs/matching.md defines. */
+/** Classifies the characters of a code field, as "Code fields" in docs/matching-specification.md defines. */
 final class WrittenCodes {
     /** The length of a UN number and of an HS heading. Fewer digits after a separator belong to the code before it. */
     static final int CODE_LENGTH = 4;
@@ -22,35 +18,10 @@ final class WrittenCodes {
     /** The tatweel and the Japanese prolonged sound mark are modifier letters (Lm), and are typed as hyphens. */
     private static final UnicodeSet JOINERS = new UnicodeSet("[[:Dash:][:Pc:][:Lm:][:M:]]").freeze();
 
-    private static final Pattern SEPARATORS = Pattern.compile("\\D+");
-
     private WrittenCodes() {}
-
-    /** Returns the digits of each code in a result of {@link #simplifyField}. */
-    static Set<String> findUnNumbers(String simplified) {
-        Set<String> codes = new LinkedHashSet<>();
-        SEPARATORS.splitAsStream(simplified).filter(run -> !run.isEmpty()).forEach(codes::add);
-        splitIntoSegmentsAndParts(simplified).stream()
-                .map(WrittenCodes::removeSeparators)
-                .filter(digits -> digits.length() == CODE_LENGTH)
-                .forEach(codes::add);
-        return codes;
-    }
-
-    /** Returns each text between letters, followed by its texts between list separators. */
-    private static List<String> splitIntoSegmentsAndParts(String simplified) {
-        return splitText(simplified, LETTER)
-                .flatMap(segment -> Stream.concat(Stream.of(segment), splitText(segment, LIST_SEPARATOR)))
-                .distinct()
-                .toList();
-    }
 
     static Stream<String> splitText(String text, char separator) {
         return Stream.of(text.split(String.valueOf(separator), -1));
-    }
-
-    private static String removeSeparators(String text) {
-        return SEPARATORS.matcher(text).replaceAll("");
     }
 
     /** Returns only ASCII digits and this class's separators. */

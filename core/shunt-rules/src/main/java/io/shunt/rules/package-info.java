@@ -1,4 +1,4 @@
-/** Validates rules and matches scans against them, as docs/matching.md defines. */
+/** Validates rules and matches scans against them, as docs/matching-specification.md defines. */
 @NullMarked
 package io.shunt.rules;
 

@@ -11,11 +11,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CompiledRulesTest {
-    @Test
-    void encodingChangesOnlyTogetherWithFormatVersion() {
-        var compiled = new CompiledRules(SCORERS, 0);
+    @ParameterizedTest
+    @CsvSource({"V3, 121286942", "V4, -283814294"})
+    void encodingChangesOnlyTogetherWithFormatVersion(MatchingVersion version, int expectedChecksum) {
+        var compiled = new CompiledRules(SCORERS, version, 0);
         new RandomRules(1).createRules(1_000).forEach(compiled::add);
         LegalForms.FORMS.stream().sorted().forEach(form -> compiled.add(createPartyRule("Acme " + form)));
         IntStream.range(0, 0x500).forEach(codePoint -> compiled.add(createPartyRule("ab" + (char) codePoint + "cd")));
@@ -24,7 +27,7 @@ class CompiledRulesTest {
 
         assertThat(List.of(CompiledRules.FORMAT_VERSION, (int) checksum.getValue()))
                 .as("raise FORMAT_VERSION if the checksum changes")
-                .containsExactly(6, 121286942);
+                .containsExactly(7, expectedChecksum);
     }
 
     @Test

@@ -343,7 +343,7 @@ class ConditionsTest {
 
     @Test
     void documentsEveryLegalForm() throws IOException {
-        String page = Files.readString(Path.of("../../docs/matching.md"));
+        String page = Files.readString(Path.of("../../docs/matching-specification.md"));
         Map.of(
                         "Further forms",
                         LegalForms.FURTHER_FORMS,
@@ -362,8 +362,7 @@ class ConditionsTest {
                         "Suffixes",
                         NameAffixes.SUFFIXES)
                 .forEach((heading, entries) -> {
-                    String list =
-                            page.substring(page.indexOf("#### " + heading)).split("```", -1)[1];
+                    String list = page.substring(page.indexOf("### " + heading)).split("```", -1)[1];
                     assertThat(list.strip().split("\\s+")).containsExactlyInAnyOrderElementsOf(entries);
                 });
     }

@@ -185,12 +185,17 @@ class RuleIndexTest {
         List<Rule> sortedRules =
                 rules.stream().sorted(Comparator.comparing(Rule::id)).toList();
         var store = new RuleStore(0);
-        sortedRules.forEach(rule -> store.add(rule.id(), /* blocks= */ false, RuleValidator.compile(rule, SCORERS)));
+        sortedRules.forEach(rule -> store.add(
+                rule.id(),
+                /* blocks= */ false,
+                RuleValidator.compile(rule, SCORERS),
+                MatchingVersion.LATEST,
+                Long.MAX_VALUE));
         KeyFilter filter = KeyFilter.create(store, () -> {});
         for (int scanIndex = 0; scanIndex < scanCount; scanIndex++) {
             Scan scan = generator.createScan();
             int[] scores = generator.createScores();
-            ScanFeatures features = ScanFeatures.load(locateFields(scan), scores, filter);
+            ScanFeatures features = ScanFeatures.load(locateFields(scan), scores, filter, MatchingVersion.LATEST);
             List<Rule> matches = IntStream.range(0, store.size())
                     .filter(ordinal -> store.matches(ordinal, features))
                     .mapToObj(sortedRules::get)

@@ -4,6 +4,7 @@ import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.text.LocaleDisplayNames;
 import com.ibm.icu.text.Transliterator;
 import com.ibm.icu.text.UnicodeSet;
+import io.shunt.checker.PartyPattern.Scope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,11 +14,16 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Expands a {@code party} or {@code keyword} item into the spellings that docs/matching.md defines. */
+/** Expands a {@code party} or {@code keyword} item into the spellings that docs/matching-specification.md defines. */
 final class ItemSpellings {
     private static final Pattern BAR = Pattern.compile("[|｜]");
     private static final Pattern ABBREVIATION = Pattern.compile("(?:^|[(（])\\h*"
             + WordLists.toRegex(WordLists.ABBREVIATIONS) + "\\h*(?:[)）]|\\z)|^\\h*[Oo](?:[Üü]|[Uu]\\u0308)(?!\\p{L})");
+    private static final Pattern ALIAS_MARKER =
+            Pattern.compile("(?i)[,(\\[ \\xA0](?:(?:[afn][./]?k|d[./]?b)[./]?a|t/a|alias"
+                    + "|(?:(?:also|formerly|now) )?known as|formerly|trading as|doing business as)[:.\\h]");
+    private static final Pattern BRACKETS = Pattern.compile("[(（\\[][^()（）\\[\\]]*[)）\\]]");
+    private static final Pattern ARTICLE = Pattern.compile("(?i)\\A\\h*THE\\h|,\\h*THE\\h*\\z");
     private static final UnicodeSet SLASHES = new UnicodeSet("[/／]").freeze();
     private static final UnicodeSet IDEOGRAPHS = new UnicodeSet("[:Ideographic:]").freeze();
     private static final UnicodeSet CASED_LETTERS = new UnicodeSet("[[:Lu:][:Ll:][:Lt:]]").freeze();
@@ -33,19 +39,90 @@ final class ItemSpellings {
 
     /** Returns the readings of each spelling of {@code item}. */
     static Stream<Text> parseKeyword(String item) {
-        return parseSpellings(Stream.concat(Stream.of(item), BAR.splitAsStream(item)));
+        return parseSpellings(NaiveDecodings.listDecodings(item)
+                .flatMap(text -> Stream.concat(Stream.of(text), BAR.splitAsStream(text))));
     }
 
-    /** Returns the variants of each reading of each spelling of {@code item}. */
-    static Stream<Text> parseParty(String item) {
-        Stream<String> parts = BAR.splitAsStream(item)
-                .flatMap(text -> Stream.concat(Stream.of(text), selectSides(splitSides(text)).stream()))
-                .filter(text -> !text.equals(item) && isName(text));
-        return parseSpellings(Stream.concat(Stream.of(item), parts)
-                        .flatMap(text ->
-                                Stream.of(text, ABBREVIATION.matcher(text).replaceAll("-"))))
-                .flatMap(PartyName::expandVariants)
+    /** Returns what {@code item} and its derived names are compared as. */
+    static Stream<PartyPattern> parseParty(String item) {
+        List<String> names = new ArrayList<>();
+        List<String> wholeNames = new ArrayList<>();
+        NaiveDecodings.listDecodings(item).flatMap(ItemSpellings::listParts).forEach(part -> {
+            names.add(part);
+            for (String shortName : listShortNames(part)) {
+                if (!shortName.equals(part) && isName(shortName)) {
+                    (hasSeveralWords(shortName) ? names : wholeNames).add(shortName);
+                }
+            }
+            listFragments(part).stream()
+                    .filter(text -> !text.equals(part)
+                            && isName(text)
+                            && !COUNTRY_NAMES.contains(UCharacter.toLowerCase(Locale.ROOT, text)))
+                    .forEach(wholeNames::add);
+        });
+        List<Text> readings = parseNames(names).toList();
+        return Stream.of(
+                        readings.stream()
+                                .flatMap(PartyName::expandVariants)
+                                .map(text -> new PartyPattern(text, Scope.TOKENS)),
+                        readings.stream()
+                                .flatMap(PartyName::expandLongName)
+                                .map(text -> new PartyPattern(text, Scope.TRUNCATED)),
+                        parseNames(wholeNames)
+                                .flatMap(PartyName::expandVariants)
+                                .map(text -> new PartyPattern(text, Scope.WHOLE_NAME)))
+                .flatMap(patterns -> patterns)
                 .distinct();
+    }
+
+    private static Stream<String> listParts(String item) {
+        return Stream.concat(
+                Stream.of(item),
+                BAR.splitAsStream(item)
+                        .flatMap(text -> Stream.concat(Stream.of(text), selectSides(splitSides(text)).stream()))
+                        .filter(text -> !text.equals(item) && isName(text)));
+    }
+
+    private static List<String> listShortNames(String name) {
+        List<String> shortNames = new ArrayList<>();
+        for (String alias : ALIAS_MARKER.split(name, -1)) {
+            String[] pieces = BRACKETS.split(alias, -1);
+            for (String text :
+                    List.of(alias, pieces.length > 1 && isName(pieces[0]) ? String.join(".", pieces) : alias)) {
+                shortNames.add(text);
+                shortNames.add(ARTICLE.matcher(text).replaceAll(""));
+            }
+        }
+        return shortNames;
+    }
+
+    private static List<String> listFragments(String name) {
+        List<String> fragments = new ArrayList<>(splitSides(name));
+        fragments.add(BRACKETS.matcher(name).replaceAll("."));
+        for (String section : NaiveCodes.splitText(name, ",，")) {
+            if (!section.equals(name)
+                    && !PartyName.hasOnlyForms(Text.parsePlain(section))
+                    && PartyName.findCore(Text.parsePlain(section)).getLength()
+                            < Text.parsePlain(section).getLength()) {
+                fragments.add(section);
+            }
+        }
+        BRACKETS.matcher(name)
+                .results()
+                .filter(brackets -> name.substring(brackets.end()).matches("[.\\h]*"))
+                .forEach(brackets -> fragments.add(name.substring(brackets.start() + 1, brackets.end() - 1)));
+        return fragments;
+    }
+
+    private static Stream<Text> parseNames(List<String> names) {
+        return parseSpellings(names.stream()
+                .flatMap(text -> Stream.of(text, ABBREVIATION.matcher(text).replaceAll("-"))));
+    }
+
+    private static boolean hasSeveralWords(String name) {
+        Text core = PartyName.findCore(Text.parsePlain(name));
+        return core.hasHardGap()
+                || core.characters().codePoints().filter(Reading::isUnspaced).count() >= 3;
     }
 
     private static Stream<Text> parseSpellings(Stream<String> spellings) {
@@ -107,17 +184,11 @@ final class ItemSpellings {
                     && PartyName.hasTrailingForm(Text.parsePlain(previous))) {
                 continue;
             }
-            Text core = PartyName.findCore(Text.parsePlain(side));
             if (Text.parsePlain(previous).countTokens() <= 2
                     || PartyName.hasTrailingForm(Text.parsePlain(previous))
                     || Reading.WHITESPACE.contains(previous.codePointBefore(previous.length()))
                     || side.codePoints().limit(1).anyMatch(Reading.WHITESPACE::contains)
-                    || core.hasHardGap()
-                    || core.characters()
-                                    .codePoints()
-                                    .filter(Reading::isUnspaced)
-                                    .count()
-                            >= 3) {
+                    || hasSeveralWords(side)) {
                 selected.add(side);
             }
         }

@@ -9,14 +9,22 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.StringTokenizer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Reads the codes in a scan's fields, as docs/matching.md defines them. */
+/** Reads the codes in a scan's fields, as docs/matching-specification.md defines them. */
 final class NaiveCodes {
     private static final UnicodeSet HYPHENS = new UnicodeSet("[[:Dash:][:Pc:][:Lm:][:M:]]").freeze();
     private static final Pattern NOT_APPLICABLE = Pattern.compile("N[^A-Z]*[/.][^A-Z]*A");
+    private static final Pattern FOUR_DIGITS = Pattern.compile("[0-9]{4}");
+    private static final Pattern LABELLED_CODE =
+            Pattern.compile("(?i)(?<![A-Z])UN[-.:# ]{0,3}(?:N(?:O|R|UMBER)[-.:# ]{0,3})?[0-9](?:[-. ]?[0-9]){0,3}");
+    private static final Pattern DETAIL = Pattern.compile("(?i)(?<=\\A|[A-Z ,;:/(+])(?:"
+            + "[0-9]{1,3}(?:[.,][0-9][0-9]?)? ?(?:%|°|box|boxes|drum|drums|g|gal|kg|kgs|l|lb|lbs|ltr|ml|oz|pcs|wh|x)(?![A-Z])"
+            + "|(?:ERG|PI|SP) ?[0-9]{3}(?![0-9])"
+            + "|[1-9](?:\\.[1-6])?(?![ ,][0-9]{3}(?![0-9]))(?=[A-Z ,;/()+]|\\.?\\z))");
     private static final Map<String, String> COUNTRY_BY_TERRITORY = Stream.of(
                     "XI:GB XU:GB EA:ES IC:ES XC:ES XL:ES AC:SH TA:SH CP:FR CQ:GG DG:IO XS:RS RS:XS".split(" "))
             .collect(Collectors.toMap(pair -> pair.substring(0, 2), pair -> pair.substring(3)));
@@ -25,12 +33,41 @@ final class NaiveCodes {
 
     /** Returns the codes without leading zeros. */
     static List<String> parseUnNumbers(String field) {
-        return Stream.of(field, NaiveHsCodes.replaceInnerMarks(field))
+        return NaiveDecodings.listDecodings(field)
+                .map(NaiveCodes::removeDetails)
+                .flatMap(text -> Stream.of(text, NaiveHsCodes.replaceInnerMarks(text)))
                 .distinct()
                 .map(NaiveCodes::classifyCharacters)
                 .flatMap(NaiveCodes::findUnNumbers)
                 .distinct()
                 .toList();
+    }
+
+    /** Returns every string of digits with which an {@code hs_prefix} is compared. */
+    static List<String> parseHsCodes(String field) {
+        return NaiveDecodings.listDecodings(field)
+                .flatMap(text -> Stream.of(NaiveHsCodes.parseField(text), NaiveHsSequence.parseField(text)))
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+    }
+
+    private static String removeDetails(String field) {
+        var rest = new StringBuilder();
+        Matcher labelledCode = LABELLED_CODE.matcher(field).useTransparentBounds(true);
+        Matcher detail = DETAIL.matcher(field).useTransparentBounds(true).useAnchoringBounds(false);
+        for (int index = 0; index < field.length(); ) {
+            if (labelledCode.region(index, field.length()).lookingAt()) {
+                rest.append(labelledCode.group());
+                index = labelledCode.end();
+            } else if (detail.region(index, field.length()).lookingAt()) {
+                rest.append(" x ");
+                index = detail.end();
+            } else {
+                rest.append(field.charAt(index++));
+            }
+        }
+        return LABELLED_CODE.matcher(rest).find() || FOUR_DIGITS.matcher(rest).find() ? rest.toString() : field;
     }
 
     private static Stream<String> findUnNumbers(String text) {

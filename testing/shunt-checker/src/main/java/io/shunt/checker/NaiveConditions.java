@@ -13,10 +13,10 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The conditions of one rule or filter, tested one after another as docs/matching.md states them. */
+/** The conditions of one rule or filter, tested one after another as docs/matching-specification.md states them. */
 record NaiveConditions(
         Conditions source,
-        List<Text> parties,
+        List<PartyPattern> parties,
         List<String> exemptNames,
         List<Text> keywords,
         List<String> hsPrefixes,
@@ -58,9 +58,9 @@ record NaiveConditions(
                 && reachesMinScore(scores);
     }
 
-    private boolean hasParty(@Nullable String field, List<Text> readings, Text name) {
+    private boolean hasParty(@Nullable String field, List<Text> readings, PartyPattern name) {
         return field != null
-                && readings.stream().anyMatch(text -> text.contains(name) || text.containsInverted(name))
+                && readings.stream().anyMatch(text -> name.matches(field, text))
                 && !exemptNames.contains(foldExemptName(field));
     }
 

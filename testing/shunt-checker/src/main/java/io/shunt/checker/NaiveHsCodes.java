@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Reads an {@code hs_code} field as docs/matching.md defines it. Segments, parts, entries and codes are substrings of
+ * Reads an {@code hs_code} field as docs/matching-specification.md defines it. Segments, parts, entries and codes are substrings of
  * the result of {@link NaiveCodes#classifyCharacters}.
  */
 final class NaiveHsCodes {
@@ -33,7 +33,7 @@ final class NaiveHsCodes {
 
     private NaiveHsCodes() {}
 
-    /** Returns every string of digits with which an {@code hs_prefix} is compared. */
+    /** Returns the digits of each written code, also with the zeros that it may have lost. */
     static List<String> parseField(String field) {
         String text = NaiveCodes.classifyCharacters(field);
         String dottedText = SEGMENT.matcher(text).replaceAll(segment -> replaceLinks(segment.group()));

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rules that match a scan. Its only shortcut is to skip a rule if the scan cannot satisfy one of its list
@@ -38,7 +39,7 @@ public final class NaiveMatcher {
 
     private void add(Entry entry) {
         NaiveConditions conditions = entry.conditions();
-        boolean isKeyed = addUnderKeys(byParty, conditions.parties(), Text::characters, entry)
+        boolean isKeyed = addUnderKeys(byParty, conditions.parties(), PartyPattern::getKey, entry)
                 || addUnderKeys(byKeyword, conditions.keywords(), Text::characters, entry)
                 || addUnderKeys(byUnNumber, conditions.unNumbers(), number -> number, entry)
                 || addUnderKeys(byHsPrefix, conditions.hsPrefixes(), prefix -> prefix, entry)
@@ -66,6 +67,8 @@ public final class NaiveMatcher {
         candidates.add(unkeyedEntries);
         addTextCandidates(byParty, parsed.shipper(), candidates);
         addTextCandidates(byParty, parsed.consignee(), candidates);
+        addLongNameCandidates(scan.shipper(), parsed.shipper(), candidates);
+        addLongNameCandidates(scan.consignee(), parsed.consignee(), candidates);
         addTextCandidates(byKeyword, parsed.description(), candidates);
         parsed.unNumbers().forEach(number -> addCandidates(byUnNumber, number, candidates));
         for (String code : parsed.hsCodes()) {
@@ -92,6 +95,18 @@ public final class NaiveMatcher {
             Map<String, List<Entry>> entriesByKey, List<Text> readings, List<List<Entry>> candidates) {
         readings.forEach(
                 text -> text.forEachTokenRun(maxKeyLength, run -> addCandidates(entriesByKey, run, candidates)));
+    }
+
+    private void addLongNameCandidates(@Nullable String field, List<Text> readings, List<List<Entry>> candidates) {
+        if (field == null || field.length() < PartyPattern.MIN_TRUNCATED_FIELD_LENGTH) {
+            return;
+        }
+        for (Text text : readings) {
+            text.boundaries().stream()
+                    .filter(start -> start + PartyName.MIN_TRUNCATED_LENGTH <= text.getLength())
+                    .mapToObj(start -> text.characters().substring(start, start + PartyName.MIN_TRUNCATED_LENGTH))
+                    .forEach(key -> addCandidates(byParty, key, candidates));
+        }
     }
 
     private static void addCandidates(Map<String, List<Entry>> entriesByKey, String key, List<List<Entry>> candidates) {

@@ -21,7 +21,7 @@ record ParsedScan(
                 parseField(scan.shipper(), PartyName::parseField),
                 parseField(scan.consignee(), PartyName::parseField),
                 parseField(scan.description(), Text::parseField),
-                parseField(scan.hsCode(), NaiveHsCodes::parseField),
+                parseField(scan.hsCode(), NaiveCodes::parseHsCodes),
                 parseField(scan.unNumber(), NaiveCodes::parseUnNumbers),
                 parseField(scan.origin(), NaiveCodes::parseCountries),
                 parseField(scan.destination(), NaiveCodes::parseCountries));

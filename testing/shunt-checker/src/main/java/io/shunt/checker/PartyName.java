@@ -16,12 +16,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A reading of a party name, with the variants that docs/matching.md defines.
+ * A reading of a party name, with the variants that docs/matching-specification.md defines.
  *
  * @param starts the offsets at which the name can start once leading legal forms are removed
  * @param ends the offsets at which it can end once trailing legal forms are removed
  */
 record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer> ends) {
+    static final int MIN_TRUNCATED_LENGTH = 16;
+
     private static final Set<String> COMMON = foldWords(List.of(COMMON_FORMS));
     private static final Set<String> ALL_LEADING =
             foldWords(List.of(COMMON_FORMS, FURTHER_FORMS, KOREAN_FORMS, LEADING_FORMS));
@@ -55,8 +57,42 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
         return locateForms(reading, ALL_LEADING, ALL_TRAILING).getCore();
     }
 
+    /** Returns the orders of a long name whose start a truncated field may be. */
+    static Stream<Text> expandLongName(Text reading) {
+        if (reading.getLength() < 24) {
+            return Stream.empty();
+        }
+        PartyName name = locateForms(reading, ALL_LEADING, ALL_TRAILING);
+        return Stream.of(
+                        reading,
+                        reading.slice(name.starts.last(), reading.getLength()),
+                        name.getCore().hasComma() ? invertAtComma(reading) : reading)
+                .filter(order -> order.getLength() >= MIN_TRUNCATED_LENGTH);
+    }
+
+    /** Returns whether {@code name} is all of {@code field}, apart from legal forms. */
+    static boolean isWholeName(Text field, Text name) {
+        return field.contains(name)
+                && findStarts(field, ALL_LEADING, field.getLength()).stream()
+                        .anyMatch(start -> field.hasAt(name, start)
+                                && locateForms(field, ALL_LEADING, ALL_TRAILING)
+                                        .ends
+                                        .contains(start + name.getLength()));
+    }
+
+    static boolean isTruncation(Text field, Text longName) {
+        return findStarts(field, ALL_LEADING, field.getLength()).stream()
+                .anyMatch(
+                        start -> field.getLength() - start >= MIN_TRUNCATED_LENGTH && field.isStartOf(longName, start));
+    }
+
     static boolean hasTrailingForm(Text reading) {
         return locateForms(reading, ALL_LEADING, ALL_TRAILING).ends.size() > 1;
+    }
+
+    static boolean hasOnlyForms(Text reading) {
+        return locateForms(reading, ALL_LEADING, ALL_TRAILING).ends.stream()
+                .anyMatch(end -> isLegalForm(reading.slice(0, end)));
     }
 
     static boolean isLegalForm(Text text) {
@@ -71,7 +107,12 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
                 ends.add(cut);
             }
         }
-        int limit = Math.min(ends.first(), findFirstConjunction(name));
+        return new PartyName(name, findStarts(name, leadingForms, ends.first()), ends);
+    }
+
+    private static NavigableSet<Integer> findStarts(Text name, Set<String> leadingForms, int end) {
+        String characters = name.characters();
+        int limit = Math.min(end, findFirstConjunction(name));
         NavigableSet<Integer> starts = new TreeSet<>(Set.of(0));
         for (int cut : name.findCuts()) {
             if (cut < limit
@@ -79,7 +120,7 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
                 starts.add(cut);
             }
         }
-        return new PartyName(name, starts, ends);
+        return starts;
     }
 
     private Text getCore() {

@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The two ways to fold text that docs/matching.md defines. Folded text has letters, digits, a
+ * The two ways to fold text that docs/matching-specification.md defines. Folded text has letters, digits, a
  * space for whitespace, and for punctuation a comma, a hyphen (any other delimiter), an ampersand or a period.
  */
 final class Reading {

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * One reading of a text, as docs/matching.md defines it. Each set holds offsets in {@code characters}.
+ * One reading of a text, as docs/matching-specification.md defines it. Each set holds offsets in {@code characters}.
  *
  * @param characters the tokens, concatenated
  * @param boundaries where a token starts or ends
@@ -22,9 +22,10 @@ record Text(
     private static final UnicodeSet KANA = new UnicodeSet("[[:Hiragana:][:Katakana:]]").freeze();
     private static final UnicodeSet SOUND_MARKS = new UnicodeSet("[[:M:]ﾞﾟ]").freeze();
 
-    /** Returns the readings of a scan's field, also with a period instead of each superscript digit. */
+    /** Returns the readings of each decoding and guess of a scan's field, also with a period instead of each superscript digit. */
     static List<Text> parseField(String source) {
-        return expandKanaDashes(source)
+        return NaiveDecodings.listDecodingsAndGuesses(source)
+                .flatMap(Text::expandKanaDashes)
                 .flatMap(text -> Stream.of(text, SUPERSCRIPT_DIGIT.matcher(text).replaceAll(".")))
                 .distinct()
                 .flatMap(text -> parseReadings(text).stream())
@@ -110,13 +111,22 @@ record Text(
         return hasAt(half, start) && commas.previousSetBit(start + half.getLength() - 1) <= start;
     }
 
-    private boolean hasAt(Text item, int start) {
+    /** Returns whether {@code name} starts with this text from {@code start}. */
+    boolean isStartOf(Text name, int start) {
+        return name.characters.startsWith(characters.substring(start)) && hasSameGaps(name, start, getLength() - start);
+    }
+
+    boolean hasAt(Text item, int start) {
         if (!characters.startsWith(item.characters, start)
                 || !boundaries.get(start)
                 || !boundaries.get(start + item.getLength())) {
             return false;
         }
-        return IntStream.range(1, item.getLength())
+        return hasSameGaps(item, start, item.getLength());
+    }
+
+    private boolean hasSameGaps(Text item, int start, int length) {
+        return IntStream.range(1, length)
                 .noneMatch(offset -> (item.hardGaps.get(offset) && !boundaries.get(start + offset))
                         || (hardGaps.get(start + offset) && !item.boundaries.get(offset)));
     }

@@ -3,7 +3,7 @@ package io.shunt.checker;
 import com.ibm.icu.text.Normalizer2;
 import java.util.List;
 
-/** The word lists of docs/matching.md, as written there. */
+/** The word lists of docs/matching-specification.md, as written there. */
 final class WordLists {
     static final List<String> COMMON_FORMS = splitWords("""
             ab ad ag aktiebolag aktiengesellschaft aktsionernoeobshchestvo andco andcompany anonimsirketi ao aps as

@@ -127,7 +127,7 @@ class NaiveMatcherTest {
             9306.3                | true
             9.3063E+5             | true
             8507 60 9306          | false
-            85 93 06 30           | false
+            85 93 06 30           | true
             """)
     void readsHsCodesAsPeopleWriteThem(String hsCode, boolean expected) {
         assertThat(matches(Conditions.builder().hsPrefix("930630"), startScan().hsCode(hsCode)))

@@ -138,7 +138,8 @@ public final class RuleChanges {
             Rule rule = CatalogCodec.decodeRule(entry.after());
             sizes.addRule(rule, entry.after());
             if (!isStoredRule) {
-                RuleValidator.validateNewItems(rule);
+                RuleValidator.validateNewItems(
+                        rule, entry.before().isEmpty() ? null : CatalogCodec.decodeRule(entry.before()));
             }
         }
         if (!entry.before().isEmpty()) {

@@ -1,5 +1,6 @@
 package io.shunt.rules.format;
 
+import io.shunt.rules.HsPrefixes;
 import io.shunt.rules.RuleField;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between the items of a list and the text of one cell. People separate items in many ways, and two items that are
@@ -106,16 +108,52 @@ public final class ListCell {
         return items;
     }
 
+    /** Refuses a JSON string that {@link #parse} would refuse as a cell. JSON needs no backslash, because it has arrays. */
+    static void checkString(RuleField field, String text) {
+        for (String part : getSyntax(field).separator().split(text, -1)) {
+            String item = RuleField.strip(part);
+            refuseSeparator(field, text, findAmbiguousSeparator(field, item));
+            if (isConvertedValue(item) || SpreadsheetValues.isConverted(field, item)) {
+                throw field.createError(
+                        item,
+                        "looks like a spreadsheet's error, date or rounded number; if it is meant, put it in an array");
+            }
+        }
+        // A prefix ignores whitespace, so a line break or tab would join two codes.
+        if (field == RuleField.HS_PREFIX) {
+            Matcher separator = CODES.separator().matcher(RuleField.strip(text));
+            refuseSeparator(field, text, separator.find() ? describeSeparator(separator.group()) : null);
+        }
+    }
+
+    private static void refuseSeparator(RuleField field, String text, @Nullable String separator) {
+        if (separator != null) {
+            throw field.createError(
+                    text,
+                    "may be one item or several because of the %s; write an array, in which each element is one item"
+                            .formatted(separator));
+        }
+    }
+
+    /** Returns the description of a character that may or may not end an item, or null. */
+    private static @Nullable String findAmbiguousSeparator(RuleField field, String item) {
+        Matcher separator = getSyntax(field).ambiguousSeparator().matcher(item);
+        return separator.find() && !(field == RuleField.HS_PREFIX && HsPrefixes.isSingleCode(item))
+                ? describeSeparator(separator.group())
+                : null;
+    }
+
+    private static String describeSeparator(String separator) {
+        return separator.matches("\\v") ? "line break" : RuleField.quote(separator);
+    }
+
     private static void checkItem(RuleField field, String item, String maskedItem) {
-        Matcher separator = getSyntax(field).ambiguousSeparator().matcher(maskedItem);
-        if (separator.find()) {
+        String separator = findAmbiguousSeparator(field, maskedItem);
+        if (separator != null) {
             throw field.createError(
                     item,
                     "may be one item or several; write | between items, or remove the %s or put a backslash before it"
-                            .formatted(
-                                    separator.group().matches("\\v")
-                                            ? "line break"
-                                            : RuleField.quote(separator.group())));
+                            .formatted(separator));
         }
         if (isConvertedValue(maskedItem)) {
             throw field.createError(

@@ -75,10 +75,24 @@ public final class RuleJson {
             switch (field.getType()) {
                 case TEXT -> builder.setText(field, input.readRequiredString());
                 case INTEGER -> builder.setInteger(field, requireNonNull(input.readLong()));
-                case LIST -> builder.setItems(field, readItems(input));
+                case LIST ->
+                    builder.setItems(field, input.isArray() ? readItems(input) : List.of(readSingleItem(field, input)));
             }
         }
         return builder;
+    }
+
+    private static String readSingleItem(RuleField field, JsonInput input) {
+        String item = input.readRequiredString();
+        try {
+            // RuleValidator refuses a longer item.
+            if (item.length() <= RuleValidator.MAX_ITEM_LENGTH) {
+                ListCell.checkString(field, item);
+            }
+        } catch (ShuntException e) {
+            throw input.createError(e.getMessage());
+        }
+        return item;
     }
 
     private static List<String> readItems(JsonInput input) {

@@ -1,0 +1,57 @@
+package io.shunt.rules;
+
+import static io.shunt.rules.WrittenCodes.splitText;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Finds the codes in a {@code un_number}, as "UN numbers" in docs/matching-specification.md defines. */
+final class UnNumbers {
+    private static final Pattern SEPARATORS = Pattern.compile("\\D+");
+    private static final String LABEL = "(?<![a-z])UN[ .:#-]{0,3}(?:(?:no|nr|number)[ .:#-]{0,3})?\\d";
+    private static final Pattern CERTAIN_CODE = Pattern.compile("(?i)\\d{4}|" + LABEL);
+
+    private static final String QUANTITY =
+            "\\d{1,3}(?:[.,]\\d{1,2})? ?(?:kgs?|g|ml|l|ltr|lbs?|oz|gal|wh|x|pcs|box(?:es)?|drums?|%|°)(?![a-z])";
+    private static final String INSTRUCTION = "(?:PI|SP|ERG) ?\\d{3}(?!\\d)";
+
+    /** A digit before a separator and three digits is the start of a number such as {@code 1,203}. */
+    private static final String HAZARD_CLASS = "[1-9](?:\\.[1-6])?(?=[ ,;/()+a-z]|\\.?\\z)(?![ ,]\\d{3}(?!\\d))";
+
+    private static final Pattern CODE_OR_DETAIL =
+            Pattern.compile("(?i)(?<code>%s(?:[ .-]?\\d){0,3})|(?<![^ ,;:/(+a-z])(?:%s|%s|%s)"
+                    .formatted(LABEL, QUANTITY, INSTRUCTION, HAZARD_CLASS));
+
+    private UnNumbers() {}
+
+    /** Returns the digits of each code. */
+    static Set<String> findCodes(String field, MatchingVersion version) {
+        Set<String> codes = new LinkedHashSet<>();
+        for (String decoding : Decodings.listDecodings(field, version)) {
+            String text = version.isAtLeast(MatchingVersion.V4) ? removeDetails(decoding) : decoding;
+            addCodes(WrittenCodes.simplifyField(text), codes);
+            String dotted = SplitHsCodes.replaceInnerMarks(text);
+            if (!dotted.equals(text)) {
+                addCodes(WrittenCodes.simplifyField(dotted), codes);
+            }
+        }
+        return codes;
+    }
+
+    /** Removes the hazard classes, quantities and packing instructions of a description that has a certain code. */
+    private static String removeDetails(String field) {
+        String rest = CODE_OR_DETAIL.matcher(field).replaceAll(match -> match.group("code") == null ? " x " : "$0");
+        return CERTAIN_CODE.matcher(rest).find() ? rest : field;
+    }
+
+    private static void addCodes(String simplified, Set<String> codes) {
+        SEPARATORS.splitAsStream(simplified).filter(run -> !run.isEmpty()).forEach(codes::add);
+        splitText(simplified, WrittenCodes.LETTER)
+                .flatMap(segment -> Stream.concat(Stream.of(segment), splitText(segment, WrittenCodes.LIST_SEPARATOR)))
+                .map(text -> SEPARATORS.matcher(text).replaceAll(""))
+                .filter(digits -> digits.length() == WrittenCodes.CODE_LENGTH)
+                .forEach(codes::add);
+    }
+}

@@ -1,0 +1,227 @@
+package io.shunt.rules;
+
+import static io.shunt.rules.ConditionsTest.createScan;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.Action;
+import io.shunt.api.Conditions;
+import io.shunt.api.Rule;
+import io.shunt.api.Scan;
+import io.shunt.checker.NaiveMatcher;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tests what matching version 4 adds, in the engine and in the checker. */
+class DoubtfulScansTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            PARTY | Brindle & Osk Ltd | Brindle &amp; Osk Ltd
+            PARTY | Brindle & Osk Ltd | BRINDLE &AMP;AMP; OSK
+            PARTY | Brindle &amp; Osk Ltd | Brindle and Osk
+            PARTY | O'Tarvel Marine | O&#039;Tarvel Marine
+            PARTY | O'Tarvel Marine | O&#x27;Tarvel Marine
+            PARTY | O'Tarvel Marine | O&apos;Tarvel Marine
+            PARTY | Mörvik Export | M&OUML;RVIK EXPORT
+            PARTY | Mörvik Export | M&Atilde;&para;rvik Export
+            PARTY | Mörvik Export | M%C3%B6rvik%20Export
+            PARTY | Mörvik Export | M\\u00f6rvik Export
+            PARTY | Mörvik Export | MÃƒÂ¶rvik Export
+            PARTY | MÃ¶rvik Export | Mörvik Export
+            PARTY | Mörvik Export | M\uFFFDrvik Export
+            PARTY | Łożtek Export | ?o?tek Export
+            KEYWORD | rhino horn | rhino&nbsp;horn
+            KEYWORD | rhino horn | rhino<br/>horn
+            KEYWORD | rhino horn | rhino\\nhorn
+            PARTY | Quorvane Metals (QMT) | Quorvane Metals Ltd, Leeds
+            PARTY | Quorvane Metals (QMT) | QMT Ltd
+            PARTY | Quorvane Metals S.A.L. [Offshore] | Quorvane Metals
+            PARTY | Quorvane (Dalian) Metals Co. | Quorvane Metals
+            PARTY | Velmatek (UK) Ltd | Velmatek GmbH
+            PARTY | SC (Dalian) Industry and Trade | SC Industry & Trade
+            PARTY | The Quorvane Foundation | Quorvane Foundation
+            PARTY | Quorvane Metals a.k.a. Velmatek | Quorvane Metals
+            PARTY | Quorvane Metals (f/k/a Velmatek) | Velmatek
+            PARTY | Quorvane Metals Trading/Velmatek | OOO Velmatek
+            PARTY | Velmatek Ltd, London | Velmatek
+            PARTY | Quorvane Precision Machinery Manufacturing Co., Ltd. | Quorvane Precision Machinery Manufa
+            PARTY | Quorvane Precision Machinery Manufacturing Co., Ltd. | QUORVANE PRECISION MACHINERY M
+            PARTY | Quorvane Precision Machinery Manufacturing OOO | OOO Quorvane Precision Machinery Ma
+            PARTY | JSC Quorvane Precision Machinery Manufacturing | Quorvane Precision Machinery Man...
+            PARTY | TARVELLI MORENZA DE LA QUORVANA, Osvin Maximiliano | Osvin Maximiliano Tarvelli Morenza
+            PARTY | Велматекский завод точного машиностроения | Велматекский завод точного машиност
+            HS_PREFIX | 9306 | 8507 9306
+            HS_PREFIX | 9306 | 8507-9306
+            HS_PREFIX | 9306 | 8507 93:06
+            HS_PREFIX | 9306 | 85/07/93/06
+            HS_PREFIX | 9306 | 850760 9306
+            HS_PREFIX | 9306 | 8507.60 9306
+            HS_PREFIX | 9306 | 850760 93.06
+            HS_PREFIX | 9306 | 1) 850760 9306
+            HS_PREFIX | 9306 | HS 9301 9306 (2022)
+            HS_PREFIX | 930630 | 8507 9306 30
+            HS_PREFIX | 0507 | 9301 507
+            HS_PREFIX | 930630 | 9306&nbsp;30
+            """)
+    void matchesWhatVersion3Clears(RuleField field, String item, String text) {
+        assertThat(matches(field, item, text)).isTrue();
+        assertThat(matchesUnderVersion3(field, item, text)).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            PARTY | Quorvane Metals (QMT) | QMT Consulting
+            PARTY | Quorvane Metals (USA) | USA Inc
+            PARTY | Quorvane Metals (Offshore) | Offshore Ltd
+            PARTY | SC (Dalian) Industry and Trade | Norte Industry and Trade
+            PARTY | Dov (UK) | Dov Trading
+            PARTY | The Base | Air Base Supplies
+            PARTY | Dov Resistance Movement/Army | Army Surplus
+            PARTY | Quorvane Precision Machinery Manufacturing | Quorvane Precision Machinery
+            PARTY | Quorvane Precision Machinery Manufacturing | Quorvane Precision Machinery Rental
+            PARTY | International Trading Company of Quorvane | Norte International Trading Company
+            KEYWORD | precision machinery manufacturing tools | precision machinery manufacturing t
+            HS_PREFIX | 30 | 8471 3010
+            HS_PREFIX | 9306 | 8708 9306
+            HS_PREFIX | 9306 | 8507.60.9306
+            """)
+    void clearsAnUnrelatedScan(RuleField field, String item, String text) {
+        assertThat(matches(field, item, text)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"windows-1252", "windows-1251", "ISO-8859-1", "IBM437", "IBM850", "x-MacRoman"})
+    void matchesMisdecodedUtf8(String charsetName) {
+        for (String name : List.of("Mörvik Export", "Łożtek", "JOSÉ", "Álvor Čelik", "Велмасталь", "华为技术")) {
+            String misdecoded = new String(("OOO «" + name + "»").getBytes(UTF_8), Charset.forName(charsetName));
+            assertThat(matches(RuleField.PARTY, name, misdecoded))
+                    .as(misdecoded)
+                    .isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            UN3480, Lithium ion batteries, 9 | 3480
+            UN1263, Paint, 3, PG III, 5 L | 1263
+            UN 12, Cartridges, 1.4S | 12
+            1017 Chlorine 2.3 (5.1, 8) | 1017
+            UN3480 class 9, PI 965, 2 x 500 g | 3480
+            UN3480, UN 4 | 4 3480
+            3480, 336 | 336 3480
+            4, 9 | 4 9
+            """)
+    void readsOnlyTheUnNumbersOfADescription(String text, String expectedNumbers) {
+        List<Rule> rules =
+                createRules(RuleField.UN_NUMBER, IntStream.range(1, 10_000).mapToObj(Integer::toString));
+
+        assertThat(RuleIndex.build(rules, List.of())
+                        .match(createScanWith(RuleField.UN_NUMBER, text), new int[0])
+                        .ruleIds())
+                .containsExactlyInAnyOrder(expectedNumbers.split(" "));
+    }
+
+    @Test
+    void agreesWithTheCheckerOnNames() {
+        var random = new Random(1);
+        String pieces =
+                "Velmatek |Quorvane |Manufacturing |Mörvik |Ltd|OOO |the |, |, |/| (|) | a.k.a. |S.A.|UK|завод | & |象牙|-";
+        List<String> items = Stream.generate(() -> drawText(random, pieces, 8))
+                .filter(Phrases::hasToken)
+                .limit(400)
+                .toList();
+        List<String> texts = new ArrayList<>();
+        for (String item : items) {
+            String encoded = new String(item.getBytes(UTF_8), Charset.forName("windows-1252")).replace("&", "&amp;");
+            for (String text : List.of(item, encoded, item.replace('ö', '?'), "OOO " + item)) {
+                texts.add(text.substring(0, Math.min(text.length(), random.nextInt(25, 45))));
+            }
+            texts.add(drawText(random, pieces + "|%20|<b>|&#246;|\\n|?", 3));
+        }
+        assertAgreement(RuleField.PARTY, items.stream(), texts.stream());
+        assertAgreement(RuleField.KEYWORD, texts.stream().filter(Phrases::hasToken), items.stream());
+    }
+
+    @Test
+    void agreesWithTheCheckerOnCodes() {
+        var random = new Random(2);
+        assertAgreement(
+                RuleField.HS_PREFIX,
+                Stream.of("05 06 30 60 85 93 0507 8507 9306 850760 930630 93063093 8507609306".split(" ")),
+                Stream.generate(() -> drawText(random, "8507|9306|60|30|93|06|507|1| | | |.|.|/|-|, |HS|&nbsp;", 9))
+                        .limit(10_000));
+        assertAgreement(
+                RuleField.UN_NUMBER,
+                Stream.of("1 3 4 9 19 500 965 1500 3480".split(" ")),
+                Stream.generate(() ->
+                                drawText(random, "UN|un no.|3480|9|1.4|1|3|500|kg|L|PI|965| | |,|, |(|)|.|'|&#32;", 9))
+                        .limit(10_000));
+    }
+
+    private static void assertAgreement(RuleField field, Stream<String> items, Stream<String> texts) {
+        List<Rule> rules = createRules(field, items);
+        RuleIndex index = RuleIndex.build(rules, List.of());
+        var checker = new NaiveMatcher(rules);
+        texts.forEach(text -> {
+            Scan scan = createScanWith(field, text);
+            assertThat(index.match(scan, new int[0]).ruleIds().stream().map(id -> rules.get(Integer.parseInt(id) - 1)))
+                    .as("%s", text)
+                    .containsExactlyElementsOf(checker.findMatches(scan, Map.of()));
+        });
+    }
+
+    private static String drawText(Random random, String pieces, int maxPieceCount) {
+        String[] choices = pieces.split("\\|", -1);
+        return random.ints(random.nextInt(1, maxPieceCount + 1), 0, choices.length)
+                .mapToObj(index -> choices[index])
+                .collect(Collectors.joining());
+    }
+
+    private static boolean matches(RuleField field, String item, String text) {
+        assertAgreement(field, Stream.of(item), Stream.of(text));
+        return ConditionsTest.matches(createConditions(field, item), createScanWith(field, text));
+    }
+
+    private static boolean matchesUnderVersion3(RuleField field, String item, String text) {
+        RuleIndex index = RuleIndex.build(createRules(field, Stream.of(item)), List.of(), MatchingVersion.V3);
+        return !index.match(createScanWith(field, text), new int[0]).ruleIds().isEmpty();
+    }
+
+    /** The ids count from 1. */
+    private static List<Rule> createRules(RuleField field, Stream<String> items) {
+        List<Rule> rules = new ArrayList<>();
+        items.forEach(item -> rules.add(
+                new Rule(Integer.toString(rules.size() + 1), Action.BLOCK, "", createConditions(field, item))));
+        return rules;
+    }
+
+    private static Conditions createConditions(RuleField field, String item) {
+        return (switch (field) {
+                    case PARTY -> Conditions.builder().party(item);
+                    case KEYWORD -> Conditions.builder().keyword(item);
+                    case HS_PREFIX -> Conditions.builder().hsPrefix(item);
+                    default -> Conditions.builder().unNumber(item);
+                })
+                .build();
+    }
+
+    private static Scan createScanWith(RuleField field, String text) {
+        return (switch (field) {
+                    case PARTY -> createScan().shipper(text);
+                    case KEYWORD -> createScan().description(text);
+                    case HS_PREFIX -> createScan().hsCode(text);
+                    default -> createScan().unNumber(text);
+                })
+                .build();
+    }
+}
