@@ -21,6 +21,15 @@ import org.jspecify.annotations.Nullable;
  * its shards when one sheds its part, so the shard with the longest backlog decides for the others.
  */
 public final class AdmissionController {
+    /**
+     * Sorting a longer queue for each small query would take most of the event loop's time, and so sustain the backlog.
+     * See journal/bugs/admission-sorts-each-arrival.md.
+     */
+    private static final int MAX_SORTED_QUERY_COUNT = 64;
+
+    /** A query with at most this share of the backlog's rows is small. A snapshot may lack as many admitted rows. */
+    private static final double SMALL_ROW_SHARE = 1.0 / 32;
+
     private final SchedulerConfig config;
     private final CostModel model;
     private final Set<Candidate> queries = new LinkedHashSet<>();
@@ -40,6 +49,11 @@ public final class AdmissionController {
     private long finishedRowCount;
     private long sampledAtNanos;
     private boolean hasBacklog;
+
+    /** Null once a review or the admitted rows have outdated it. */
+    private @Nullable BacklogSnapshot snapshot;
+
+    private double rowCountSinceSnapshot;
 
     /** A query as admission sees it. */
     public interface Candidate {
@@ -68,16 +82,61 @@ public final class AdmissionController {
     /** Throws {@code OVERLOADED} if {@code query} is one of those that would have to be shed. */
     public void admit(Candidate query, long nowNanos) {
         queries.add(query);
-        backlogRowCount += query.estimateUnreadRowCount();
-        // A short queue is not worth sorting.
+        double rowCount = query.estimateUnreadRowCount();
+        backlogRowCount += rowCount;
+        // A queue that drains quickly needs no check.
         boolean isRefused = predictDrainNanos(backlogRowCount) > 2 * config.getStepNanos(query.getTimeoutNanos())
-                && selectVictims(query, nowNanos).contains(query);
+                && (queries.size() > MAX_SORTED_QUERY_COUNT && isSmall(rowCount)
+                        ? isLateBehindSmallQueries(query, nowNanos)
+                        : selectVictims(query, nowNanos).contains(query));
         recentQueryCount++;
         if (isRefused) {
             recentShedCount++;
             queries.remove(query);
+            backlogRowCount -= rowCount;
             throw new ShuntException(ErrorCode.OVERLOADED, describeBacklog());
         }
+        rowCountSinceSnapshot += rowCount;
+        if (!isSmall(rowCountSinceSnapshot)) {
+            snapshot = null;
+        }
+    }
+
+    private boolean isSmall(double rowCount) {
+        return rowCount <= SMALL_ROW_SHARE * backlogRowCount;
+    }
+
+    /** The next review sheds a large query that delays {@code newcomer}, and the queries that {@code newcomer} delays. */
+    private boolean isLateBehindSmallQueries(Candidate newcomer, long nowNanos) {
+        if (snapshot == null) {
+            snapshot = new BacklogSnapshot(sortByDeadline());
+            rowCountSinceSnapshot = 0;
+        }
+        BacklogSnapshot.Prefix prefix = snapshot.getPrefix(newcomer.getDeadlineNanos());
+        long horizonNanos = newcomer.getDeadlineNanos() - nowNanos - getMarginNanos(newcomer);
+        return isSmall(prefix.largestRowCount())
+                && predictDrainNanos(prefix.rowCount() + newcomer.estimateUnreadRowCount())
+                        > getUsableShare() * computeCapacityNanos(horizonNanos, getShare());
+    }
+
+    private List<Candidate> sortByDeadline() {
+        List<Candidate> queue = new ArrayList<>(queries);
+        queue.sort(Comparator.comparingLong(Candidate::getDeadlineNanos));
+        return queue;
+    }
+
+    /** The last rows of a query wait on their workers, and may need a replacement. */
+    private long getMarginNanos(Candidate query) {
+        return Math.min(config.getStepNanos(query.getTimeoutNanos()), 4 * config.maxBatchNanos);
+    }
+
+    private double getShedShare() {
+        return Math.min(1, recentShedCount / (recentQueryCount + 1));
+    }
+
+    /** Returns the share of a deadline that a newcomer may fill. In lasting overload the queue need only keep the stages busy. */
+    private double getUsableShare() {
+        return Math.max(3 * config.stepShare, 1 - getShedShare());
     }
 
     /** Counts a query in the backlog without a check. */
@@ -98,6 +157,7 @@ public final class AdmissionController {
         double retainedShare = Math.exp((sampledAtNanos - nowNanos) / (4.0 * config.memoryNanos));
         recentQueryCount *= retainedShare;
         recentShedCount *= retainedShare;
+        snapshot = null;
         sampleThroughput(nowNanos);
         peakShare = Math.max(measuredShare, peakShare * retainedShare);
         if (hasBacklog) {
@@ -127,8 +187,6 @@ public final class AdmissionController {
 
     /** The algorithm of Moore and Hodgson: whenever a query would be late, drop the largest that is due no later. */
     private List<Candidate> selectVictims(@Nullable Candidate newcomer, long nowNanos) {
-        List<Candidate> queue = new ArrayList<>(queries);
-        queue.sort(Comparator.comparingLong(Candidate::getDeadlineNanos));
         var entries = new PriorityQueue<>(
                 Comparator.comparingDouble(Entry::savingNanos).reversed());
         List<Candidate> victims = new ArrayList<>();
@@ -140,11 +198,10 @@ public final class AdmissionController {
         double totalNanos = rowNanos * countUnfinishedRows();
         double queuedNanos = 0;
         double usableShare = 1;
-        double shedShare = Math.min(1, recentShedCount / (recentQueryCount + 1));
-        for (Candidate query : queue) {
+        double shedShare = getShedShare();
+        for (Candidate query : sortByDeadline()) {
             long stepNanos = config.getStepNanos(query.getTimeoutNanos());
-            // The last rows wait on their workers, and may need a replacement.
-            long marginNanos = Math.min(stepNanos, 4 * config.maxBatchNanos);
+            long marginNanos = getMarginNanos(query);
             // An estimate can be many times too high, so it takes a burst or an overload to refuse an unread query.
             double unreadNanos = Math.min(
                     query.estimateUnreadRowCount() * rowNanos, stepNanos + shedShare * query.getTimeoutNanos());
@@ -152,8 +209,7 @@ public final class AdmissionController {
             long slackNanos = query.getDeadlineNanos() - nowNanos;
             // Refusing the newcomer also saves its reads and scores.
             entries.add(new Entry(query, ownNanos, query.equals(newcomer) ? 2 * ownNanos : ownNanos));
-            // In lasting overload the queue need only keep the read, scoring and join busy.
-            usableShare = query.equals(newcomer) ? Math.max(3 * config.stepShare, 1 - shedShare) : usableShare;
+            usableShare = query.equals(newcomer) ? getUsableShare() : usableShare;
             totalNanos += unreadNanos;
             queuedNanos += ownNanos;
             // Nothing is shed for a query that is nearly done, or that is most of the queue and may be misjudged.
@@ -205,7 +261,7 @@ public final class AdmissionController {
     }
 
     private String describeBacklog() {
-        return "cause=capacity: the workers need predicted_ms=%.0f for the queued rows"
-                .formatted(predictDrainNanos((double) countUnfinishedRows()) / 1e6);
+        return "cause=capacity: the workers need predicted_ms=" + Math.round(predictDrainNanos(backlogRowCount) / 1e6)
+                + " for the queued rows";
     }
 }

@@ -18,6 +18,7 @@ class AdmissionControllerTest {
     private final List<Query> admittedQueries = new ArrayList<>();
     private final List<Query> shedQueries = new ArrayList<>();
     private long nowNanos;
+    private int deadlineReadCount;
 
     private final class Query implements AdmissionController.Candidate {
         private final long arrivalNanos = nowNanos;
@@ -33,7 +34,8 @@ class AdmissionControllerTest {
 
         @Override
         public long getDeadlineNanos() {
-            return arrivalNanos + timeoutNanos;
+            deadlineReadCount++;
+ return arrivalNanos + timeoutNanos;
         }
 
         @Override
@@ -222,6 +224,34 @@ class AdmissionControllerTest {
         admittedQueries.subList(0, 10).forEach(admission::remove);
 
         assertThat(admitQueries(1, 100, 400)).isZero();
+    }
+
+    @Test
+    void doesNotVisitALongQueueForEachSmallQuery() {
+        admitQueries(1_000, 2, 300);
+        deadlineReadCount = 0;
+
+        assertThat(admitQueries(1_000, 2, 300)).isBetween(250, 400);
+
+        assertThat(deadlineReadCount / 1_000).isLessThan(100);
+    }
+
+    @Test
+    void judgesEachSmallQueryBehindALongQueueByItsOwnDeadline() {
+        admitQueries(1_400, 2, 300);
+
+        assertThat(admitQueries(1, 2, 300)).isZero();
+        assertThat(admitQueries(1, 2, 2_000)).isOne();
+    }
+
+    @Test
+    void shedsALargeQueryInsteadOfRefusingManySmallOnes() {
+        admitQueries(1, 1_000, 300);
+
+        assertThat(admitQueries(1_000, 2, 300)).isEqualTo(1_000);
+        admission.review(nowNanos);
+
+        assertThat(shedQueries).containsExactly(admittedQueries.getFirst());
     }
 
     /** Runs a backlog, if {@code hasBacklog}, that finishes {@code rowsPerMillisecond}. */
