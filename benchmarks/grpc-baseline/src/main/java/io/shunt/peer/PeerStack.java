@@ -51,6 +51,7 @@ public final class PeerStack implements Stack {
                 plan.formatVersion(),
                 plan.workloadJson(),
                 "peer",
+                plan.reusesResults(),
                 settings,
                 plan.cpuLimits(),
                 plan.hosts(),

@@ -69,7 +69,8 @@ final class HostNodes implements FaultTarget, AutoCloseable {
         control = new FaultControl(directory);
         replicaIds =
                 workload.cluster().getNodes(Role.CATALOG).stream().map(Node::id).toList();
-        var environment = new NodeProcess.Environment(cluster, control, cgroups, watchdog, executor, onWarning);
+        var environment = new NodeProcess.Environment(
+                cluster, control, cgroups, watchdog, executor, workload.cost().usesScorerProcess(), onWarning);
         workload.cluster().getNodes().stream()
                 .filter(node -> nodeIds.contains(node.id()))
                 .forEach(node -> processes.put(node, new NodeProcess(node.id(), environment)));
@@ -139,10 +140,10 @@ final class HostNodes implements FaultTarget, AutoCloseable {
     }
 
     /** Waits until the submitted faults are applied, and warns of each node that ended without being killed. */
-    void checkProcesses() throws IOException {
+    void checkProcesses(List<Node> deadNodes) throws IOException {
         for (Node node : processes.keySet()) {
             getProcess(node).getLastAction().join();
-            if (cluster.findProcess(node.id()).isEmpty()) {
+            if (!deadNodes.contains(node) && cluster.findProcess(node.id()).isEmpty()) {
                 onWarning.accept(node.id() + " exited on its own; see "
                         + cluster.getDirectory().getLogFile(node.id()));
             }

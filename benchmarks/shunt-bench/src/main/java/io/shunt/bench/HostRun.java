@@ -159,7 +159,7 @@ final class HostRun implements AutoCloseable {
             progress.accept("auditing the rules and the stored scans");
             load.finish(this::addWarning);
         }
-        nodes.checkProcesses();
+        nodes.checkProcesses(faults.listDeadNodes());
         Measurements measurements = monitor.createMeasurements(marks, List.copyOf(warnings));
         Json.write(
                 files.getHostResultFile(hostIndex),

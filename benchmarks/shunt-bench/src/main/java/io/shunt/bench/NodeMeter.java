@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The CPU time, memory and counters of one node, summed over its restarts. Thread-safe. */
@@ -15,7 +16,9 @@ final class NodeMeter {
     /** The latest readings of one process of the node. */
     private static final class Incarnation {
         final ProcessHandle process;
-        double cpuSeconds;
+        /** Includes the scorer processes, even those that have ended. */
+        final Map<ProcessHandle, Double> cpuSecondsByProcess = new HashMap<>();
+
         Map<String, Double> metrics = Map.of();
 
         Incarnation(ProcessHandle process) {
@@ -25,10 +28,12 @@ final class NodeMeter {
 
     private final String nodeId;
     private final FaultControl control;
+    private final boolean hasChildProcesses;
     private final List<Incarnation> incarnations = new ArrayList<>();
     private double peakRssMib;
 
-    NodeMeter(String nodeId, FaultControl control) {
+    NodeMeter(String nodeId, FaultControl control, boolean hasChildProcesses) {
+        this.hasChildProcesses = hasChildProcesses;
         this.nodeId = nodeId;
         this.control = control;
     }
@@ -39,9 +44,12 @@ final class NodeMeter {
 
     synchronized double readCpuSeconds() {
         Incarnation latest = incarnations.getLast();
-        latest.cpuSeconds = Math.max(latest.cpuSeconds, OperatingSystem.readCpuSeconds(latest.process));
+        Stream.concat(Stream.of(latest.process), hasChildProcesses ? latest.process.children() : Stream.empty())
+                .forEach(process ->
+                        latest.cpuSecondsByProcess.merge(process, OperatingSystem.readCpuSeconds(process), Math::max));
         return incarnations.stream()
-                .mapToDouble(incarnation -> incarnation.cpuSeconds)
+                .flatMap(incarnation -> incarnation.cpuSecondsByProcess.values().stream())
+                .mapToDouble(Double::doubleValue)
                 .sum();
     }
 

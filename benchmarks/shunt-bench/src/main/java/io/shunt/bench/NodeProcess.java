@@ -32,6 +32,7 @@ final class NodeProcess {
             @Nullable Cgroups cgroups,
             Watchdog watchdog,
             Executor executor,
+            boolean usesScorerProcess,
             Consumer<String> onWarning) {}
 
     @FunctionalInterface
@@ -52,7 +53,7 @@ final class NodeProcess {
         this.nodeId = nodeId;
         this.environment = environment;
         cluster = environment.cluster();
-        meter = new NodeMeter(nodeId, environment.control());
+        meter = new NodeMeter(nodeId, environment.control(), environment.usesScorerProcess());
     }
 
     NodeMeter getMeter() {

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 /**
  * Everything about a run on which its hosts must agree, except the start time.
  *
+ * @param reusesResults whether the scores and the verdict of a row may serve several queries
  * @param settings the options that the report lists
  * @param auditRowCount about how many stored rows are swept after the run
  * @param clockUncertaintyMs the largest difference between the wall clocks of two hosts
@@ -17,12 +18,13 @@ public record RunPlan(
         int formatVersion,
         String workloadJson,
         String policy,
+        boolean reusesResults,
         Map<String, String> settings,
         CpuLimits cpuLimits,
         List<Host> hosts,
         long auditRowCount,
         long clockUncertaintyMs) {
-    public static final int FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = 3;
 
     /** A host with its share of the nodes. */
     public record Host(String name, List<String> nodeIds, boolean sendsLoad) {}

@@ -90,9 +90,7 @@ final class RunResults {
                 .mapToObj(index ->
                         "host " + index + " left no result, so CPU time, counters and the work ratio lack its nodes")
                 .toList();
-        return measurements
-                .merge(new Measurements(Map.of(), Map.of(), List.of(), Map.of(), 0, 0, List.of(), List.of(), warnings))
-                .completeReport(plan.parseWorkload(), checked);
+        return measurements.merge(Measurements.ofWarnings(warnings)).completeReport(plan.parseWorkload(), checked);
     }
 
     /** Checks the histories without the other hosts' results, against the faults that the seed alone determines. */
@@ -139,7 +137,8 @@ final class RunResults {
                                             reader, Math.ceilDiv(PREFETCHED_EVENT_COUNT, readers.size())))
                                     .toList(),
                             faults,
-                            tolerances)
+                            tolerances,
+                            plan.reusesResults())
                     .build(plan.policy(), plan.settings());
         } finally {
             for (HistoryReader reader : readers) {

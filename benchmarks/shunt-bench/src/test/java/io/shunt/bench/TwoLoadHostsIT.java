@@ -56,7 +56,15 @@ class TwoLoadHostsIT {
         List<RunPlan.Host> hosts =
                 Placement.BALANCED.assignHosts(workload.cluster(), List.of("a", "127.0.0.1", "c"), 2);
         var plan = new RunPlan(
-                RunPlan.FORMAT_VERSION, workload.json(), "adaptive", Map.of(), CpuLimits.THROTTLE, hosts, 1_000, 200);
+                RunPlan.FORMAT_VERSION,
+                workload.json(),
+                "adaptive",
+                false,
+                Map.of(),
+                CpuLimits.THROTTLE,
+                hosts,
+                1_000,
+                200);
         var cluster = ClusterDirectory.create(
                 directory.resolve("cluster"),
                 WorkloadClusters.createSpec(workload).setTls(true));

@@ -1,14 +1,12 @@
 package io.shunt.simulator;
 
-import io.shunt.testkit.NetworkCosts;
 import java.util.random.RandomGenerator;
 
-/** The costs and delays of the simulated machines. journal/decisions/simulator.md says how they were calibrated. */
+/** What the simulated machines have in every {@link CostProfile}. journal/decisions/simulator.md says how they were calibrated. */
 final class Hardware {
     static final int PROCESSOR_COUNT = 2;
     static final long MAX_HEAP_BYTES = 4L << 30;
-    static final long WAKE_UP_CPU_NANOS = 80_000;
-    static final NetworkCosts NETWORK_COSTS = new NetworkCosts(60_000, 40_000, 25_000, 16);
+
     /** The real work around a block of rows: decoding, matching and reading the CPU clock. */
     static final long ROW_BLOCK_CPU_NANOS = 10_000;
 

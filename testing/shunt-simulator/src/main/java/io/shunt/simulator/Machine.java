@@ -70,6 +70,7 @@ final class Machine {
             SimulatedConsensus consensus,
             ClusterFile clusterFile,
             IndexCache indexCache,
+            CostProfile costs,
             boolean checksInvariants) {}
 
     Machine(Node node, Environment environment) {
@@ -118,6 +119,10 @@ final class Machine {
         }
     }
 
+    private long getWakeUpNanos() {
+        return environment.costs().getWakeUpNanos(node.role());
+    }
+
     private MemberConfig getConfig() {
         return environment.clusterFile().config().getMember(node.id());
     }
@@ -140,7 +145,7 @@ final class Machine {
 
     private Loop createLoop(int loopIndex) {
         SimulatedNode endpoint = environment.network().addNode(LoopIds.formatLoopId(node.id(), loopIndex));
-        endpoint.getLoop().setWakeUpCostNanos(Hardware.WAKE_UP_CPU_NANOS);
+        endpoint.getLoop().setWakeUpCostNanos(getWakeUpNanos());
         var resources = new Resources(endpoint);
         NodeAssembly assembly;
         try {
@@ -275,7 +280,10 @@ final class Machine {
         @Override
         public Processor createProcessor(double cores) {
             processor = new VirtualProcessor(
-                    environment.scheduler(), owner.getLoop(), cores <= 1 ? 0 : (int) Math.ceil(cores));
+                    environment.scheduler(),
+                    owner.getLoop(),
+                    cores <= 1 ? 0 : (int) Math.ceil(cores),
+                    getWakeUpNanos());
             return processor;
         }
 
@@ -286,7 +294,7 @@ final class Machine {
         @Override
         public BackgroundExecutor createExecutor(String name) {
             var executor = new SimulatedBackgroundExecutor(owner.getLoop(), () -> {
-                owner.getLoop().recordOtherThreadCpu(Hardware.WAKE_UP_CPU_NANOS);
+                owner.getLoop().recordOtherThreadCpu(getWakeUpNanos());
                 return switch (name) {
                     case "scan-write" -> Hardware.drawFsyncNanos(random) + settings.fsyncDelayNanos();
                     case "witness" -> 2 * (Hardware.drawFsyncNanos(random) + settings.fsyncDelayNanos());

@@ -60,7 +60,7 @@ final class SimulatedCluster implements FaultTarget {
 
         Workload.Cluster shape = scenario.workload().cluster();
         network = new SimulatedNetwork(scheduler);
-        network.setCosts(Hardware.NETWORK_COSTS);
+        network.setCosts(scenario.costs().getNetworkCosts());
         network.setLinkModel(this::drawDelayNanos);
         network.observe(this::traceMessage);
         if (scenario.checksInvariants()) {
@@ -87,6 +87,7 @@ final class SimulatedCluster implements FaultTarget {
                 consensus,
                 new ClusterFile(Path.of("cluster.yaml"), config),
                 indexCache,
+                scenario.costs(),
                 scenario.checksInvariants());
         shape.getNodes().forEach(node -> machineById.put(node.id(), new Machine(node, environment)));
     }
@@ -130,9 +131,13 @@ final class SimulatedCluster implements FaultTarget {
         return new Client(process.getLoop(), new ShuntClient(engine));
     }
 
-    /** Runs until every node is ready, and throws {@link IllegalStateException} after {@code timeout}. */
+    /** Runs until every node is ready, and throws {@link UnreadyException} after {@code timeout}. */
     void awaitReady(Duration timeout) {
-        awaitNodes(Machine::getUnreadyReason, timeout);
+        awaitReadyExcept(List.of(), timeout);
+    }
+
+    void awaitReadyExcept(List<Node> deadNodes, Duration timeout) {
+        awaitNodes(machine -> deadNodes.contains(machine.getNode()) ? null : machine.getUnreadyReason(), timeout);
     }
 
     /** Runs until every join worker has indexed a rule version, as the benchmark does before its warm-up. */
@@ -152,7 +157,7 @@ final class SimulatedCluster implements FaultTarget {
                 !reasons.isEmpty();
                 reasons = listUnreadyReasons(getUnreadyReason)) {
             if (scheduler.nanoTime() >= endNanos) {
-                throw new IllegalStateException("nodes are not ready after timeout=" + timeout + ": " + reasons);
+                throw new UnreadyException("nodes are not ready after timeout=" + timeout + ": " + reasons);
             }
             scheduler.runFor(READINESS_POLL_INTERVAL);
         }
@@ -244,4 +249,12 @@ final class SimulatedCluster implements FaultTarget {
     }
 
     record Client(EventLoop loop, ShuntClient api) {}
+
+    static final class UnreadyException extends IllegalStateException {
+        private static final long serialVersionUID = 1;
+
+        UnreadyException(String message) {
+            super(message);
+        }
+    }
 }

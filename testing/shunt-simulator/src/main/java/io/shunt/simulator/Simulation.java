@@ -1,8 +1,10 @@
 package io.shunt.simulator;
 
 import io.shunt.checker.ClientClocks;
+import io.shunt.simulator.SimulatedCluster.UnreadyException;
 import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.VirtualScheduler;
+import io.shunt.workload.Node;
 import io.shunt.workload.Workload;
 import io.shunt.workload.fault.FaultDriver;
 import io.shunt.workload.fault.FaultMark;
@@ -14,15 +16,18 @@ import io.shunt.workload.load.ControlDriver;
 import io.shunt.workload.load.LoadDriver;
 import io.shunt.workload.load.Session;
 import io.shunt.workload.report.CatalogOutages;
+import io.shunt.workload.report.Measurements;
 import io.shunt.workload.report.Report;
 import io.shunt.workload.report.ReportBuilder;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +57,8 @@ public final class Simulation {
     private final MemoryHistory controlHistory;
     private final List<MemoryHistory> loadHistories = new ArrayList<>();
     private final List<CompletableFuture<?>> driverCompletions = new ArrayList<>();
+    private List<Node> deadNodes = List.of();
+    private final List<String> warnings = new ArrayList<>();
 
     /** Starts the cluster, publishes the first catalog, and schedules the load from the start of warm-up. */
     Simulation(Scenario scenario) {
@@ -131,6 +138,7 @@ public final class Simulation {
         faults.start(originNanos);
         scheduler.runUntil(() -> false, originNanos + endNanos);
         faults.stop();
+        deadNodes = faults.listDeadNodes();
         return faults.getMarks().stream()
                 .map(mark -> new FaultMark(
                         mark.episodeId(),
@@ -146,25 +154,41 @@ public final class Simulation {
     /** Runs the rest of the load, until its last query has ended. */
     void finishLoad() {
         scheduler.runUntil(() -> false, originNanos + workload.durationNanos());
-        driverCompletions.forEach(this::await);
+        driverCompletions.forEach(completion -> expectRecovery(() -> await(completion)));
     }
 
     /** Audits the rules and the stored scans, and checks the histories. It must follow {@link #finishLoad}. */
     Report createReport(List<FaultMark> faults, Map<String, String> overrides) {
-        cluster.awaitReady(READINESS_TIMEOUT);
-        await(control.audit(AUDITED_ROW_COUNT));
+        expectRecovery(() -> cluster.awaitReadyExcept(deadNodes, READINESS_TIMEOUT));
+        expectRecovery(() -> await(control.audit(AUDITED_ROW_COUNT)));
         Map<String, String> settings = new TreeMap<>(overrides);
         settings.remove("seed");
         settings.put("engine", "simulator");
+        settings.put("costs", scenario.costs().name().toLowerCase(Locale.ROOT));
         scenario.tuning().forEach((key, value) -> settings.put("tuning." + key, value));
         Report report = new ReportBuilder(
                         generator,
                         controlHistory.closeAndRead(),
                         loadHistories.stream().map(MemoryHistory::closeAndRead).toList(),
                         faults,
-                        TOLERANCES)
+                        TOLERANCES,
+                        scenario.reusesResults())
                 .build(scenario.policy(), settings);
-        return sampler.createMeasurements(faults).completeReport(scenario.workload(), report);
+        return sampler.createMeasurements(faults)
+                .merge(Measurements.ofWarnings(warnings))
+                .completeReport(scenario.workload(), report);
+    }
+
+    /** Runs a step that needs the cluster to recover. If nodes stay dead, it may not, and the failure is only a warning. */
+    private void expectRecovery(Runnable step) {
+        try {
+            step.run();
+        } catch (CompletionException | UnreadyException e) {
+            if (deadNodes.isEmpty()) {
+                throw e;
+            }
+            warnings.add("the cluster did not recover without its dead nodes: " + e.getMessage());
+        }
     }
 
     <T extends @Nullable Object> T await(CompletableFuture<T> future) {

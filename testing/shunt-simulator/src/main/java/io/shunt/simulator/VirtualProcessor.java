@@ -8,11 +8,13 @@ import io.shunt.worker.ThreadProcessor;
 /** Runs a slice at once, and finishes it after the CPU time that it consumed, as {@link ThreadProcessor} would. */
 final class VirtualProcessor extends SimulatedProcessor {
     private final int threadCount;
+    private final long wakeUpNanos;
     private int outstandingSliceCount;
 
-    VirtualProcessor(VirtualScheduler scheduler, SimulatedEventLoop loop, int threadCount) {
+    VirtualProcessor(VirtualScheduler scheduler, SimulatedEventLoop loop, int threadCount, long wakeUpNanos) {
         super(scheduler, loop);
         this.threadCount = threadCount;
+        this.wakeUpNanos = wakeUpNanos;
     }
 
     @Override
@@ -39,7 +41,7 @@ final class VirtualProcessor extends SimulatedProcessor {
                 loop.execute(finish);
             });
         } else {
-            chargeInParts(sliceCpuNanos + Hardware.WAKE_UP_CPU_NANOS, partNanos -> {
+            chargeInParts(sliceCpuNanos + wakeUpNanos, partNanos -> {
                 long elapsedNanos = loop.recordOtherThreadCpu(partNanos);
                 loop.schedule(elapsedNanos + Hardware.drawHandOffNanos(loop.random()), finish);
             });
@@ -59,6 +61,6 @@ final class VirtualProcessor extends SimulatedProcessor {
 
     @Override
     protected long chargeHandOff() {
-        return loop.recordOtherThreadCpu(Hardware.WAKE_UP_CPU_NANOS);
+        return loop.recordOtherThreadCpu(wakeUpNanos);
     }
 }

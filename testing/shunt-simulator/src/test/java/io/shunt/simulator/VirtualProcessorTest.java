@@ -31,7 +31,7 @@ class VirtualProcessorTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
     void appliesARaisedCpuLimitToARunningSlice(int threadCount) {
-        var processor = new VirtualProcessor(scheduler, loop, threadCount);
+        var processor = new VirtualProcessor(scheduler, loop, threadCount, /* wakeUpNanos= */ 80_000);
         loop.execute(() -> processor.run(() -> processor.burn(WORK_NANOS), WORK_NANOS, () -> finished.set(true)));
 
         assertFinishTime();
@@ -39,7 +39,7 @@ class VirtualProcessorTest {
 
     @Test
     void appliesARaisedCpuLimitToARunningStep() {
-        var processor = new VirtualProcessor(scheduler, loop, 0);
+        var processor = new VirtualProcessor(scheduler, loop, 0, /* wakeUpNanos= */ 80_000);
         processor.runIsolated(
                 _ -> {
                     processor.burn(WORK_NANOS);
@@ -52,7 +52,7 @@ class VirtualProcessorTest {
 
     @Test
     void runsNoTimerDuringAnInlineSlice() {
-        var processor = new VirtualProcessor(scheduler, loop, 0);
+        var processor = new VirtualProcessor(scheduler, loop, 0, /* wakeUpNanos= */ 80_000);
         loop.schedule(MILLISECONDS.toNanos(1), () -> finished.set(true));
         loop.execute(() -> processor.run(() -> processor.burn(WORK_NANOS), WORK_NANOS, () -> {}));
 

@@ -80,21 +80,24 @@ final class FaultParser {
     }
 
     private Selector readSelector(Fields parent, String name) {
-        parent.require(parent.has(name), name, "an object with role, rack, count or pick");
-        Fields fields = parent.getObject(name).allow("role rack count pick");
+        parent.require(parent.has(name), name, "an object with role, rack, zone, count or pick");
+        Fields fields = parent.getObject(name).allow("role rack zone count pick");
         List<Role> roles = fields.getList("role", (item, itemName) -> item.getEnum(itemName, Role.class));
         List<Integer> racks =
                 fields.getList("rack", (item, itemName) -> item.getCount(itemName, 0, cluster.rackCount() - 1));
+        List<Integer> zones =
+                fields.getList("zone", (item, itemName) -> item.getCount(itemName, 0, cluster.zoneCount() - 1));
         List<Node> candidates = cluster.getNodes().stream()
                 .filter(node -> !fields.has("role") || roles.contains(node.role()))
                 .filter(node -> !fields.has("rack") || racks.contains(node.rack()))
+                .filter(node -> !fields.has("zone") || zones.contains(cluster.getZone(node)))
                 .toList();
-        parent.require(!candidates.isEmpty(), name, "a role and rack that select at least 1 process");
+        parent.require(!candidates.isEmpty(), name, "a role, rack and zone that select at least 1 process");
         Pick pick = fields.has("pick") ? fields.getEnum("pick", Pick.class) : Pick.RANDOM;
         fields.require(
                 pick != Pick.LEADER || candidates.stream().anyMatch(node -> node.role() == Role.CATALOG),
                 "pick",
-                "a role and rack that include a catalog replica");
+                "a role, rack and zone that include a catalog replica");
         int defaultCount = fields.has("pick") ? 1 : candidates.size();
         return new Selector(candidates, fields.getRange("count", 0, 1_000_000, defaultCount), pick);
     }

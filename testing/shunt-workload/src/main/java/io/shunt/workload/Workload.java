@@ -1,5 +1,6 @@
 package io.shunt.workload;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -61,11 +62,14 @@ public record Workload(
     /**
      * The processes and their environment.
      *
+     * @param repairAfter null for the product's default
      * @param cpuLimits cores for each process; a role without an entry is unlimited
      */
     public record Cluster(
             Map<Role, Integer> counts,
             int rackCount,
+            int zoneCount,
+            @Nullable Duration repairAfter,
             Map<Role, Double> cpuLimits,
             long sameRackRttNanos,
             long crossRackRttNanos) {
@@ -76,6 +80,10 @@ public record Workload(
         /** Returns the cores of each process of {@code role}, or 0 if it is unlimited. */
         public double getCpuLimit(Role role) {
             return cpuLimits.getOrDefault(role, 0.0);
+        }
+
+        public int getZone(Node node) {
+            return node.rack() % zoneCount;
         }
 
         public List<Node> getNodes(Role role) {
@@ -129,6 +137,7 @@ public record Workload(
      * The stand-ins' cost for each row.
      *
      * @param scoreWaitNanos the time in which the scorer blocks without using CPU
+     * @param usesScorerProcess whether the scorers run in child processes of the workers
      */
     public record Cost(
             long scoreNanos,
@@ -137,7 +146,19 @@ public record Workload(
             double heavyRowShare,
             Range heavyRowFactor,
             boolean heavyByStream,
-            @Nullable PoisonRows poisonRows) {}
+            @Nullable PoisonRows poisonRows,
+            @Nullable SecondScorer secondScorer,
+            boolean usesScorerProcess) {}
+
+    /** A further stand-in, on whose score the verdicts of only some scans depend. */
+    public record SecondScorer(long scoreNanos, long waitNanos, List<Double> neededShares) {
+        public static final String NAME = "second";
+
+        /** Returns the share of the scans that need the score after {@code epoch} reshuffles. */
+        public double getNeededShare(int epoch) {
+            return neededShares.get(epoch % neededShares.size());
+        }
+    }
 
     /** One scan in each interval of {@code everyNanos}, on which every worker's scorer takes {@code blockNanos}. */
     public record PoisonRows(Range everyNanos, Range blockNanos) {}

@@ -3,7 +3,10 @@ package io.shunt.workload;
 import io.shunt.api.Conditions;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.node.config.ScorerConfig;
+import io.shunt.node.fault.ProcessStandIn;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.workload.Workload.SecondScorer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -23,16 +26,33 @@ public final class WorkloadClusters {
                 .setRackCount(cluster.rackCount())
                 .setStandInCosts(
                         workload.cost().scoreNanos() / 1e3, workload.cost().joinNanos() / 1e3);
-        if (workload.cost().scoreWaitNanos() > 0) {
-            spec.setScorers(List.of(new ScorerConfig(
-                    Conditions.DEFAULT_SCORER,
-                    workload.cost().scoreNanos() / 1e3,
-                    workload.cost().scoreWaitNanos() / 1e3,
-                    null,
-                    List.of(),
-                    Map.of())));
+        Workload.Cost cost = workload.cost();
+        List<ScorerConfig> scorers = new ArrayList<>();
+        scorers.add(createStandIn(
+                Conditions.DEFAULT_SCORER, cost.scoreNanos(), cost.scoreWaitNanos(), cost.usesScorerProcess()));
+        SecondScorer second = cost.secondScorer();
+        if (second != null) {
+            scorers.add(createStandIn(
+                    SecondScorer.NAME, second.scoreNanos(), second.waitNanos(), cost.usesScorerProcess()));
         }
+        spec.setScorers(List.copyOf(scorers));
         cluster.cpuLimits().forEach((role, cores) -> spec.setCores(NodeRole.valueOf(role.name()), cores));
         return spec;
+    }
+
+    /** Like {@link #createSpec(Workload)}, with an explicit setting for the reuse of scores and verdicts across queries. */
+    public static ClusterSpec createSpec(Workload workload, boolean reusesResults) {
+        if (reusesResults) {
+            throw new IllegalArgumentException(
+                    "reuse=on, but this version computes each row for each query: expected off");
+        }
+        return createSpec(workload);
+    }
+
+    private static ScorerConfig createStandIn(String name, long costNanos, long waitNanos, boolean usesProcess) {
+        return usesProcess
+                ? ProcessStandIn.createConfig(name, costNanos, waitNanos)
+                : new ScorerConfig(
+                        name, costNanos / 1e3, waitNanos == 0 ? null : waitNanos / 1e3, null, List.of(), Map.of());
     }
 }

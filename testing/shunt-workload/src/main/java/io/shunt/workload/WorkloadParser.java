@@ -14,11 +14,13 @@ import io.shunt.workload.Workload.QueryClass;
 import io.shunt.workload.Workload.Rules;
 import io.shunt.workload.Workload.Scans;
 import io.shunt.workload.Workload.ScreenClass;
+import io.shunt.workload.Workload.SecondScorer;
 import io.shunt.workload.Workload.SweepClass;
 import io.shunt.workload.Workload.Window;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -140,7 +142,7 @@ public final class WorkloadParser {
     }
 
     private static Cluster readCluster(Fields fields) {
-        fields.allow("intake rule mixed coordinators catalog racks cpu_limit rtt_ms");
+        fields.allow("intake rule mixed coordinators catalog racks zones repair_after_s cpu_limit rtt_ms");
         Map<Role, Integer> counts = new EnumMap<>(Role.class);
         Map<Role, Double> cpuLimits = new EnumMap<>(Role.class);
         Fields limits = fields.getObject("cpu_limit").allow("intake rule mixed coordinator catalog");
@@ -157,9 +159,12 @@ public final class WorkloadParser {
             }
         }
         Fields rtt = fields.getObject("rtt_ms").allow("same_rack cross_rack");
+        int rackCount = fields.getCount("racks", 1, MAX_PROCESS_COUNT, 1);
         var cluster = new Cluster(
                 counts,
-                fields.getCount("racks", 1, MAX_PROCESS_COUNT, 1),
+                rackCount,
+                fields.getCount("zones", 1, rackCount, 1),
+                fields.has("repair_after_s") ? Duration.ofNanos(fields.getNanos("repair_after_s")) : null,
                 cpuLimits,
                 Math.round(rtt.getNumber("same_rack", 0, 60_000, 0) * 1e6),
                 Math.round(rtt.getNumber("cross_rack", 0, 60_000, 0) * 1e6));
@@ -217,7 +222,8 @@ public final class WorkloadParser {
     }
 
     private static Cost readCost(Fields fields) {
-        fields.allow("score_us join_us heavy_row_share heavy_row_factor heavy_rows_by score_wait_us poison_rows");
+        fields.allow("score_us join_us heavy_row_share heavy_row_factor heavy_rows_by score_wait_us poison_rows"
+                + " second_scorer scorer_process");
         Fields poison = fields.getObject("poison_rows").allow("every_s block_s");
         return new Cost(
                 fields.getNanos("score_us", 0),
@@ -229,7 +235,16 @@ public final class WorkloadParser {
                         && fields.getChoice("heavy_rows_by", "row", "stream").equals("stream"),
                 fields.has("poison_rows")
                         ? new PoisonRows(poison.getPeriodNanosRange("every_s"), poison.getNanosRange("block_s"))
-                        : null);
+                        : null,
+                fields.has("second_scorer") ? readSecondScorer(fields.getObject("second_scorer")) : null,
+                fields.getBoolean("scorer_process"));
+    }
+
+    private static SecondScorer readSecondScorer(Fields fields) {
+        fields.allow("score_us wait_us needed_share");
+        List<Double> neededShares = fields.getList("needed_share", (item, name) -> item.getNumber(name, 0, 1));
+        fields.require(!neededShares.isEmpty(), "needed_share", "a share from 0 to 1, or a list of them");
+        return new SecondScorer(fields.getNanos("score_us", 0), fields.getNanos("wait_us", 0), neededShares);
     }
 
     private static Clients readClients(Fields fields, Cluster cluster) {

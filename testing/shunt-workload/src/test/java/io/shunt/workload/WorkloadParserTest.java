@@ -21,8 +21,9 @@ class WorkloadParserTest {
 
     @Test
     void parsesEveryPublicWorkloadAndItsOwnJson() throws IOException {
-        try (Stream<Path> files = Files.list(WORKLOADS)) {
-            for (Path file : files.filter(path -> !path.endsWith("README.md")).toList()) {
+        try (Stream<Path> files = Files.walk(WORKLOADS)) {
+            for (Path file :
+                    files.filter(path -> path.toString().endsWith(".json")).toList()) {
                 Workload workload = WorkloadParser.parse(file);
                 assertThat(file).hasFileName(workload.name() + ".json");
                 assertThat(WorkloadParser.parse(workload.json(), Map.of())).isEqualTo(workload);
@@ -73,6 +74,16 @@ class WorkloadParserTest {
     }
 
     @Test
+    void selectsTheRacksOfAZone() {
+        Workload workload = createWorkload(
+                "cluster.zones=3", "faults=[{'kind': 'pause', 'target': {'zone': 0, 'role': 'intake'}, 'at_s': 1}]");
+
+        assertThat(workload.faults().getFirst().target().candidates())
+                .extracting(Node::id)
+                .containsExactly("intake-0", "intake-3", "intake-4", "intake-7");
+    }
+
+    @Test
     void removesAListItemThatIsSetToNull() {
         assertThat(createWorkload("queries[0]=null").queries())
                 .extracting(Workload.QueryClass::name)
@@ -86,6 +97,10 @@ class WorkloadParserTest {
                     clients.count=0 | clients.count=0, expected 1 to
                     clients.interface=grpc | clients.interface="grpc", expected one of: java, gateway, http
                     cost.poison_rows={'every_s': 1} | cost.poison_rows.block_s is missing
+                    cost.second_scorer={'score_us': 1} | cost.second_scorer.needed_share is missing
+                    cost.second_scorer={'needed_share': [0, 2]} | cost.second_scorer.needed_share[1]=2, expected 0 to 1
+                    cluster.zones=5 | cluster.zones=5, expected 1 to 4
+                    faults=[{'kind': 'pause', 'target': {'zone': 1}, 'at_s': 1}] | faults[0].target.zone=1, expected 0 to 0
                     duration_s=null | duration_s is missing
                     seed=1.5 | seed=1.5, expected a 64-bit integer
                     rules.hit_rate=2 | rules.hit_rate=2, expected 0 to 1

@@ -81,6 +81,7 @@ class HtmlPageTest {
                 List.of("<b>"),
                 Map.of("belt", summary),
                 Map.of(),
+                Report.Reuse.UNMEASURED,
                 1.5,
                 0,
                 0,

@@ -22,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -127,9 +126,10 @@ public final class CapacityCommand implements Callable<Integer> {
 
     /** Real runs take turns, and simulated ones run in parallel. */
     private List<Report> runSeeds(long firstSeed, long rate) throws IOException, InterruptedException {
-        List<WorkloadOptions> runs = LongStream.range(firstSeed, firstSeed + runCount)
-                .mapToObj(seed -> workloadOptions.withSeedAndRate(seed, rate))
-                .toList();
+        List<WorkloadOptions> runs = new ArrayList<>();
+        for (int index = 0; index < runCount; index++) {
+            runs.add(workloadOptions.forCapacityRun(firstSeed + index, rate));
+        }
         List<Report> reports = new ArrayList<>();
         List<Scenario> scenarios = new ArrayList<>();
         for (WorkloadOptions options : runs) {

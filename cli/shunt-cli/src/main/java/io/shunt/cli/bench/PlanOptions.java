@@ -52,6 +52,7 @@ final class PlanOptions {
                 RunPlan.FORMAT_VERSION,
                 workload.json(),
                 options.getPolicy(),
+                options.reusesResults(),
                 settings,
                 cpuLimits,
                 hosts,

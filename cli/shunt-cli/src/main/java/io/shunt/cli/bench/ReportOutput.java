@@ -82,6 +82,12 @@ public final class ReportOutput {
                     cpu.steal());
             describeOverhead(report).forEach(output::println);
         }
+        Report.Reuse reuse = report.reuse();
+        if (reuse.enabled()) {
+            output.printf(
+                    "reuse: score hit rate %s, verdict hit rate %s%n",
+                    formatRatio(reuse.scoreHitRate()), formatRatio(reuse.verdictHitRate()));
+        }
         Report.Checked checked = report.checked();
         output.printf(
                 "checked %d results with %d rows, required %s of the swept rows, %d lagged and %d audited rows: %d violations%n",

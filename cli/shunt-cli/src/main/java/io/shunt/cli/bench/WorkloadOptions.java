@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.query.SchedulingPolicy;
+import io.shunt.simulator.CostProfile;
 import io.shunt.simulator.Scenario;
 import io.shunt.workload.Workload;
 import io.shunt.workload.WorkloadClusters;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -21,6 +23,9 @@ import picocli.CommandLine.Spec;
 
 /** The options that choose a workload and the engine's policy. */
 public final class WorkloadOptions {
+    /** Without a lag, slower writes make sweeps smaller, which would pass for capacity. */
+    private static final double MIN_CAPACITY_LAG_MILLIS = 200;
+
     @Spec(Spec.Target.MIXEE)
     private @Nullable CommandSpec command;
 
@@ -53,6 +58,9 @@ public final class WorkloadOptions {
     @Option(names = "--tuning", paramLabel = "KEY=VALUE", description = "Sets a parameter of the policy.")
     private Map<String, String> tuning = new LinkedHashMap<>();
 
+    @Mixin
+    private ReuseOption reuse = new ReuseOption();
+
     public Workload parseWorkload() throws IOException {
         if (file == null) {
             throw new ParameterException(
@@ -74,23 +82,46 @@ public final class WorkloadOptions {
 
     public ClusterSpec createClusterSpec(Workload workload) {
         var _ = SchedulingPolicy.create(policy, tuning);
-        return WorkloadClusters.createSpec(workload).setPolicy(policy, Map.copyOf(tuning));
+        return WorkloadClusters.createSpec(workload, reusesResults()).setPolicy(policy, Map.copyOf(tuning));
     }
 
     Scenario createScenario() throws IOException {
-        return new Scenario(parseWorkload(), policy, tuning, /* checksInvariants= */ false);
+        return new Scenario(
+                parseWorkload(),
+                policy,
+                tuning,
+                reusesResults(),
+                CostProfile.CALIBRATED,
+                /* checksInvariants= */ false);
     }
 
-    WorkloadOptions withSeedAndRate(long newSeed, long scansPerSecond) {
+    /** Returns the options of one run of a capacity search. */
+    WorkloadOptions forCapacityRun(long newSeed, long scansPerSecond) throws IOException {
         var copy = new WorkloadOptions();
         copy.command = command;
         copy.file = file;
         copy.policy = policy;
         copy.tuning = tuning;
+        copy.reuse = reuse;
         copy.seed = newSeed;
         copy.overrides = collectOverrides();
         copy.overrides.put("scans.rate_per_s", Long.toString(scansPerSecond));
+        List<Workload.QueryClass> queries = parseWorkload().queries();
+        for (int index = 0; index < queries.size(); index++) {
+            if (queries.get(index) instanceof Workload.SweepClass sweep
+                    && sweep.lagNanos().low() / 1e6 < MIN_CAPACITY_LAG_MILLIS) {
+                double maxLagMillis =
+                        Math.max(MIN_CAPACITY_LAG_MILLIS, sweep.lagNanos().high() / 1e6);
+                copy.overrides.put(
+                        "queries[" + index + "].lag_ms",
+                        List.of(MIN_CAPACITY_LAG_MILLIS, maxLagMillis).toString());
+            }
+        }
         return copy;
+    }
+
+    boolean reusesResults() {
+        return reuse.isOn();
     }
 
     public String getPolicy() {

@@ -1,7 +1,9 @@
 package io.shunt.cli.simulate;
 
 import io.shunt.cli.bench.ReportOutput;
+import io.shunt.cli.bench.ReuseOption;
 import io.shunt.node.config.ClusterConfig;
+import io.shunt.simulator.CostProfile;
 import io.shunt.simulator.Scenario;
 import io.shunt.simulator.Simulation;
 import io.shunt.workload.Workload;
@@ -62,6 +64,15 @@ public final class SimulateCommand implements Callable<Integer> {
             description = "Replaces a value of the workload, such as scans.rate_per_s=8000.")
     private Map<String, String> overrides = Map.of();
 
+    @Mixin
+    private ReuseOption reuse = new ReuseOption();
+
+    @Option(
+            names = "--costs",
+            paramLabel = "PROFILE",
+            description = "The engine's CPU costs: calibrated (default) as on real processes, or high.")
+    private CostProfile costs = CostProfile.CALIBRATED;
+
     @Option(names = "--check-invariants", description = "Checks the invariants after every event, which is slow.")
     private boolean checksInvariants;
 
@@ -99,8 +110,8 @@ public final class SimulateCommand implements Callable<Integer> {
             List<Workload> workloads = parseForEachSeed(file);
             for (String policy : policies) {
                 for (Map<String, String> values : expandTuning()) {
-                    workloads.forEach(
-                            workload -> scenarios.add(new Scenario(workload, policy, values, checksInvariants)));
+                    workloads.forEach(workload -> scenarios.add(
+                            new Scenario(workload, policy, values, reuse.isOn(), costs, checksInvariants)));
                 }
             }
         }

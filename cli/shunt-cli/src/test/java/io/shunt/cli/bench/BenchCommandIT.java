@@ -51,6 +51,31 @@ class BenchCommandIT {
     }
 
     @Test
+    void measuresStandInsInScorerProcesses() throws IOException {
+        Path reportFile = directory.resolve("report.json");
+        CommandResult result = runCommand(
+                "bench",
+                "--workload=" + WORKLOAD,
+                "--report=" + reportFile,
+                "--reuse=off",
+                "--set=cluster={\"intake\": 1, \"rule\": 1, \"coordinators\": 1, \"catalog\": 1}",
+                "--set=cost={\"score_us\": 5000, \"scorer_process\": true, \"second_scorer\": {\"needed_share\": 0.5}}",
+                "--set=queries=[{\"class\": \"belt\", \"type\": \"screen\", \"deadline_ms\": 5000}]",
+                "--set=scans={\"rate_per_s\": 40}",
+                "--set=faults=[]",
+                "--set=duration_s=4");
+
+        assertThat(result.exitCode()).as(result.errors()).isZero();
+        Report report = Json.read(reportFile, Report.class);
+        assertThat(report.counters())
+                .containsKey("stand_in_process_cpu_nanos_total")
+                .doesNotContainKey("stand_in_cpu_nanos_total");
+        assertThat(report.cpuS().standIn())
+                .isPositive()
+                .isLessThan(report.cpuS().total());
+    }
+
+    @Test
     void leavesNoPausedNodeAfterItIsKilled() throws Exception {
         Process bench = createCommandProcess(
                         "bench",
@@ -88,8 +113,11 @@ class BenchCommandIT {
         String report = "--report=" + directory.resolve("report.json");
         CommandResult field = runCommand("bench", "--workload", WORKLOAD, report, "--set", "faults[1].factr=2");
         CommandResult policy = runCommand("bench", "--workload", WORKLOAD, report, "--policy", "fastest");
+        CommandResult reuse = runCommand("bench", "--workload", WORKLOAD, report, "--reuse", "on");
 
-        assertThat(List.of(field.exitCode(), policy.exitCode())).containsOnly(1);
+        assertThat(List.of(field.exitCode(), policy.exitCode(), reuse.exitCode()))
+                .containsOnly(1);
+        assertThat(reuse.errors()).contains("reuse=on").doesNotContain("starting");
         assertThat(field.errors()).contains("unknown field faults[1].factr");
         assertThat(policy.errors()).contains("fastest").doesNotContain("starting");
     }

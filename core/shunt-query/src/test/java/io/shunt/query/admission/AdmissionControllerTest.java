@@ -35,7 +35,7 @@ class AdmissionControllerTest {
         @Override
         public long getDeadlineNanos() {
             deadlineReadCount++;
- return arrivalNanos + timeoutNanos;
+            return arrivalNanos + timeoutNanos;
         }
 
         @Override

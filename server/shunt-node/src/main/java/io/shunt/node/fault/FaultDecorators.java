@@ -32,8 +32,7 @@ public interface FaultDecorators {
 
             @Override
             public Processor decorateProcessor(Processor processor, double cores, NodeContext context) {
-                var metered = new MeteredProcessor(
-                        processor, threadCpuClock, context.metrics().getCounter("stand_in_cpu_nanos_total"), settings);
+                var metered = new MeteredProcessor(processor, threadCpuClock, context.metrics(), settings);
                 return new ThrottledProcessor(
                         metered, context.loop(), () -> settings.get().computeCoreLimit(cores));
             }
@@ -48,7 +47,7 @@ public interface FaultDecorators {
                     if (poison != null) {
                         poison.stallThread(processor);
                     }
-                    return scorer.score(scan);
+                    return ScopedValue.where(MeteredProcessor.IS_SCORING, true).call(() -> scorer.score(scan));
                 };
             }
 

@@ -1,5 +1,6 @@
 package io.shunt.node.fault;
 
+import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.runtime.ForwardingProcessor;
 import io.shunt.protocol.runtime.Processor;
 import java.util.concurrent.atomic.LongAdder;
@@ -8,16 +9,21 @@ import java.util.function.Supplier;
 
 /** Measures the CPU time that the stand-in operators burn, which is the numerator of the work ratio. */
 final class MeteredProcessor extends ForwardingProcessor {
+    /** Bound while the thread runs a scorer. */
+    static final ScopedValue<Boolean> IS_SCORING = ScopedValue.newInstance();
+
     private final LongSupplier threadCpuClock;
     private final LongAdder burnedNanos;
+    private final LongAdder scoreNanos;
     private final Supplier<FaultSettings> settings;
 
     /** {@code threadCpuClock} is the calling thread's CPU time, from another source than {@code delegate}'s own readings. */
     MeteredProcessor(
-            Processor delegate, LongSupplier threadCpuClock, LongAdder burnedNanos, Supplier<FaultSettings> settings) {
+            Processor delegate, LongSupplier threadCpuClock, Metrics metrics, Supplier<FaultSettings> settings) {
         super(delegate);
         this.threadCpuClock = threadCpuClock;
-        this.burnedNanos = burnedNanos;
+        this.burnedNanos = metrics.getCounter("stand_in_cpu_nanos_total");
+        this.scoreNanos = metrics.getCounter("stand_in_score_cpu_nanos_total");
         this.settings = settings;
     }
 
@@ -26,7 +32,11 @@ final class MeteredProcessor extends ForwardingProcessor {
     public void burn(long cpuNanos) {
         long startNanos = threadCpuClock.getAsLong();
         super.burn(cpuNanos);
-        burnedNanos.add(threadCpuClock.getAsLong() - startNanos);
+        long elapsedNanos = threadCpuClock.getAsLong() - startNanos;
+        burnedNanos.add(elapsedNanos);
+        if (IS_SCORING.isBound()) {
+            scoreNanos.add(elapsedNanos);
+        }
         long extraNanos = Math.round(cpuNanos * (settings.get().instructionSlowdown() - 1));
         if (extraNanos > 0) {
             super.burn(extraNanos);

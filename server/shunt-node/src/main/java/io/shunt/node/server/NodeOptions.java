@@ -2,6 +2,7 @@ package io.shunt.node.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.node.fault.StandInChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,9 @@ public record NodeOptions(
         addIfPresent.accept("log", logFile);
         addIfPresent.accept("status", statusFile);
         addIfPresent.accept("faults", faultFile);
+        if (faultFile != null) {
+            arguments.add("-D" + StandInChannel.FILE_PROPERTY + "=" + faultFile + ".stand-in");
+        }
         addIfPresent.accept("exitWithParent", exitsWithParent);
         addIfPresent.accept("trustCatalogDisk", trustsCatalogDisk);
         return arguments;

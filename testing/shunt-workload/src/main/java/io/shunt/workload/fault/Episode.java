@@ -22,6 +22,10 @@ public record Episode(
         long endNanos,
         Selection targets,
         @Nullable Selection peers) {
+    boolean isPermanentKill() {
+        return fault.effect() instanceof Fault.Kill && endNanos >= Workload.FOREVER_NANOS;
+    }
+
     public boolean needsLeader() {
         return targets.prefersLeader() || (peers != null && peers.prefersLeader());
     }

@@ -87,13 +87,21 @@ public final class FaultDriver {
         }
     }
 
-    /** Call it at {@link Workload#getEndNanos}. It ends every episode and restarts the killed nodes. The CPU limits and round trips stay. */
+    /** Call it at {@link Workload#getEndNanos}. It ends every episode but a kill without a restart. The CPU limits and round trips stay. */
     public void stop() {
         isStopped = true;
         for (NodeState state : states.values()) {
-            state.injections.clear();
+            state.injections.removeIf(injection -> !injection.episode().isPermanentKill());
             updateNode(state);
         }
+    }
+
+    /** Returns the nodes that were killed, and not restarted. */
+    public List<Node> listDeadNodes() {
+        return states.values().stream()
+                .filter(state -> state.killEpisode != null)
+                .map(state -> state.node)
+                .toList();
     }
 
     public List<Episode> getEpisodes() {

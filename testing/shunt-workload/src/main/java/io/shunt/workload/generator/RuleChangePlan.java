@@ -51,7 +51,11 @@ public final class RuleChangePlan {
         random = workload.createRandom("rule changes", 0);
         Workload.Rules rules = workload.rules();
         IntStream.range(0, rules.count()).forEach(index -> revisionByIndex.put(index, 0));
-        addChange(-workload.warmupNanos(), generator.createRules(rules.count()), List.of());
+        List<Rule> firstRules = new ArrayList<>(generator.createRules(rules.count()));
+        if (workload.cost().secondScorer() != null) {
+            firstRules.add(RuleGenerator.SECOND_SCORER_RULE);
+        }
+        addChange(-workload.warmupNanos(), firstRules, List.of());
 
         Range period = rules.changeEveryNanos();
         if (period != null) {

@@ -4,6 +4,7 @@ import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
 import io.shunt.workload.Seeds;
+import io.shunt.workload.Workload.SecondScorer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -44,6 +45,22 @@ public final class RuleGenerator {
 
     /** One party rule in this many has an {@code except_party}. */
     private static final int EXEMPTION_INTERVAL = 20;
+
+    /** The word in the description of a scan that needs the second scorer. */
+    static final String SECOND_SCORER_KEYWORD = "unverified";
+
+    /** The share of those scans whose second score is high enough for the rule. A stand-in's scores are 0 to 999. */
+    static final double SECOND_SCORER_HIT_RATE = 0.001;
+
+    static final Rule SECOND_SCORER_RULE = new Rule(
+            "second-scorer",
+            Action.INSPECT,
+            "",
+            Conditions.builder()
+                    .keyword(SECOND_SCORER_KEYWORD)
+                    .scorer(SecondScorer.NAME)
+                    .minScore(999)
+                    .build());
 
     private final long seed;
 

@@ -1,5 +1,7 @@
 package io.shunt.workload.generator;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.shunt.api.Conditions;
 import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
@@ -8,9 +10,11 @@ import io.shunt.node.fault.PoisonRow;
 import io.shunt.workload.Node;
 import io.shunt.workload.Role;
 import io.shunt.workload.Workload;
+import io.shunt.workload.Workload.SecondScorer;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.random.RandomGenerator;
 
@@ -36,6 +40,7 @@ public final class ScanGenerator {
     private final RuleGenerator rules;
     private final RuleChangePlan changePlan;
     private final PoisonScans poisonScans;
+    private final Map<String, Scorer> scorers;
 
     /** {@code startTime} is the wall-clock time at which warm-up starts. */
     public ScanGenerator(Workload workload, Instant startTime) {
@@ -50,6 +55,14 @@ public final class ScanGenerator {
         rules = new RuleGenerator(workload.seed());
         changePlan = new RuleChangePlan(workload);
         poisonScans = new PoisonScans(workload, this::getScanId);
+        scorers = workload.cost().secondScorer() == null
+                ? Map.of(Conditions.DEFAULT_SCORER, SCORER)
+                : Map.of(Conditions.DEFAULT_SCORER, SCORER, SecondScorer.NAME, StandInScore.forName(SecondScorer.NAME));
+    }
+
+    /** Returns the specified scores of the workload's stand-ins, by name. */
+    public Map<String, Scorer> getScorers() {
+        return scorers;
     }
 
     public Workload getWorkload() {
@@ -119,6 +132,17 @@ public final class ScanGenerator {
         return isHeavy ? cost.heavyRowFactor().draw(random) : 1;
     }
 
+    /** Returns whether the verdict of a scan depends on the second scorer, without creating it. */
+    public boolean needsSecondScorer(long scanId) {
+        double share = getSecondScorerShare(getTimeNanos(scanId));
+        return share > 0 && workload.createRandom("second scorer", scanId).nextDouble() < share;
+    }
+
+    private double getSecondScorerShare(long timeNanos) {
+        SecondScorer scorer = workload.cost().secondScorer();
+        return scorer == null ? 0 : scorer.getNeededShare(workload.scans().getEpoch(timeNanos));
+    }
+
     public Scan createScan(long scanId) {
         RandomGenerator random = workload.createRandom("scan", scanId);
         long timeNanos = getTimeNanos(scanId);
@@ -151,7 +175,8 @@ public final class ScanGenerator {
                 .valueCents(1 + random.nextLong(Vocabulary.MAX_UNLISTED_VALUE_CENTS))
                 .costFactor(costFactor == 1 ? null : costFactor);
 
-        double flaggedShare = changePlan.getFlaggedShare(timeNanos);
+        double flaggedShare = changePlan.getFlaggedShare(timeNanos)
+                + getSecondScorerShare(timeNanos) * RuleGenerator.SECOND_SCORER_HIT_RATE;
         if (random.nextDouble() * (1 - flaggedShare) < workload.rules().hitRate() - flaggedShare) {
             int ruleIndex = (int) ((ruleRanks.drawRank(random) + epoch * 7_919L)
                     % workload.rules().count());
@@ -166,6 +191,10 @@ public final class ScanGenerator {
                 // The score follows from the parcel, so this scan is a near miss and matches rule 0 instead.
                 satisfyConditions(scan, rules.createRule(0, 0).conditions(), random);
             }
+        }
+        if (needsSecondScorer(scanId)) {
+            scan.description(requireNonNullElse(scan.build().description(), "Contents") + ", "
+                    + RuleGenerator.SECOND_SCORER_KEYWORD);
         }
         return scan.build();
     }

@@ -1,11 +1,11 @@
 package io.shunt.workload.history;
 
-import io.shunt.api.Conditions;
 import io.shunt.api.ResultRow;
 import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.workload.generator.ScanGenerator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +36,8 @@ public final class RowPredictor {
         Entry entry = cache[slot];
         if (entry == null || entry.scanId() != scanId) {
             Scan scan = generator.createScan(scanId);
+            Map<String, Integer> scores = new HashMap<>();
+            generator.getScorers().forEach((name, scorer) -> scores.put(name, scorer.score(scan)));
             entry = new Entry(
                     scanId,
                     new ResultRow(
@@ -45,7 +47,7 @@ public final class RowPredictor {
                             scan.parcel(),
                             Verdict.CLEAR,
                             List.of(),
-                            Map.of(Conditions.DEFAULT_SCORER, ScanGenerator.SCORER.score(scan))));
+                            Map.copyOf(scores)));
             cache[slot] = entry;
         }
         return entry.row();

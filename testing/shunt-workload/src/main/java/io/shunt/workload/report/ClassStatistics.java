@@ -41,9 +41,9 @@ final class ClassStatistics {
         latencies.add(latencyNanos);
         second.latencies.add(latencyNanos);
         second.queryCount++;
-        offeredRowCount += outcome.rowCount();
+        offeredRowCount += outcome.offeredRows().getRowCount();
         if (!outcome.isMiss()) {
-            answeredRowCount += outcome.rowCount();
+            answeredRowCount += outcome.offeredRows().getRowCount();
             return;
         }
         second.missCount++;

@@ -5,9 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The JSON files of a run, whose fields are the components of records in snake case. */
 public final class Json {
@@ -23,9 +25,18 @@ public final class Json {
         Files.writeString(file, MAPPER.writeValueAsString(value) + "\n");
     }
 
+    /** Also reads the reports of 0.2.0 and 0.3.0, which lack {@code reuse}. */
     public static <T extends Record> T read(Path file, Class<T> type) throws IOException {
         try {
-            return MAPPER.readValue(Files.readAllBytes(file), type);
+            JsonNode tree = MAPPER.readTree(Files.readAllBytes(file));
+            if (!(tree instanceof ObjectNode object)) {
+                throw new IOException(file + " is not a valid " + type.getSimpleName() + ": expected a JSON object");
+            }
+            if (type == Report.class && object.path("format_version").asInt(0) == 2) {
+                object.put("format_version", Report.FORMAT_VERSION)
+                        .set("reuse", MAPPER.valueToTree(Report.Reuse.UNMEASURED));
+            }
+            return MAPPER.treeToValue(object, type);
         } catch (JacksonException e) {
             throw new IOException(file + " is not a valid " + type.getSimpleName() + ": " + e.getOriginalMessage(), e);
         }

@@ -6,10 +6,8 @@ import io.shunt.workload.Workload;
 import io.shunt.workload.fault.FaultMark;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
@@ -38,12 +36,12 @@ public record Measurements(
         List<SlowRequest> slowRequests,
         List<FaultMark> faults,
         List<String> warnings) {
-    private static final String STAND_IN_COUNTER = "stand_in_cpu_nanos_total";
 
     private static final Pattern PACKET_COUNTER = Pattern.compile(".*transport_packets_total\\{purpose=\"(.*)\"}");
 
-    /** Below 1, because a process that is killed while it is paused loses its latest counts. */
-    private static final double MIN_BURNED_COST_SHARE = 0.9;
+    public static Measurements ofWarnings(List<String> warnings) {
+        return new Measurements(Map.of(), Map.of(), List.of(), Map.of(), 0, 0, List.of(), List.of(), warnings);
+    }
 
     /** Returns the times at which the report needs the counters: the bounds of the run and of each window. */
     public static NavigableSet<Long> getSampleTimes(Workload workload) {
@@ -71,12 +69,14 @@ public record Measurements(
     public static Map<String, Double> addRoleCounter(Role role, Map<String, Double> counters) {
         return mergeMaps(
                 counters,
-                Map.of(getRoleCounterName(role.getLabel()), counters.getOrDefault(STAND_IN_COUNTER, 0.0)),
+                Map.of(
+                        getRoleCounterName(role.getLabel()),
+                        StandInWork.fromCounters(counters).getTotalSeconds() * 1e9),
                 Double::sum);
     }
 
     private static String getRoleCounterName(String role) {
-        return STAND_IN_COUNTER + "{role=\"" + role + "\"}";
+        return "stand_in_cpu_nanos_total{role=\"" + role + "\"}";
     }
 
     /** Combines the measurements of two hosts. */
@@ -112,9 +112,9 @@ public record Measurements(
                 window.offeredCpuS(),
                 computeWorkRatio(window.atS(), window.forS(), window.offeredCpuS())));
         Report.Load load = report.load();
+        StandInWork work = StandInWork.fromCounters(counters);
         // A host's warning can mean that counters are missing.
-        List<String> costViolations =
-                checkStandInCost(report, counters).stream().toList();
+        List<String> costViolations = work.findViolations(report);
         List<String> violations = warnings.isEmpty() ? costViolations : List.of();
         return new Report(
                 report.formatVersion(),
@@ -130,6 +130,7 @@ public record Measurements(
                         .toList(),
                 misses.addCauses(report.classes(), 0, report.durationS()),
                 windows,
+                work.addHitRates(report.reuse()),
                 computeWorkRatio(0, report.durationS(), report.cpuS().offered()),
                 report.replans(),
                 report.unconfirmedStoreRate(),
@@ -138,7 +139,7 @@ public record Measurements(
                 report.sendLagMs(),
                 new Report.Cpu(
                         cpuSeconds,
-                        getStandInSeconds(counters),
+                        work.getTotalSeconds(),
                         report.cpuS().offered(),
                         report.cpuS().answered(),
                         loadGeneratorCpuSeconds,
@@ -158,18 +159,6 @@ public record Measurements(
                 misses.selectListedMisses(),
                 faults,
                 new Report.Series(report.series().classes(), rackCores));
-    }
-
-    /** Returns a violation if the stand-ins burned less CPU time than the answered rows cost. */
-    private static Optional<String> checkStandInCost(Report report, Map<String, Double> counters) {
-        double standInSeconds = getStandInSeconds(counters);
-        return standInSeconds >= MIN_BURNED_COST_SHARE * report.cpuS().answered()
-                ? Optional.empty()
-                : Optional.of(String.format(
-                        Locale.ROOT,
-                        "work: cpu_s.stand_in=%.3f, expected at least the cost of the answered rows, cpu_s.answered=%.3f",
-                        standInSeconds,
-                        report.cpuS().answered()));
     }
 
     private Map<String, Double> computeEngineCpuShares(Map<String, Double> counters) {
@@ -194,11 +183,9 @@ public record Measurements(
     private @Nullable Double computeWorkRatio(double atSeconds, double forSeconds, double offeredCpuSeconds) {
         return offeredCpuSeconds == 0
                 ? null
-                : getStandInSeconds(getCounterIncreases(atSeconds, atSeconds + forSeconds)) / offeredCpuSeconds;
-    }
-
-    private static double getStandInSeconds(Map<String, Double> counters) {
-        return counters.getOrDefault(STAND_IN_COUNTER, 0.0) / 1e9;
+                : StandInWork.fromCounters(getCounterIncreases(atSeconds, atSeconds + forSeconds))
+                                .getTotalSeconds()
+                        / offeredCpuSeconds;
     }
 
     private Map<String, Double> getCounterIncreases(double startSeconds, double endSeconds) {

@@ -7,15 +7,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Finds the queries that even an {@link IdealQueue} misses under the same arrivals and faults. One queue has the joins and
  * the join workers' CPU, and another has all stand-in work and all workers. The one that misses more is the bottleneck.
+ * With reuse, each row costs them once.
  */
 final class MissFloor {
-    private record Tier(CpuSupply supply, double rowCostNanos, IdealQueue<Query> queue) {
-        Tier(Workload workload, Set<Role> roles, long rowCostNanos) {
-            this(CpuSupply.compute(workload, roles), (double) rowCostNanos, new IdealQueue<>());
+    private record Tier(CpuSupply supply, ToDoubleFunction<RowCosts> getCostNanos, IdealQueue<Query> queue) {
+        Tier(Workload workload, Set<Role> roles, ToDoubleFunction<RowCosts> getCostNanos) {
+            this(CpuSupply.compute(workload, roles), getCostNanos, new IdealQueue<>());
         }
     }
 
@@ -23,15 +25,18 @@ final class MissFloor {
     private final long reorderWindowNanos;
     private final PriorityQueue<Outcome> arrivals = new PriorityQueue<>(
             Comparator.comparingLong(outcome -> outcome.query().scheduledNanos()));
+    private final boolean reusesResults;
+    private final boolean hasScreens;
     private long nowNanos;
 
     /** Outcomes can come up to {@code reorderWindowNanos} out of the order of their scheduled times. */
-    MissFloor(Workload workload, long reorderWindowNanos) {
+    MissFloor(Workload workload, long reorderWindowNanos, boolean reusesResults) {
         this.reorderWindowNanos = reorderWindowNanos;
-        Workload.Cost cost = workload.cost();
+        this.reusesResults = reusesResults;
+        hasScreens = workload.queries().stream().anyMatch(Workload.ScreenClass.class::isInstance);
         tiers = List.of(
-                new Tier(workload, Set.of(Role.RULE, Role.MIXED), cost.joinNanos()),
-                new Tier(workload, Set.of(Role.RULE, Role.MIXED, Role.INTAKE), cost.joinNanos() + cost.scoreNanos()));
+                new Tier(workload, Set.of(Role.RULE, Role.MIXED), RowCosts::getJoinNanos),
+                new Tier(workload, Set.of(Role.RULE, Role.MIXED, Role.INTAKE), RowCosts::getTotalNanos));
     }
 
     void add(Outcome outcome) {
@@ -63,8 +68,15 @@ final class MissFloor {
                                 query,
                                 tier.supply().getCpuNanos(nowNanos),
                                 tier.supply().getCpuNanos(nowNanos + query.deadlineNanos()),
-                                outcome.costFactorSum() * tier.rowCostNanos());
+                                tier.getCostNanos().applyAsDouble(selectChargedRows(outcome)));
             }
         }
+    }
+
+    private RowCosts selectChargedRows(Outcome outcome) {
+        if (!reusesResults || (outcome.query() instanceof Query.Screen screen && !screen.isResend())) {
+            return outcome.offeredRows();
+        }
+        return hasScreens ? new RowCosts() : outcome.newRows();
     }
 }

@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param latencyNanos from the scheduled send time
  * @param error null if the query has a result, which can be late
- * @param rowCount the offered rows
- * @param costFactorSum the sum of their cost factors
+ * @param offeredRows all rows of the query
+ * @param newRows the rows of its result that no earlier result listed
  */
-record Outcome(Query query, long latencyNanos, @Nullable ErrorCode error, long rowCount, double costFactorSum) {
+record Outcome(Query query, long latencyNanos, @Nullable ErrorCode error, RowCosts offeredRows, RowCosts newRows) {
     boolean isMiss() {
         return error != null || latencyNanos > query.deadlineNanos();
     }

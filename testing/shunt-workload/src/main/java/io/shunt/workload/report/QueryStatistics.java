@@ -12,11 +12,12 @@ import io.shunt.workload.generator.Query;
 import io.shunt.workload.generator.ScanGenerator;
 import io.shunt.workload.history.Event;
 import java.util.ArrayList;
-import java.util.DoubleSummaryStatistics;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,11 @@ final class QueryStatistics {
     private final Workload workload;
     private final RecentScans recentScans;
     private final MissFloor floor;
+
+    /** The scans that were first sent well within the run, and that no result has listed yet. */
+    private final Set<Long> unansweredScanIds = new HashSet<>();
+
+    private final boolean reusesResults;
 
     final SpanStatistics run;
     final Map<String, SpanStatistics> windows = new LinkedHashMap<>();
@@ -43,11 +49,12 @@ final class QueryStatistics {
     long flaggedRowCount;
     long laggedRowCount;
 
-    QueryStatistics(ScanGenerator generator, long lookbackNanos) {
+    QueryStatistics(ScanGenerator generator, long lookbackNanos, boolean reusesResults) {
+        this.reusesResults = reusesResults;
         this.generator = generator;
         workload = generator.getWorkload();
         recentScans = new RecentScans(generator, lookbackNanos);
-        floor = new MissFloor(workload, lookbackNanos);
+        floor = new MissFloor(workload, lookbackNanos, reusesResults);
         run = new SpanStatistics(workload, 0, workload.durationNanos());
         workload.reportWindows()
                 .forEach(window -> windows.put(
@@ -58,6 +65,9 @@ final class QueryStatistics {
         Query query = sent.query();
         if (query instanceof Query.Screen screen) {
             recentScans.add(screen);
+            if (reusesResults && !screen.isResend() && query.scheduledNanos() >= SpanStatistics.SAMPLING_MARGIN_NANOS) {
+                screen.getScanIds(generator).forEach(unansweredScanIds::add);
+            }
             scanCount += query.scheduledNanos() >= 0 && !screen.isResend() ? screen.scanCount() : 0;
         }
         if (query.scheduledNanos() >= 0) {
@@ -115,9 +125,15 @@ final class QueryStatistics {
     private void addOutcome(
             Event.QuerySent sent, long endNanos, @Nullable ErrorCode error, String message, LongStream scanIds) {
         Query query = sent.query();
-        DoubleSummaryStatistics costs =
-                scanIds.mapToDouble(generator::getCostFactor).summaryStatistics();
-        var outcome = new Outcome(query, endNanos - query.scheduledNanos(), error, costs.getCount(), costs.getSum());
+        var offeredRows = new RowCosts();
+        var newRows = new RowCosts();
+        scanIds.forEach(scanId -> {
+            offeredRows.addScan(generator, scanId);
+            if (error == null && reusesResults && unansweredScanIds.remove(scanId)) {
+                newRows.addScan(generator, scanId);
+            }
+        });
+        var outcome = new Outcome(query, endNanos - query.scheduledNanos(), error, offeredRows, newRows);
         run.add(outcome);
         windows.values().forEach(window -> window.add(outcome));
         if (query.classIndex() == Query.NO_CLASS) {
@@ -154,10 +170,10 @@ final class QueryStatistics {
                 Durations.toMillis(sent.timeNanos() - query.scheduledNanos()),
                 String.format(
                         Locale.ROOT,
-                        "%d rows of %s, cost factor sum %.0f",
-                        outcome.rowCount(),
+                        "%d rows of %s, stand-in cost %.1f ms",
+                        outcome.offeredRows().getRowCount(),
                         stations,
-                        outcome.costFactorSum()),
+                        outcome.offeredRows().getTotalNanos() / 1e6),
                 outcome.error() == null ? "LATE" : outcome.error().name(),
                 message,
                 subject);

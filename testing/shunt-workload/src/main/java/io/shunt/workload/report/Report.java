@@ -24,6 +24,7 @@ public record Report(
         List<String> warnings,
         Map<String, ClassSummary> classes,
         Map<String, WindowSummary> windows,
+        Reuse reuse,
         @Nullable Double workRatio,
         long replans,
         double unconfirmedStoreRate,
@@ -41,7 +42,7 @@ public record Report(
         List<Miss> misses,
         List<FaultMark> faults,
         Series series) {
-    public static final int FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = 3;
 
     public Report {
         if (formatVersion != FORMAT_VERSION) {
@@ -88,6 +89,24 @@ public record Report(
             Map<String, ClassSummary> classes,
             double offeredCpuS,
             @Nullable Double workRatio) {}
+
+    /** Stand-in CPU time in seconds. */
+    public record StageCpu(double score, double join) {}
+
+    /**
+     * A hit rate is the share of {@code answeredCpuS} that the stand-ins did not burn. It is null if the stage costs nothing.
+     *
+     * @param answeredCpuS the cost of computing each row of each result
+     * @param distinctCpuS with reuse, the cost of the distinct rows that were certainly first computed within the run
+     */
+    public record Reuse(
+            boolean enabled,
+            @Nullable Double scoreHitRate,
+            @Nullable Double verdictHitRate,
+            StageCpu answeredCpuS,
+            StageCpu distinctCpuS) {
+        public static final Reuse UNMEASURED = new Reuse(false, null, null, new StageCpu(0, 0), new StageCpu(0, 0));
+    }
 
     public record Percentiles(double p50, double p99, double p999, double max) {}
 

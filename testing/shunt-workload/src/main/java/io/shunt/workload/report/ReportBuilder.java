@@ -2,7 +2,6 @@ package io.shunt.workload.report;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shunt.api.Conditions;
 import io.shunt.checker.CheckResult;
 import io.shunt.checker.CheckerSettings;
 import io.shunt.checker.ClientClocks;
@@ -44,6 +43,7 @@ public final class ReportBuilder {
 
     private final Workload workload;
     private final List<FaultMark> faults;
+    private final boolean reusesResults;
     private final ControlHistory control;
     private final QueryStatistics statistics;
     private final CheckResult loadCheck;
@@ -55,20 +55,23 @@ public final class ReportBuilder {
      * @param controlHistory the events of the {@link io.shunt.workload.load.ControlDriver}
      * @param loadHistories the events of each {@link io.shunt.workload.load.LoadDriver}
      * @param faults episodes that certainly were applied
+     * @param reusesResults whether the scores and the verdict of a row may serve several queries
      */
     public ReportBuilder(
             ScanGenerator generator,
             Iterator<Event> controlHistory,
             List<? extends Iterator<Event>> loadHistories,
             List<FaultMark> faults,
-            Tolerances tolerances) {
+            Tolerances tolerances,
+            boolean reusesResults) {
+        this.reusesResults = reusesResults;
         this.faults = faults;
         workload = generator.getWorkload();
         List<Event> controlEvents = new ArrayList<>();
         controlHistory.forEachRemaining(controlEvents::add);
         control = new ControlHistory(generator, controlEvents);
         long lookbackNanos = computeLookbackNanos();
-        statistics = new QueryStatistics(generator, lookbackNanos);
+        statistics = new QueryStatistics(generator, lookbackNanos, reusesResults);
         HistoryChecker checker = createChecker(tolerances, lookbackNanos);
         HistoryChecker auditChecker = createChecker(tolerances, Workload.FOREVER_NANOS);
         new HistoryReplay(generator, control, checker, auditChecker, statistics).replay(controlEvents, loadHistories);
@@ -87,6 +90,10 @@ public final class ReportBuilder {
         Report.WindowSummary run = statistics.run.createSummary();
         Map<String, Report.WindowSummary> windows = new LinkedHashMap<>();
         statistics.windows.forEach((name, window) -> windows.put(name, window.createSummary()));
+        Map<String, String> allSettings = new TreeMap<>(settings);
+        if (reusesResults) {
+            allSettings.put("reuse", "on");
+        }
         List<Report.Change> changes = control.describeChanges();
         var acknowledgements = new Durations(3);
         changes.stream()
@@ -100,13 +107,14 @@ public final class ReportBuilder {
                 workload.seed(),
                 workload.durationNanos() / 1e9,
                 workload.cluster().getNodes().size(),
-                new TreeMap<>(settings),
+                allSettings,
                 Stream.concat(loadCheck.violations().stream(), auditCheck.violations().stream())
                         .map(Violation::toString)
                         .toList(),
                 createWarnings(),
                 run.classes(),
                 windows,
+                statistics.run.describeReuse(reusesResults),
                 run.workRatio(),
                 statistics.replanCount,
                 ClassStatistics.computeShare(statistics.unconfirmedScreenCount, statistics.answeredScreenCount),
@@ -152,6 +160,9 @@ public final class ReportBuilder {
         if (loadCheck.checkedQueryCount() == 0) {
             warnings.add("no query has a result, so the checker compared nothing");
         }
+        if (workload.cost().secondScorer() != null) {
+            warnings.add("cost.second_scorer ran for every row, because this version has no on_demand scorers");
+        }
         Double requiredShare = computeRequiredShare();
         if (requiredShare != null && requiredShare < MIN_REQUIRED_SHARE) {
             warnings.add(String.format(
@@ -185,7 +196,7 @@ public final class ReportBuilder {
     private HistoryChecker createChecker(Tolerances tolerances, long lookbackNanos) {
         return new HistoryChecker(
                 new CheckerSettings(
-                        Map.of(Conditions.DEFAULT_SCORER, ScanGenerator.SCORER),
+                        generator.getScorers(),
                         tolerances.clocks(),
                         Duration.ofNanos(lookbackNanos),
                         tolerances.deadlineGrace(),

@@ -12,14 +12,16 @@ import java.util.function.Function;
 /** Accumulates the queries that were scheduled within the whole run or within one report window. */
 final class SpanStatistics {
     /** Covers a reading of the nodes' counters that is late, or on another host's clock. */
-    private static final long SAMPLING_MARGIN_NANOS = SECONDS.toNanos(1);
+    static final long SAMPLING_MARGIN_NANOS = SECONDS.toNanos(1);
 
     private final Workload workload;
     private final long startNanos;
     private final long endNanos;
     private final List<ClassStatistics> classes;
-    private double costFactorSum;
-    private double answeredCostFactorSum;
+    private final RowCosts offeredRows = new RowCosts();
+    private final RowCosts answeredRows = new RowCosts();
+    private final RowCosts certainRows = new RowCosts();
+    private final RowCosts certainDistinctRows = new RowCosts();
 
     SpanStatistics(Workload workload, long startNanos, long endNanos) {
         this.workload = workload;
@@ -36,12 +38,16 @@ final class SpanStatistics {
             if (outcome.query().classIndex() != Query.NO_CLASS) {
                 classes.get(outcome.query().classIndex()).add(outcome);
             }
-            costFactorSum += outcome.costFactorSum();
+            offeredRows.addAll(outcome.offeredRows());
+            if (outcome.error() == null) {
+                answeredRows.addAll(outcome.offeredRows());
+            }
         }
         if (outcome.error() == null
                 && scheduledNanos >= startNanos + SAMPLING_MARGIN_NANOS
                 && scheduledNanos + outcome.latencyNanos() < endNanos - SAMPLING_MARGIN_NANOS) {
-            answeredCostFactorSum += outcome.costFactorSum();
+            certainRows.addAll(outcome.offeredRows());
+            certainDistinctRows.addAll(outcome.newRows());
         }
     }
 
@@ -57,13 +63,12 @@ final class SpanStatistics {
 
     /** Returns the stand-in cost of the results that were certainly computed within this span. */
     double getAnsweredCpuSeconds() {
-        return toCpuSeconds(answeredCostFactorSum);
+        return certainRows.getTotalNanos() / 1e9;
     }
 
-    private double toCpuSeconds(double factorSum) {
-        return factorSum
-                * (double) (workload.cost().scoreNanos() + workload.cost().joinNanos())
-                / 1e9;
+    /** Returns the costs from which {@link StandInWork} computes the hit rates. */
+    Report.Reuse describeReuse(boolean isEnabled) {
+        return new Report.Reuse(isEnabled, null, null, answeredRows.toSeconds(), certainDistinctRows.toSeconds());
     }
 
     Report.WindowSummary createSummary() {
@@ -72,7 +77,7 @@ final class SpanStatistics {
                 startNanos / 1e9,
                 (endNanos - startNanos) / 1e9,
                 mapClasses(ClassStatistics::createSummary),
-                toCpuSeconds(costFactorSum),
+                offeredRows.getTotalNanos() / 1e9,
                 null);
     }
 

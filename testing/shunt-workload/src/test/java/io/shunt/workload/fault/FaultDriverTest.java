@@ -69,6 +69,19 @@ class FaultDriverTest {
     }
 
     @Test
+    void leavesANodeDeadAfterTheRunUnlessItsKillHasARestart() {
+        FaultDriver driver = startDriver("""
+                {'kind': 'kill', 'target': {'role': 'mixed', 'rack': 0}, 'at_s': 1},
+                {'kind': 'kill', 'target': {'role': 'mixed', 'rack': 1}, 'at_s': 2, 'restart_after_s': 100}
+                """);
+        runUntil(10);
+        driver.stop();
+
+        assertThat(actions).containsExactly("1000 kill mixed-0", "2000 kill mixed-1", "10000 restart KEEP mixed-1");
+        assertThat(driver.listDeadNodes()).extracting(Node::id).containsExactly("mixed-0");
+    }
+
+    @Test
     void rampsASlowdownLinearly() {
         startDriver("{'kind': 'slow_cpu', 'target': {'rack': 1}, 'factor': 6, 'ramp_s': 10, 'at_s': 0, 'for_s': 15}");
         runUntil(4);

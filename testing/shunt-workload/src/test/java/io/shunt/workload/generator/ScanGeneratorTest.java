@@ -68,6 +68,26 @@ class ScanGeneratorTest {
         assertThat((double) hitCount / scanCount).isCloseTo(hitRate, withinPercentage(12));
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 0.1", "6, 1", "11, 0.1"})
+    void makesTheVerdictOfTheNeededShareDependOnTheSecondScore(long second, double expectedShare) {
+        ScanGenerator scans =
+                createGenerator("cost.second_scorer={'needed_share': [0.1, 1]}", "scans.reshuffle_at_s=[5, 10]");
+        var matcher = new NaiveMatcher(
+                scans.getChangePlan().getChanges().getFirst().change().upsert());
+        int neededCount = 0;
+        for (int offset = 0; offset < 2_000; offset++) {
+            long scanId = scans.getScanId(0, second * SECOND) + offset;
+            Scan scan = scans.createScan(scanId);
+            boolean dependsOnScore = !matcher.findMatches(scan, Map.of("second", 0))
+                    .equals(matcher.findMatches(scan, Map.of("second", 999)));
+
+            assertThat(scans.needsSecondScorer(scanId)).isEqualTo(dependsOnScore);
+            neededCount += dependsOnScore ? 1 : 0;
+        }
+        assertThat(neededCount / 2_000.0).isCloseTo(expectedShare, within(0.02));
+    }
+
     @Test
     void generatesValidRulesWithEveryKindOfConditionAndScansThatMatchEach() {
         ScanGenerator generator = createGenerator("rules.count=12", "rules.hit_rate=1", "scans.key_zipf=0");

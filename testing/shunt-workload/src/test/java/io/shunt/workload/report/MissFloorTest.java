@@ -2,10 +2,11 @@ package io.shunt.workload.report;
 
 import static io.shunt.workload.TestWorkloads.MILLISECOND;
 import static io.shunt.workload.TestWorkloads.SECOND;
-import static io.shunt.workload.TestWorkloads.createWorkload;
+import static io.shunt.workload.TestWorkloads.createGenerator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.workload.generator.Query;
+import io.shunt.workload.generator.ScanGenerator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,36 +23,47 @@ class MissFloorTest {
             cost.score_us=1600                                                                 | 250
             """)
     void missesAQueryOnlyBeyondTheCpuOfItsBottleneck(String override, int maxRowCount) {
-        assertThat(findMisses(override, createOutcome(1_000, maxRowCount - 1))).isEmpty();
-        assertThat(findMisses(override, createOutcome(1_000, maxRowCount + 1))).hasSize(1);
+        assertThat(findMisses(override, false, createScreen(1_000, maxRowCount - 1)))
+                .isEmpty();
+        assertThat(findMisses(override, false, createScreen(1_000, maxRowCount + 1)))
+                .hasSize(1);
     }
 
     @Test
     void dropsOneLargeQueryInsteadOfSeveralSmallOnes() {
-        Outcome large = createOutcome(1_000, 700);
-
+        Query.Screen large = createScreen(1_000, 700);
         assertThat(findMisses(
                         "faults=[]",
-                        createOutcome(1_002, 200),
-                        createOutcome(1_001, 200),
+                        false,
+                        createScreen(1_002, 200),
+                        createScreen(1_001, 200),
                         large,
-                        createOutcome(1_060, 700)))
-                .containsExactly(large.query());
+                        createScreen(1_060, 700)))
+                .containsExactly(large);
     }
 
-    private static List<Query> findMisses(String override, Outcome... outcomes) {
-        var floor = new MissFloor(
-                createWorkload("cluster.cpu_limit={'intake': 0.25, 'rule': 0.5, 'mixed': 0.5}", override), SECOND);
-        List.of(outcomes).forEach(floor::add);
+    @Test
+    void chargesARowOnceWithReuse() {
+        Query.Screen first = createScreen(1_000, 700);
+        var resend = new Query.Screen(0, first.scheduledNanos(), first.deadlineNanos(), 0, 700, true);
+
+        assertThat(findMisses("faults=[]", false, first, resend)).hasSize(1);
+        assertThat(findMisses("faults=[]", true, first, resend)).isEmpty();
+    }
+
+    private static List<Query> findMisses(String override, boolean reusesResults, Query.Screen... screens) {
+        ScanGenerator generator =
+                createGenerator("cluster.cpu_limit={'intake': 0.25, 'rule': 0.5, 'mixed': 0.5}", override);
+        var floor = new MissFloor(generator.getWorkload(), SECOND, reusesResults);
+        for (Query.Screen screen : screens) {
+            var rows = new RowCosts();
+            screen.getScanIds(generator).forEach(scanId -> rows.addScan(generator, scanId));
+            floor.add(new Outcome(screen, 0, null, rows, new RowCosts()));
+        }
         return floor.findMisses();
     }
 
-    private static Outcome createOutcome(long atMillis, int rowCount) {
-        return new Outcome(
-                new Query.Screen(0, atMillis * MILLISECOND, 100 * MILLISECOND, 0, rowCount, false),
-                0,
-                null,
-                rowCount,
-                rowCount);
+    private static Query.Screen createScreen(long atMillis, int rowCount) {
+        return new Query.Screen(0, atMillis * MILLISECOND, 100 * MILLISECOND, 0, rowCount, false);
     }
 }

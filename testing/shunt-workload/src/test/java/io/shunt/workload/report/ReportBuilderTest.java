@@ -24,7 +24,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 class ReportBuilderTest {
     private static final long DEADLINE_NANOS = 100 * MILLISECOND;
@@ -184,6 +187,37 @@ class ReportBuilderTest {
     }
 
     @Test
+    void derivesTheHitRatesFromTheBurnedCpuTime() {
+        Report report = reportRepeatedRows(true, 0.2, 1.6);
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.settings()).containsEntry("reuse", "on");
+        assertThat(report.reuse().scoreHitRate()).isCloseTo(0.75, within(1e-9));
+        assertThat(report.reuse().verdictHitRate()).isCloseTo(0.5, within(1e-9));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0.2, 1.6, stand-ins", "true, 0.1, 3.2, scorers", "true, 0.8, 0.6, joins"})
+    void findsAStageThatBurnedLessThanItsMinimum(
+            boolean reusesResults, double scoreMillis, double joinMillis, String operators) {
+        assertThat(reportRepeatedRows(reusesResults, scoreMillis, joinMillis).violations())
+                .singleElement()
+                .asString()
+                .startsWith("work: the " + operators);
+    }
+
+    @Test
+    void readsAReportOfFormat2(@TempDir Path directory) throws IOException {
+        Report report = buildReport(List.of());
+        Path file = directory.resolve("report.json");
+        Json.write(file, report);
+        ObjectNode json = (ObjectNode) JsonMapper.shared().readTree(file);
+        Files.writeString(file, json.put("format_version", 2).without("reuse").toString());
+
+        assertThat(Json.read(file, Report.class)).isEqualTo(report);
+    }
+
+    @Test
     void countsAQueryWithoutAnOutcomeAsAMissAndWarnsOfSendLag() {
         load.addEvent(new Event.QuerySent(SECOND + 11 * MILLISECOND, 0, createScreen(1_000)));
         Report report = buildReport(List.of());
@@ -219,6 +253,34 @@ class ReportBuilderTest {
     }
 
     private Report buildReport(List<FaultMark> faults) {
+        return buildReport(faults, /* reusesResults= */ false);
+    }
+
+    /** Returns the report of a screen and three sweeps of the same two rows, which cost 0.2 ms to score and 0.8 ms to join. */
+    private Report reportRepeatedRows(boolean reusesResults, double scoreMillis, double joinMillis) {
+        List<Scan> scans = answerScreen(2_000, 10, true);
+        for (int index = 0; index < 3; index++) {
+            load.addAnswer(createSweep(1, 3_000 + index, 1_500, 2_500), MILLISECOND, scans, false);
+        }
+        Map<String, Double> counters = Map.of(
+                "stand_in_cpu_nanos_total",
+                (scoreMillis + joinMillis) * 1e6,
+                "stand_in_score_cpu_nanos_total",
+                scoreMillis * 1e6);
+        return new Measurements(
+                        Map.of(20 * SECOND, counters),
+                        Map.of(),
+                        List.of(),
+                        Map.of(),
+                        0,
+                        0,
+                        List.of(),
+                        List.of(),
+                        List.of())
+                .completeReport(generator.getWorkload(), buildReport(List.of(), reusesResults));
+    }
+
+    private Report buildReport(List<FaultMark> faults, boolean reusesResults) {
         var clocks = new ClientClocks(clientId -> clientId / 2, Duration.ofMillis(100));
         var tolerances = new ReportBuilder.Tolerances(clocks, Duration.ZERO, Duration.ofMillis(50));
         return new ReportBuilder(
@@ -228,7 +290,8 @@ class ReportBuilderTest {
                                 load.getEvents().iterator(),
                                 remoteLoad.getEvents().iterator()),
                         faults,
-                        tolerances)
+                        tolerances,
+                        reusesResults)
                 .build("adaptive", Map.of());
     }
 }

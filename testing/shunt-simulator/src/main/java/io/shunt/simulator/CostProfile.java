@@ -1,0 +1,36 @@
+package io.shunt.simulator;
+
+import io.shunt.testkit.NetworkCosts;
+import io.shunt.workload.Role;
+
+/** The CPU time that the simulated engine takes besides the stand-ins. journal/decisions/simulator.md has the calibration. */
+public enum CostProfile {
+    /** Fitted to real processes. A worker sleeps between its few packets, so it wakes up with cold caches. */
+    CALIBRATED(170_000, 50_000, new NetworkCosts(30_000, 20_000, 12_500, 8)),
+
+    /** Coordinators saturate at about half of the real load, which makes overload easy to provoke. */
+    HIGH(80_000, 80_000, new NetworkCosts(60_000, 40_000, 25_000, 16));
+
+    private final long workerWakeUpNanos;
+    private final long coordinatorWakeUpNanos;
+
+    @SuppressWarnings("ImmutableEnumChecker") // The record holds only numbers.
+    private final NetworkCosts networkCosts;
+
+    CostProfile(long workerWakeUpNanos, long coordinatorWakeUpNanos, NetworkCosts networkCosts) {
+        this.workerWakeUpNanos = workerWakeUpNanos;
+        this.coordinatorWakeUpNanos = coordinatorWakeUpNanos;
+        this.networkCosts = networkCosts;
+    }
+
+    long getWakeUpNanos(Role role) {
+        return switch (role) {
+            case INTAKE, RULE, MIXED -> workerWakeUpNanos;
+            case COORDINATOR, CATALOG -> coordinatorWakeUpNanos;
+        };
+    }
+
+    NetworkCosts getNetworkCosts() {
+        return networkCosts;
+    }
+}
