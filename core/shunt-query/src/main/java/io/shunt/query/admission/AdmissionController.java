@@ -28,7 +28,10 @@ public final class AdmissionController {
     private static final int MAX_SORTED_QUERY_COUNT = 64;
 
     /** A query with at most this share of the backlog's rows is small. A snapshot may lack as many admitted rows. */
-    private static final double SMALL_ROW_SHARE = 1.0 / 32;
+    private static final double SMALL_ROW_SHARE = 1.0 / 16;
+
+    /** Refusing the newcomer also saves its reads and scores. */
+    private static final double NEWCOMER_SAVING_RATIO = 2;
 
     private final SchedulerConfig config;
     private final CostModel model;
@@ -86,8 +89,8 @@ public final class AdmissionController {
         backlogRowCount += rowCount;
         // A queue that drains quickly needs no check.
         boolean isRefused = predictDrainNanos(backlogRowCount) > 2 * config.getStepNanos(query.getTimeoutNanos())
-                && (queries.size() > MAX_SORTED_QUERY_COUNT && isSmall(rowCount)
-                        ? isLateBehindSmallQueries(query, nowNanos)
+                && ((queries.size() > MAX_SORTED_QUERY_COUNT && isSmall(rowCount))
+                        ? isVictimInSnapshot(query, nowNanos)
                         : selectVictims(query, nowNanos).contains(query));
         recentQueryCount++;
         if (isRefused) {
@@ -106,17 +109,16 @@ public final class AdmissionController {
         return rowCount <= SMALL_ROW_SHARE * backlogRowCount;
     }
 
-    /** The next review sheds a large query that delays {@code newcomer}, and the queries that {@code newcomer} delays. */
-    private boolean isLateBehindSmallQueries(Candidate newcomer, long nowNanos) {
+    /** Approximates {@link #selectVictims} for one query. If the victim is another, the next review sheds it. */
+    private boolean isVictimInSnapshot(Candidate newcomer, long nowNanos) {
+        BacklogSnapshot.LatenessTest test = (query, rowCount) -> predictDrainNanos(rowCount)
+                > getUsableShare()
+                        * computeCapacityNanos(query.getDeadlineNanos() - nowNanos - getMarginNanos(query), getShare());
         if (snapshot == null) {
-            snapshot = new BacklogSnapshot(sortByDeadline());
+            snapshot = new BacklogSnapshot(sortByDeadline(), test);
             rowCountSinceSnapshot = 0;
         }
-        BacklogSnapshot.Prefix prefix = snapshot.getPrefix(newcomer.getDeadlineNanos());
-        long horizonNanos = newcomer.getDeadlineNanos() - nowNanos - getMarginNanos(newcomer);
-        return isSmall(prefix.largestRowCount())
-                && predictDrainNanos(prefix.rowCount() + newcomer.estimateUnreadRowCount())
-                        > getUsableShare() * computeCapacityNanos(horizonNanos, getShare());
+        return NEWCOMER_SAVING_RATIO * newcomer.estimateUnreadRowCount() >= snapshot.findVictimRowCount(newcomer, test);
     }
 
     private List<Candidate> sortByDeadline() {
@@ -207,8 +209,9 @@ public final class AdmissionController {
                     query.estimateUnreadRowCount() * rowNanos, stepNanos + shedShare * query.getTimeoutNanos());
             double ownNanos = query.getUnfinishedRowCount() * rowNanos + unreadNanos;
             long slackNanos = query.getDeadlineNanos() - nowNanos;
-            // Refusing the newcomer also saves its reads and scores.
-            entries.add(new Entry(query, ownNanos, query.equals(newcomer) ? 2 * ownNanos : ownNanos));
+
+            entries.add(
+                    new Entry(query, ownNanos, query.equals(newcomer) ? NEWCOMER_SAVING_RATIO * ownNanos : ownNanos));
             usableShare = query.equals(newcomer) ? getUsableShare() : usableShare;
             totalNanos += unreadNanos;
             queuedNanos += ownNanos;
