@@ -24,8 +24,12 @@ public final class WorkloadClusters {
                         cluster.getCount(Role.COORDINATOR),
                         cluster.getCount(Role.CATALOG))
                 .setRackCount(cluster.rackCount())
+                .setZoneCount(cluster.zoneCount())
                 .setStandInCosts(
                         workload.cost().scoreNanos() / 1e3, workload.cost().joinNanos() / 1e3);
+        if (cluster.repairAfter() != null) {
+            spec.setRepairAfter(cluster.repairAfter());
+        }
         Workload.Cost cost = workload.cost();
         List<ScorerConfig> scorers = new ArrayList<>();
         scorers.add(createStandIn(

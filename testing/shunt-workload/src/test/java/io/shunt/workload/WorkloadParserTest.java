@@ -6,6 +6,8 @@ import static io.shunt.workload.TestWorkloads.createWorkload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shunt.node.config.Address;
+import io.shunt.protocol.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkloadParserTest {
     private static final Path WORKLOADS = Path.of("../..", "workloads");
+
+    private int lastPort;
 
     @Test
     void parsesEveryPublicWorkloadAndItsOwnJson() throws IOException {
@@ -71,6 +75,17 @@ class WorkloadParserTest {
                         new Fault.SlowInstructions(Range.of(10), Range.ZERO),
                         new Fault.ScorerError(),
                         new Fault.ConnectionStall(Range.of(0.02), Range.of(200e6)));
+    }
+
+    @Test
+    void passesZonesAndTheRepairDelayToTheCluster() {
+        var topology =
+                new Topology(WorkloadClusters.createSpec(createWorkload("cluster.zones=3", "cluster.repair_after_s=5"))
+                        .createConfig("token", _ -> new Address("localhost", ++lastPort))
+                        .toClusterState());
+
+        assertThat(topology.getRepairAfter()).hasSeconds(5);
+        assertThat(topology.getState().getMembersList()).allMatch(member -> member.getZone() == member.getRack() % 3);
     }
 
     @Test

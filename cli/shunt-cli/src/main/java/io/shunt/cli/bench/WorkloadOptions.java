@@ -1,5 +1,6 @@
 package io.shunt.cli.bench;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.node.config.ClusterSpec;

@@ -41,6 +41,7 @@ public final class ReportBuilder {
      */
     public record Tolerances(ClientClocks clocks, Duration signalDelay, Duration deadlineGrace) {}
 
+    private final ScanGenerator generator;
     private final Workload workload;
     private final List<FaultMark> faults;
     private final boolean reusesResults;
@@ -65,6 +66,7 @@ public final class ReportBuilder {
             Tolerances tolerances,
             boolean reusesResults) {
         this.reusesResults = reusesResults;
+        this.generator = generator;
         this.faults = faults;
         workload = generator.getWorkload();
         List<Event> controlEvents = new ArrayList<>();
