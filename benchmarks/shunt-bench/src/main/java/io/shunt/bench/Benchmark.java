@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.shunt.launcher.ClusterDirectory;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.node.config.DirectoryTrees;
+import io.shunt.protocol.file.DurableFiles;
 import io.shunt.workload.report.Json;
 import io.shunt.workload.report.Report;
 import java.io.IOException;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Runs a workload on this machine alone, or as one of several hosts. */
 public final class Benchmark {
     private static final String PLAN_FILE_NAME = "plan.json";
+
+    /** Exists once the host has found all hosts ready. */
+    private static final String STARTED_FILE_NAME = "started";
 
     private final Stack stack;
     private final @Nullable Path cgroupParent;
@@ -60,6 +64,7 @@ public final class Benchmark {
 
     /**
      * Runs one host's share of a prepared run. After a crash, the same call resumes the share on its existing data.
+     * If any host is not ready, all throw an {@link IOException} before {@code startTime}.
      *
      * @param linger how long the nodes stay up after the run, for the audit
      * @return the checked report without the nodes' measurements, if this is the only load host
@@ -91,7 +96,14 @@ public final class Benchmark {
         }
         try (Watchdog watchdog = new Watchdog(findCgroup(plan), null);
                 HostRun run = createHostRun(plan, hostIndex, ClusterDirectory.open(root), watchdog)) {
-            run.startShare(startTime);
+            Path startedFile = root.resolve(STARTED_FILE_NAME);
+            if (Files.exists(startedFile)) {
+                run.resumeShare();
+            } else {
+                run.startShare(startTime.minus(StartBarrier.LEAD_TIME));
+                run.awaitOtherHosts(startTime);
+                DurableFiles.replace(startedFile, "");
+            }
             run.run(startTime, files);
             Thread.sleep(sendsLoad ? Duration.ZERO : linger);
         }

@@ -103,14 +103,18 @@ final class HostNodes implements FaultTarget, AutoCloseable {
         cluster.awaitReady(getNodeIds(), timeout);
     }
 
+    void requireProcesses() throws IOException {
+        for (String nodeId : getNodeIds()) {
+            cluster.requireProcess(nodeId);
+        }
+    }
+
     /** Waits until each join worker has indexed a rule version. Reading all metrics also loads the code behind them. */
     void awaitRuleVersion(Duration timeout) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         List<Node> waitingNodes = getNodes();
         while (!waitingNodes.isEmpty()) {
-            for (Node node : waitingNodes) {
-                cluster.requireProcess(node.id());
-            }
+            requireProcesses();
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IOException("%s has no rule version after %d s"
                         .formatted(waitingNodes.getFirst().id(), timeout.toSeconds()));

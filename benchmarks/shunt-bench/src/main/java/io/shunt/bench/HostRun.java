@@ -14,9 +14,11 @@ import io.shunt.workload.generator.ScanGenerator;
 import io.shunt.workload.report.Json;
 import io.shunt.workload.report.Measurements;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +50,7 @@ final class HostRun implements AutoCloseable {
     private final FaultDriver faults;
     private @Nullable LoadGenerator load;
     private @Nullable LoadClock loadClock;
+    private @Nullable StartBarrier barrier;
 
     HostRun(
             Stack stack,
@@ -81,34 +84,59 @@ final class HostRun implements AutoCloseable {
         return Instant.ofEpochMilli(System.currentTimeMillis()).plus(START_DELAY);
     }
 
-    /** Starts this host's share. Nodes that are not ready at {@code startTime} join the run late. */
-    void startShare(Instant startTime) throws IOException, InterruptedException {
-        Supplier<Duration> getTimeout =
-                () -> Duration.between(Instant.now(), startTime).minus(START_DELAY);
-        if (getTimeout.get().isNegative()) {
-            if (plan.hosts().get(hostIndex).sendsLoad()) {
-                throw new IllegalArgumentException(
-                        "start time=" + startTime + " has passed, and a load host cannot join late");
-            }
-            addWarning("it started after the start time, so its CPU time and counters are incomplete");
-            startNodes();
-            return;
-        }
-        startNodes();
-        if (plan.hosts().get(hostIndex).sendsLoad() && getTimeout.get().compareTo(LOAD_WARM_UP.multipliedBy(3)) > 0) {
-            LoadWarmUp.Counts counts = LoadWarmUp.run(directory.getConfig(), LOAD_WARM_UP);
-            progress.accept("warmed up the load generator with %d queries and %d rule changes"
-                    .formatted(counts.queryCount(), counts.changeCount()));
-        }
-        startClients(getTimeout.get());
+    /** Starts this host's share, and throws an {@link IOException} unless it is ready by {@code deadline}. */
+    void startShare(Instant deadline) throws IOException, InterruptedException {
+        Supplier<Duration> getTimeout = () -> Duration.between(Instant.now(), deadline);
+        checkDeadline(deadline);
         try {
+            startNodes();
+            if (plan.hosts().get(hostIndex).sendsLoad()
+                    && getTimeout.get().compareTo(LOAD_WARM_UP.multipliedBy(3)) > 0) {
+                LoadWarmUp.Counts counts = LoadWarmUp.run(directory.getConfig(), LOAD_WARM_UP);
+                progress.accept("warmed up the load generator with %d queries and %d rule changes"
+                        .formatted(counts.queryCount(), counts.changeCount()));
+            }
+            startClients(getTimeout.get());
             nodes.awaitReady(getTimeout.get());
             nodes.awaitRuleVersion(getTimeout.get());
-            progress.accept("ready, %d s before the start"
-                    .formatted(Duration.between(Instant.now(), startTime).toSeconds()));
         } catch (IOException e) {
-            addWarning("not ready at the start time: " + e.getMessage());
+            throw new IOException("the run is cancelled: " + e.getMessage(), e);
         }
+        checkDeadline(deadline);
+        progress.accept("ready, with %d s to spare".formatted(getTimeout.get().toSeconds()));
+    }
+
+    private static void checkDeadline(Instant deadline) throws IOException {
+        if (Instant.now().isAfter(deadline)) {
+            throw new IOException("the run is cancelled: this host had to be ready at " + deadline);
+        }
+    }
+
+    /** Follows {@link #startShare}, and throws an {@link IOException} before {@code startTime} unless all hosts are ready. */
+    void awaitOtherHosts(Instant startTime) throws IOException, InterruptedException {
+        List<InetSocketAddress> addresses = new ArrayList<>();
+        for (RunPlan.Host host : plan.hosts()) {
+            addresses.add(new InetSocketAddress(
+                    InetAddress.getByName(host.name()), getFirstUdpPort() + 1 + addresses.size()));
+        }
+        Thread.sleep(Duration.between(Instant.now(), startTime.minus(StartBarrier.LEAD_TIME)));
+        nodes.requireProcesses();
+        barrier = new StartBarrier(addresses, hostIndex, startTime);
+        barrier.awaitHosts(startTime.minus(START_DELAY));
+    }
+
+    /** Starts the share again, after this host has crashed in a run that had begun. */
+    void resumeShare() throws IOException {
+        if (plan.hosts().get(hostIndex).sendsLoad()) {
+            throw new IllegalArgumentException("the run has begun, and a load host cannot resume it");
+        }
+        addWarning("it restarted during the run, so its CPU time and counters are incomplete");
+        startNodes();
+    }
+
+    /** No node uses UDP, so their port numbers are free. */
+    private int getFirstUdpPort() {
+        return directory.getConfig().members().getFirst().address().port();
     }
 
     private void startNodes() throws IOException {
@@ -122,11 +150,10 @@ final class HostRun implements AutoCloseable {
         if (plan.hosts().get(hostIndex).sendsLoad()) {
             List<Integer> loadHosts = plan.getLoadHostIndexes();
             if (loadHosts.size() > 1) {
-                // No node uses UDP, so the port number of the first one is free.
-                int port = directory.getConfig().members().getFirst().address().port();
+
                 loadClock = new LoadClock(
                         new InetSocketAddress(
-                                plan.hosts().get(loadHosts.getFirst()).name(), port),
+                                plan.hosts().get(loadHosts.getFirst()).name(), getFirstUdpPort()),
                         hostIndex == loadHosts.getFirst());
             }
             load = new LoadGenerator(stack, plan, hostIndex, directory);
@@ -208,6 +235,9 @@ final class HostRun implements AutoCloseable {
     public void close() throws IOException {
         faultLoop.close();
         nodes.close();
+        if (barrier != null) {
+            barrier.close();
+        }
         if (loadClock != null) {
             loadClock.close();
         }

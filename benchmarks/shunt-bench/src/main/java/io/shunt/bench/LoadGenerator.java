@@ -1,5 +1,7 @@
 package io.shunt.bench;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.shunt.bench.http.Gateway;
 import io.shunt.bench.http.ReadyCoordinators;
 import io.shunt.client.ShuntClient;
@@ -117,12 +119,18 @@ final class LoadGenerator implements AutoCloseable {
                 && scansPerSecond <= threadCount * SCANS_PER_SECOND_PER_THREAD;
     }
 
-    void publishCatalog(Workload workload, Duration timeout) {
+    void publishCatalog(Workload workload, Duration timeout) throws IOException {
         ShuntClient client = controlClient;
-        if (client != null) {
+        if (client == null) {
+            return;
+        }
+        try {
             firstVersion = controlThread
                     .callOnLoop(() -> ControlDriver.publishCatalog(workload, controlThread.getLoop(), client, timeout))
+                    .orTimeout(timeout.toNanos(), NANOSECONDS)
                     .join();
+        } catch (CompletionException e) {
+            throw new IOException("the first rule version was not published: " + e.getCause(), e);
         }
     }
 

@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,6 +99,45 @@ class TwoLoadHostsIT {
         assertThatThrownBy(() -> Benchmark.merge(outputDirectories.subList(0, 2)))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("host-2.json");
+    }
+
+    /** The node host comes late, so the first load host cannot publish the rules. The second one has no problem of its own. */
+    @Test
+    void everyHostStopsWithoutLoadIfOneIsNotReady(@TempDir Path directory) throws Exception {
+        Workload workload = WorkloadParser.parse(WORKLOAD, Map.of());
+        List<RunPlan.Host> hosts =
+                Placement.BALANCED.assignHosts(workload.cluster(), List.of("127.0.0.1", "127.0.0.2", "127.0.0.3"), 2);
+        var plan = new RunPlan(
+                RunPlan.FORMAT_VERSION,
+                workload.json(),
+                "adaptive",
+                false,
+                Map.of(),
+                CpuLimits.THROTTLE,
+                hosts,
+                0,
+                200);
+        Path preparedDirectory = directory.resolve("prepared");
+        ClusterDirectory.create(preparedDirectory, WorkloadClusters.createSpec(workload));
+        Json.write(preparedDirectory.resolve("plan.json"), plan);
+        Path outputDirectory = directory.resolve("output");
+        Instant readyTime = Instant.now().plusSeconds(3);
+
+        runOnEachHost(index -> {
+            Thread.sleep(index == 0 ? Duration.between(Instant.now(), readyTime) : Duration.ZERO);
+            assertThatThrownBy(() -> new Benchmark(Stack.SHUNT, null, _ -> {})
+                            .runHost(
+                                    preparedDirectory,
+                                    index,
+                                    readyTime.plus(StartBarrier.LEAD_TIME),
+                                    directory,
+                                    outputDirectory,
+                                    Duration.ZERO))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageStartingWith("the run is cancelled");
+        });
+
+        assertThat(outputDirectory).isEmptyDirectory();
     }
 
     private static long countScheduledQueries(Workload workload, int shardCount) {

@@ -1,6 +1,5 @@
 package io.shunt.cli.bench;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.node.config.ClusterSpec;
@@ -13,6 +12,7 @@ import io.shunt.workload.WorkloadParser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
