@@ -38,6 +38,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [The load generator and its histories](decisions/load-generator.md)
 - [Attributing misses](decisions/miss-attribution.md)
 - [The peer stack](decisions/peer-stack.md)
+- [The cluster version](decisions/cluster-version.md)
 - [Settings that the catalog owns](decisions/catalog-settings.md)
 - [Pins in a fleet of hundreds of coordinators](decisions/pin-relay.md)
 - [Independent check of the promises](decisions/promise-check.md)

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.shunt.client.ClusterAdmin;
+import io.shunt.client.ScreenResult;
+import io.shunt.client.ShuntClient;
+import java.lang.reflect.Executable;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +61,17 @@ class ArchitectureTest {
                 checkDependsOnNone(module, LAYERS.stream().skip(index));
             }
         }
+    }
+
+    @Test
+    void publicClientApiHasNoWireTypes() {
+        assertThat(Stream.of(ShuntClient.class, ClusterAdmin.class, ScreenResult.class)
+                        .flatMap(type -> Stream.concat(Stream.of(type.getMethods()), Stream.of(type.getConstructors())))
+                        .map(Executable::toGenericString))
+                .isNotEmpty()
+                .noneMatch(signature -> signature.contains("io.shunt.protocol.wire.")
+                        || signature.contains("com.google.protobuf.")
+                        || signature.contains("WireClient"));
     }
 
     @Test

@@ -1,25 +1,41 @@
 package io.shunt.client;
 
+import io.shunt.api.ClusterStatus;
 import io.shunt.protocol.ClusterSetting;
+import io.shunt.protocol.UpgradeProgress;
+import io.shunt.protocol.wire.AdminRequest;
+import io.shunt.protocol.wire.AdminResponse;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ChangeSettings;
+import io.shunt.protocol.wire.FleetStatus;
+import io.shunt.protocol.wire.StatusRequest;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The operator's calls of a {@link ShuntClient}. Each needs the role {@code operator}. */
 public final class ClusterAdmin {
-    private final ShuntClient client;
+    private final ClientEngine engine;
+    private final WireClient wire;
 
-    ClusterAdmin(ShuntClient client) {
-        this.client = client;
+    ClusterAdmin(ClientEngine engine) {
+        this.engine = engine;
+        wire = new WireClient(engine);
+    }
+
+    /** Probes every node. The role {@code monitor} suffices. */
+    public CompletableFuture<ClusterStatus> getStatus(Duration timeout) {
+        return CallFutures.mapResult(requestStatus(timeout), response -> decodeStatus(response.getStatus()));
     }
 
     /** Reads the value of every setting, by keys such as {@code retention_s}. */
     public CompletableFuture<Map<String, String>> getSettings(Duration timeout) {
-        return ShuntClient.mapResult(
-                client.callCatalog(
+        return CallFutures.mapResult(
+                wire.callCatalog(
                         CatalogRequest.newBuilder().setGetTopology(true).build(), timeout),
                 response -> ClusterSetting.formatValues(response.getTopology()));
     }
@@ -33,9 +49,53 @@ public final class ClusterAdmin {
             Map<String, String> valueByKey, boolean allowsDataLoss, Duration timeout) {
         ChangeSettings.Builder change = ChangeSettings.newBuilder().setAllowDataLoss(allowsDataLoss);
         valueByKey.forEach((key, value) -> change.addValuesBuilder().setKey(key).setValue(value));
-        return ShuntClient.mapResult(
-                client.callCatalog(
+        return CallFutures.mapResult(
+                wire.callCatalog(
                         CatalogRequest.newBuilder().setChangeSettings(change).build(), timeout),
                 CatalogResponse::getEpoch);
+    }
+
+    /**
+     * Raises the cluster version to what every member supports, and returns it. Nodes of an older release cannot join
+     * afterwards. It fails with {@code VERSION_CONFLICT} if the outcome depends on an unreachable member, and is safe to repeat.
+     */
+    public CompletableFuture<Integer> finalizeUpgrade(Duration timeout) {
+        Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
+
+        return CallFutures.composeResult(
+                requestStatus(timeout), response -> raiseClusterVersion(response.getStatus(), deadline));
+    }
+
+    private CompletableFuture<Integer> raiseClusterVersion(FleetStatus status, Deadline deadline) {
+        int version = new UpgradeProgress(status).selectClusterVersion();
+        if (version == status.getClusterVersion()) {
+            return CompletableFuture.completedFuture(version);
+        }
+        CatalogRequest request = CatalogRequest.newBuilder()
+                .setFinalizeUpgrade(version)
+                .setBaseEpoch(status.getTopologyEpoch())
+                .build();
+        return CallFutures.mapResult(wire.submitCatalogCall(request, deadline), _ -> version);
+    }
+
+    private CompletableFuture<AdminResponse> requestStatus(Duration timeout) {
+        return wire.callAdmin(
+                AdminRequest.newBuilder()
+                        .setStatus(StatusRequest.getDefaultInstance())
+                        .build(),
+                timeout);
+    }
+
+    private static ClusterStatus decodeStatus(FleetStatus status) {
+        Map<String, String> healthByNodeId = new LinkedHashMap<>();
+        status.getNodesList()
+                .forEach(node ->
+                        healthByNodeId.put(node.getId(), node.getHealth().name().toLowerCase(Locale.ROOT)));
+        return new ClusterStatus(
+                status.getClusterVersion(),
+                status.getUpgradeNotice(),
+                status.getRuleVersion(),
+                status.getCatalogLeader(),
+                Collections.unmodifiableMap(healthByNodeId));
     }
 }

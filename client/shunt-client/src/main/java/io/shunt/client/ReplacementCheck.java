@@ -31,8 +31,8 @@ public final class ReplacementCheck {
     public static CompletableFuture<Long> checkOtherCopies(
             ShuntClient client, String nodeId, String overrideName, Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        return client.callCatalog(
-                        CatalogRequest.newBuilder().setGetTopology(true).build(), timeout)
+        return WireClient.of(client)
+                .callCatalog(CatalogRequest.newBuilder().setGetTopology(true).build(), timeout)
                 .thenCompose(response -> {
                     ClusterState topology = response.getTopology();
                     List<ReplicaGroup> groups = topology.getGroupsList().stream()
@@ -58,7 +58,8 @@ public final class ReplacementCheck {
         AdminRequest request = AdminRequest.newBuilder()
                 .setStatus(StatusRequest.getDefaultInstance())
                 .build();
-        return client.callAdmin(request, Duration.ofNanos(remainingNanos))
+        return WireClient.of(client)
+                .callAdmin(request, Duration.ofNanos(remainingNanos))
                 .thenCompose(response -> response.getStatus().getTopologyEpoch() >= minEpoch
                         ? CompletableFuture.completedFuture(response.getStatus())
                         : CompletableFuture.allOf()

@@ -1,5 +1,6 @@
 package io.shunt.client;
 
+import io.shunt.api.ClusterInfo;
 import io.shunt.api.DecisionHistory;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
@@ -7,6 +8,7 @@ import io.shunt.api.RecallRequest;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleChangePreview;
 import io.shunt.api.RuleSet;
+import io.shunt.api.RuleVersion;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.ShuntException;
@@ -16,15 +18,11 @@ import io.shunt.protocol.codec.DecisionCodec;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.wire.AdminRequest;
-import io.shunt.protocol.wire.AdminResponse;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
-import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.DecisionsRequest;
-import io.shunt.protocol.wire.GetHistory;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.Request;
-import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.transport.NettyEventLoop;
 import io.shunt.transport.NettyNetwork;
 import java.nio.file.Path;
@@ -54,6 +52,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShuntClient implements AutoCloseable {
     private final ClientEngine engine;
+    private final WireClient wire;
     private final ScreenSubmitter screens;
     private final LongUnaryOperator toLoopTime;
     private final Runnable closeTransport;
@@ -74,6 +73,7 @@ public final class ShuntClient implements AutoCloseable {
     private ShuntClient(
             ClientEngine engine, ScreenSubmitter screens, LongUnaryOperator toLoopTime, Runnable closeTransport) {
         this.engine = engine;
+        wire = new WireClient(engine);
         this.screens = screens;
         this.toLoopTime = toLoopTime;
         this.closeTransport = closeTransport;
@@ -186,7 +186,7 @@ public final class ShuntClient implements AutoCloseable {
      */
     public CompletableFuture<Long> changeRules(RuleChange change, Duration timeout) {
         Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
-        return mapResult(
+        return CallFutures.mapResult(
                 engine.submit(context -> new CatalogCall(context, CatalogCodec.encodeChange(change), deadline)),
                 CatalogResponse::getVersion);
     }
@@ -199,7 +199,7 @@ public final class ShuntClient implements AutoCloseable {
         Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
         CompletableFuture<CatalogResponse> call = engine.submit(context ->
                 new CatalogCall(context, CatalogCodec.toPreviewRequest(CatalogCodec.encodeChange(change)), deadline));
-        return propagateCancellation(
+        return CallFutures.propagateCancellation(
                 call.thenApplyAsync(response -> requireBeforeDeadline(CatalogCodec.decodePreview(response), deadline)),
                 call);
     }
@@ -215,52 +215,17 @@ public final class ShuntClient implements AutoCloseable {
     }
 
     /**
-     * Reads rules for an HTTP server, which promises no order among overlapping responses. Unlike {@link #getRules}, it can
-     * return a version below one that an overlapping call has delivered.
-     */
-    public CompletableFuture<CatalogResponse> readEncodedRules(GetRules selection, Duration timeout) {
-        return submitRuleRead(
-                CatalogRequest.newBuilder().setGetRules(selection).build(), Deadline.after(engine.nanoTime(), timeout));
-    }
-
-    /**
      * Lists versions, newest first.
      *
      * @param beforeVersion lists the versions below this one; 0 starts at the active version
      */
-    public CompletableFuture<List<VersionInfo>> getRuleHistory(long beforeVersion, int limit, Duration timeout) {
-        CatalogRequest request = CatalogRequest.newBuilder()
-                .setGetHistory(
-                        GetHistory.newBuilder().setBeforeVersion(beforeVersion).setLimit(limit))
-                .build();
-        return mapResult(
-                callCatalog(request, timeout), response -> response.getHistory().getVersionsList());
-    }
-
-    /**
-     * Sends any catalog request, such as a change of members or tokens. A failure in the response fails the future. A
-     * change other than a rule change is never repeated once it may have arrived, and ends in {@code OUTCOME_UNKNOWN}.
-     * The client first reads the {@code base_epoch} of a change that has none, so that such a change cannot undo a later
-     * one to the same member or token.
-     */
-    public CompletableFuture<CatalogResponse> callCatalog(CatalogRequest request, Duration timeout) {
-        Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
-        if (!CatalogCodec.isTopologyChange(request) || request.getBaseEpoch() != 0) {
-            return submitCatalogCall(request, deadline);
-        }
-        // Unlike thenCompose, this passes a failure on unwrapped, and a cancellation on to the running call.
-        CompletableFuture<CatalogResponse> response = new CompletableFuture<>();
-        runStep(
-                response,
-                submitCatalogCall(
-                        CatalogRequest.newBuilder().setGetTopology(true).build(), deadline),
-                base -> {
-                    CatalogRequest change = request.toBuilder()
-                            .setBaseEpoch(base.getTopology().getEpoch())
-                            .build();
-                    runStep(response, submitCatalogCall(change, deadline), response::complete);
-                });
-        return response;
+    public CompletableFuture<List<RuleVersion>> getRuleHistory(long beforeVersion, int limit, Duration timeout) {
+        CatalogRequest request = CatalogCodec.encodeHistoryRequest(beforeVersion, limit);
+        return CallFutures.mapResult(
+                wire.callCatalog(request, timeout),
+                response -> response.getHistory().getVersionsList().stream()
+                        .map(CatalogCodec::decodeVersion)
+                        .toList());
     }
 
     /**
@@ -268,8 +233,8 @@ public final class ShuntClient implements AutoCloseable {
      * majority, and if this client has delivered a higher version.
      */
     public CompletableFuture<Long> getActiveVersion(Duration timeout) {
-        return mapResult(
-                callCatalog(
+        return CallFutures.mapResult(
+                wire.callCatalog(
                         CatalogRequest.newBuilder().setGetActiveVersion(true).build(), timeout),
                 CatalogResponse::getVersion);
     }
@@ -288,28 +253,33 @@ public final class ShuntClient implements AutoCloseable {
         if (from != null) {
             request.setFrom(ScanCodec.encodeTime(from));
         }
-        var call = callAdmin(AdminRequest.newBuilder().setDecisions(request).build(), timeout);
-        return propagateCancellation(
+        var call =
+                wire.callAdmin(AdminRequest.newBuilder().setDecisions(request).build(), timeout);
+        return CallFutures.propagateCancellation(
                 call.thenApplyAsync(response -> requireBeforeDeadline(
                         DecisionCodec.mergeReports(response.getDecisions().getReportsList()), deadline)),
                 call);
     }
 
-    /** Reads status, metrics or traces. */
-    public CompletableFuture<AdminResponse> callAdmin(AdminRequest request, Duration timeout) {
-        Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
-        return engine.submit(context -> ReadCall.createForAdmin(context, request, deadline));
-    }
-
-    /** Reads the coordinators, replica groups and scorer names. It also tells that the cluster accepts the token. */
-    public CompletableFuture<ClusterState> discover(Duration timeout) {
-        Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
-        return engine.submit(context -> ReadCall.createForDiscovery(context, deadline));
+    /** Reads the cluster's stations, scorers and retention. It also tells that the cluster accepts the token. */
+    public CompletableFuture<ClusterInfo> discover(Duration timeout) {
+        return CallFutures.composeResult(
+                wire.discover(timeout),
+                state -> CompletableFuture.completedFuture(new ClusterInfo(
+                        state.getGroupsList().stream()
+                                .flatMap(group -> group.getStationsList().stream())
+                                .toList(),
+                        List.copyOf(state.getScorerNamesList()),
+                        Duration.ofMillis(state.getRetentionMillis()))));
     }
 
     /** Returns the operator's calls, which share this client's connections. */
     public ClusterAdmin getAdmin() {
-        return new ClusterAdmin(this);
+        return new ClusterAdmin(engine);
+    }
+
+    WireClient getWireClient() {
+        return wire;
     }
 
     /** Returns the client's event loop, on which its futures complete. A task must not block. */
@@ -359,40 +329,6 @@ public final class ShuntClient implements AutoCloseable {
                 progressListener));
     }
 
-    private CompletableFuture<CatalogResponse> submitCatalogCall(CatalogRequest request, Deadline deadline) {
-        return engine.submit(context -> new CatalogCall(context, request, deadline));
-    }
-
-    private CompletableFuture<CatalogResponse> submitRuleRead(CatalogRequest request, Deadline deadline) {
-        return engine.submit(context -> new CatalogCall(context, request, deadline, /* repeatsOutdatedRead= */ false));
-    }
-
-    static <T, R> CompletableFuture<R> mapResult(CompletableFuture<T> call, Function<T, R> mapper) {
-        return propagateCancellation(call.thenApply(mapper), call);
-    }
-
-    /** Returns {@code outcome}. A dependent future does not cancel its source by itself. */
-    private static <R> CompletableFuture<R> propagateCancellation(
-            CompletableFuture<R> outcome, CompletableFuture<?> source) {
-        var _ = outcome.whenComplete((_, _) -> {
-            if (outcome.isCancelled()) {
-                source.cancel(false);
-            }
-        });
-        return outcome;
-    }
-
-    private static <T> void runStep(CompletableFuture<?> outcome, CompletableFuture<T> step, Consumer<T> onSuccess) {
-        var _ = propagateCancellation(outcome, step);
-        var _ = step.whenComplete((value, failure) -> {
-            if (failure == null) {
-                onSuccess.accept(value);
-            } else {
-                outcome.completeExceptionally(failure);
-            }
-        });
-    }
-
     private CompletableFuture<RuleSet> readRules(GetRules.Builder selection, Duration timeout) {
         Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
         CatalogRequest request =
@@ -424,8 +360,8 @@ public final class ShuntClient implements AutoCloseable {
             Deadline deadline,
             Function<CatalogResponse, RuleSet> decoder,
             Consumer<Throwable> onFailure) {
-        var call = submitRuleRead(request, deadline);
-        var _ = propagateCancellation(outcome, call);
+        var call = wire.submitRuleRead(request, deadline);
+        var _ = CallFutures.propagateCancellation(outcome, call);
         var _ = call.thenApplyAsync(decoder).whenCompleteAsync((rules, failure) -> {
             long deliveredVersion = engine.getDeliveredVersion();
             if (failure != null) {

@@ -63,7 +63,7 @@ class CatalogVersionOrderTest {
                 cluster.screen(0).thenApply(screened -> screened.result().ruleVersion());
             case "changeRules" -> cluster.client.changeRules(RuleChange.of(List.of(), List.of()), TIMEOUT);
             case "getRules" ->
-                cluster.client
+                WireClient.of(cluster.client)
                         .callCatalog(
                                 CatalogRequest.newBuilder()
                                         .setGetRules(GetRules.getDefaultInstance())
@@ -73,7 +73,7 @@ class CatalogVersionOrderTest {
             case "getRuleHistory" ->
                 cluster.client
                         .getRuleHistory(0, 1, TIMEOUT)
-                        .thenApply(history -> history.getFirst().getVersion());
+                        .thenApply(history -> history.getFirst().version());
             default -> cluster.client.getActiveVersion(TIMEOUT);
         };
         var _ = version.thenAccept(deliveredVersions::add);

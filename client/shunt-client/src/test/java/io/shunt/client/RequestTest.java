@@ -236,7 +236,7 @@ class RequestTest {
         CatalogRequest removal =
                 CatalogRequest.newBuilder().setRemoveMember("rule-1").build();
 
-        cluster.waitFor(cluster.client.callCatalog(removal, Duration.ofSeconds(5)));
+        cluster.waitFor(WireClient.of(cluster.client).callCatalog(removal, Duration.ofSeconds(5)));
 
         assertThat(cluster.exchanges)
                 .extracting(exchange -> exchange.request.getCatalog())
@@ -255,8 +255,9 @@ class RequestTest {
                 exchange.fail(ErrorCode.PERMISSION_DENIED);
             }
         });
-        var future = cluster.client.callCatalog(
-                CatalogRequest.newBuilder().setRemoveMember("rule-1").build(), Duration.ofSeconds(5));
+        var future = WireClient.of(cluster.client)
+                .callCatalog(
+                        CatalogRequest.newBuilder().setRemoveMember("rule-1").build(), Duration.ofSeconds(5));
 
         cluster.waitFor(future);
 
@@ -270,7 +271,7 @@ class RequestTest {
         CatalogRequest removal =
                 CatalogRequest.newBuilder().setRemoveMember("rule-1").build();
         cluster.setHandler(_ -> {});
-        var cancelled = cluster.client.callCatalog(removal, Duration.ofSeconds(5));
+        var cancelled = WireClient.of(cluster.client).callCatalog(removal, Duration.ofSeconds(5));
         cluster.runFor(1);
         cancelled.cancel(false);
         cluster.runFor(1);
@@ -280,12 +281,13 @@ class RequestTest {
 
     @Test
     void neverRepeatsMembershipChange() {
-        var future = cluster.client.callCatalog(
-                CatalogRequest.newBuilder()
-                        .setRemoveMember("rule-1")
-                        .setBaseEpoch(1)
-                        .build(),
-                Duration.ofSeconds(5));
+        var future = WireClient.of(cluster.client)
+                .callCatalog(
+                        CatalogRequest.newBuilder()
+                                .setRemoveMember("rule-1")
+                                .setBaseEpoch(1)
+                                .build(),
+                        Duration.ofSeconds(5));
         crashReceivingCoordinator();
 
         cluster.waitFor(future);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.ClusterInfo;
 import io.shunt.api.ErrorCode;
 import io.shunt.protocol.codec.Sha256;
 import io.shunt.protocol.metrics.Metrics;
@@ -59,7 +60,8 @@ class ShuntClientTest {
         }));
 
         try (ShuntClient client = ShuntClient.connect(seeds, "known")) {
-            assertThat(client.discover(TIMEOUT).join()).isEqualTo(TOPOLOGY);
+            assertThat(WireClient.of(client).discover(TIMEOUT).join()).isEqualTo(TOPOLOGY);
+            assertThat(client.discover(TIMEOUT).join().scorerNames()).isEqualTo(TOPOLOGY.getScorerNamesList());
         }
     }
 
@@ -75,7 +77,7 @@ class ShuntClientTest {
 
     @Test
     void closeCompletesPendingFuture() {
-        CompletableFuture<ClusterState> future;
+        CompletableFuture<ClusterInfo> future;
         try (ShuntClient client = ShuntClient.connect(seeds, "known")) {
             future = client.discover(TIMEOUT);
         }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.history.HistoryLimits;
 import io.shunt.catalog.recovery.VersionRanges;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.Sha256;
 import io.shunt.protocol.wire.Announcement;
@@ -248,6 +249,7 @@ public record CatalogState(
     /** Returns this state if the command was planned against an older one. Only the newest state may be extended. */
     CatalogState apply(CatalogCommand command) {
         checkFormatVersion(command.getFormatVersion());
+        ProtocolVersions.RELEASE.checkClusterVersion(command.getTopology().getClusterVersion());
         CatalogStateId base = command.getBaseState();
         if (command.hasBaseState()
                 && (base.getEpoch() > topology.getEpoch()

@@ -2,6 +2,7 @@ package io.shunt.catalog;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogStateId;
@@ -133,6 +134,7 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
     public void restoreSnapshot(List<ByteString> records) {
         SnapshotHeader header = CatalogCodec.parse(SnapshotHeader.parser(), records.getFirst());
         CatalogState.checkFormatVersion(header.getFormatVersion());
+        ProtocolVersions.RELEASE.checkClusterVersion(header.getTopology().getClusterVersion());
         CatalogState.History history = new CatalogState.History();
         long headVersion = 0;
         for (int index = 1; index < records.size(); index += 2) {

@@ -93,6 +93,7 @@ final class RequestEvaluator {
                         CREATE_TOKEN,
                         REVOKE_TOKEN,
                         CHANGE_SETTINGS,
+                        FINALIZE_UPGRADE,
                         ACTIVATE_SCORERS -> changeTopology(state, request);
                 case GET_ACTIVE_VERSION, KIND_NOT_SET ->
                     throw ShuntException.invalidArgument("unknown catalog request kind");
@@ -175,6 +176,14 @@ final class RequestEvaluator {
         List<String> subjects = TopologyChanges.listSubjects(request.getHeader());
         subjects.forEach(subject -> state.recentChanges().checkUnchangedSince(request.getBaseEpoch(), subject));
         checkPeersUnchanged(state, request.getHeader());
+        if (request.getHeader().hasFinalizeUpgrade()) {
+            // The caller has not checked the release of a member that was added or replaced after its base epoch.
+            state.topology()
+                    .getMembersList()
+                    .forEach(member -> state.recentChanges()
+                            .checkUnchangedSince(
+                                    request.getBaseEpoch(), TopologyChanges.formatMemberSubject(member.getId())));
+        }
         ClusterState topology = TopologyChanges.apply(state.topology(), request.getHeader());
         topology = SettingChanges.recordRetentionIncrease(state.topology(), topology, clock.wallTimeMillis());
         if (topology.getTokensCount() > state.topology().getTokensCount()) {

@@ -5,6 +5,7 @@ import io.shunt.catalog.placement.ReplicaPlacement;
 import io.shunt.catalog.recovery.RevokedTokens;
 import io.shunt.catalog.recovery.TopologyMerger;
 import io.shunt.protocol.GroupChanges;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.wire.ActivateScorers;
@@ -60,6 +61,7 @@ public final class TopologyChanges {
             case CREATE_TOKEN -> changes.createToken(request.getCreateToken());
             case ACTIVATE_SCORERS -> changes.activateScorers(request.getActivateScorers());
             case CHANGE_SETTINGS -> SettingChanges.applyChange(changes.topology, request.getChangeSettings());
+            case FINALIZE_UPGRADE -> changes.raiseClusterVersion(request.getFinalizeUpgrade());
             case REVOKE_TOKEN -> changes.revokeToken(request.getRevokeToken());
             default -> throw new IllegalArgumentException("kind=" + request.getKindCase());
         }
@@ -87,6 +89,7 @@ public final class TopologyChanges {
                 request.getChangeSettings().getValuesList().stream()
                         .map(value -> "setting " + value.getKey())
                         .toList();
+            case FINALIZE_UPGRADE -> List.of("the cluster version");
             case REVOKE_TOKEN -> List.of("token " + request.getRevokeToken());
             default -> throw new IllegalArgumentException("kind=" + request.getKindCase());
         };
@@ -236,6 +239,16 @@ public final class TopologyChanges {
                 names,
                 activeNames);
         topology.setScorerDigest(request.getDigest()).clearScorerNames().addAllScorerNames(names);
+    }
+
+    private void raiseClusterVersion(int version) {
+        int maxVersion = ProtocolVersions.RELEASE.maxVersion();
+        check(
+                version <= maxVersion,
+                "cluster_version=%d, but the catalog leader supports at most %d",
+                version,
+                maxVersion);
+        topology.setClusterVersion(Math.max(topology.getClusterVersion(), version));
     }
 
     private void createToken(TokenGrant grant) {

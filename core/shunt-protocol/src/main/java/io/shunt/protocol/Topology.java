@@ -53,6 +53,16 @@ public final class Topology {
         return state.getEpoch();
     }
 
+    /** Returns the newest {@linkplain ProtocolVersions protocol version} whose formats, commands and fields may be used. */
+    public int getClusterVersion() {
+        return getClusterVersion(state);
+    }
+
+    /** The version in a cluster file, which has epoch 0, applies only once a new catalog has adopted it. */
+    public static int getClusterVersion(ClusterState state) {
+        return Math.max(ProtocolVersions.RELEASE.minVersion(), state.getEpoch() == 0 ? 0 : state.getClusterVersion());
+    }
+
     /** Returns how long a member may be unreachable before it is replaced in its replica groups. Zero turns repair off. */
     public Duration getRepairAfter() {
         return ClusterSetting.getRepairAfter(state);

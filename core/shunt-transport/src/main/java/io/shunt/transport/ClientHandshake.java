@@ -18,7 +18,8 @@ record ClientHandshake(String peerId, String token, RevokedCertificates revoked)
         if (session != null) {
             revoked.verifyPeer(session);
         }
-        connection.sendHandshake(Handshake.createMessage().setToken(token).build());
+        connection.sendHandshake(
+                connection.getVersions().createMessage().setToken(token).build());
     }
 
     @Override
@@ -26,6 +27,6 @@ record ClientHandshake(String peerId, String token, RevokedCertificates revoked)
         if (message.hasRefusal()) {
             throw Failures.toException(message.getRefusal());
         }
-        connection.establish();
+        connection.establish(connection.getVersions().negotiateVersion(message));
     }
 }

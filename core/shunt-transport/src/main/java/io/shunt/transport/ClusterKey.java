@@ -35,7 +35,9 @@ final class ClusterKey {
     /** Returns a code that covers the message's fields and, through {@code previousProof}, all earlier messages. */
     synchronized ByteString computeProof(ByteString previousProof, HandshakeMessage.Builder message) {
         return ByteString.copyFrom(mac.doFinal(HandshakeMessage.newBuilder()
-                .setProtocolVersion(message.getProtocolVersion())
+                .setMaxProtocolVersion(message.getMaxProtocolVersion())
+                .setMinProtocolVersion(message.getMinProtocolVersion())
+                .setClusterVersion(message.getClusterVersion())
                 .setSenderId(message.getSenderId())
                 .setReceiverId(message.getReceiverId())
                 .setNonce(message.getNonce())

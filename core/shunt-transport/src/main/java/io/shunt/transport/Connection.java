@@ -63,6 +63,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     private boolean closed;
     private boolean flushScheduled;
     private int readFrameCount;
+    private int wireVersion;
 
     Connection(NetworkContext network, Handshake handshake, Owner owner) {
         this.network = network;
@@ -145,6 +146,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
             // Deferred, so that no component is entered from within its own send.
             network.loop().execute(() -> network.dispatchMessage(owner.getPeer(this), refusal, 0));
         }
+    }
+
+    @Override
+    public int getWireVersion() {
+        return wireVersion;
     }
 
     @Override
@@ -242,11 +248,16 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
 
     /** Tells the peer why its handshake failed, and closes the connection. */
     void refuse(Failure refusal) {
-        var _ = writeHandshake(Handshake.createMessage().setRefusal(refusal).build())
+        var _ = writeHandshake(getVersions().createMessage().setRefusal(refusal).build())
                 .addListener(_ -> close(Failures.toException(refusal)));
     }
 
-    void establish() {
+    VersionNegotiator getVersions() {
+        return network.versions();
+    }
+
+    void establish(int negotiatedVersion) {
+        wireVersion = negotiatedVersion;
         established = true;
         handshakeTimeout.cancel();
         owner.onEstablished(this);
@@ -260,6 +271,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         closed = true;
         handshakeTimeout.cancel();
         sendBuffer.clear();
+        getVersions().removeConnection(this);
         if (channel != null) {
             var _ = channel.close();
         }

@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One side of the exchange that authenticates a connection. The side that connected speaks first. */
 interface Handshake {
-    /** Raised with each change that an older node or client cannot ignore. */
-    int PROTOCOL_VERSION = 4;
-
     /** Returns the id of the other side, which is unverified until the connection is established. */
     String getPeerId();
 
@@ -23,12 +20,4 @@ interface Handshake {
 
     /** Handles one message, calls {@link Connection#establish} after the last, and throws to close the connection. */
     void onMessage(Connection connection, HandshakeMessage message) throws GeneralSecurityException, SSLException;
-
-    static HandshakeMessage.Builder createMessage() {
-        return HandshakeMessage.newBuilder().setProtocolVersion(PROTOCOL_VERSION);
-    }
-
-    static String describeVersionMismatch(HandshakeMessage message) {
-        return "protocol_version=" + message.getProtocolVersion() + ", expected " + PROTOCOL_VERSION;
-    }
 }

@@ -179,6 +179,20 @@ public final class NettyNetwork implements Network, AutoCloseable {
         }
     }
 
+    @Override
+    public void raiseClusterVersion(int version) {
+        context.versions().raiseClusterVersion(version);
+    }
+
+    @Override
+    public @Nullable String getJoinRefusal() {
+        return context.versions().getJoinRefusal();
+    }
+
+    VersionNegotiator getVersions() {
+        return context.versions();
+    }
+
     /** Closes every socket, once the event loop has flushed what was already sent. Any thread may call it. */
     @Override
     public void close() {

@@ -71,14 +71,11 @@ final class NodeHandshake implements Handshake {
             sendProof(connection);
         }
         if (!isFirstMessage) {
-            connection.establish();
+            connection.establish(connection.getVersions().admitNode(connection, message));
         }
     }
 
     private void verifyProof(HandshakeMessage message) throws GeneralSecurityException {
-        if (message.getProtocolVersion() != PROTOCOL_VERSION) {
-            throw new GeneralSecurityException(Handshake.describeVersionMismatch(message));
-        }
         lastProof = key.computeProof(lastProof, message.toBuilder());
         if (!MessageDigest.isEqual(lastProof.toByteArray(), message.getProof().toByteArray())) {
             throw new GeneralSecurityException("the peer did not prove that it has the cluster secret");
@@ -86,7 +83,9 @@ final class NodeHandshake implements Handshake {
     }
 
     private void sendProof(Connection connection) {
-        HandshakeMessage.Builder message = Handshake.createMessage()
+        HandshakeMessage.Builder message = connection
+                .getVersions()
+                .createMessage()
                 .setSenderId(nodeId)
                 .setReceiverId(peerId)
                 .setNonce(key.createNonce());

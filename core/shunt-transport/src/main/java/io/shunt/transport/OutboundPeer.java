@@ -89,6 +89,13 @@ final class OutboundPeer implements Peer, Connection.Owner {
     }
 
     @Override
+    public int getWireVersion() {
+        return connection != null && connection.isEstablished()
+                ? connection.getWireVersion()
+                : network.versions().getMinWireVersion();
+    }
+
+    @Override
     public boolean isWritable() {
         return connection == null || connection.isWritable();
     }

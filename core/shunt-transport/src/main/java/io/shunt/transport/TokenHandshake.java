@@ -1,7 +1,6 @@
 package io.shunt.transport;
 
 import com.google.protobuf.ByteString;
-import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.codec.Failures;
@@ -33,11 +32,9 @@ final class TokenHandshake implements Handshake {
     @Override
     public void onMessage(Connection connection, HandshakeMessage message) {
         tokenHash = Sha256.hash(message.getTokenBytes());
-        if (message.getProtocolVersion() != PROTOCOL_VERSION) {
-            connection.refuse(Failures.create(ErrorCode.INVALID_ARGUMENT, Handshake.describeVersionMismatch(message)));
-            return;
-        }
+        int wireVersion;
         try {
+            wireVersion = connection.getVersions().negotiateVersion(message);
             if (!isTokenHashKnown.test(tokenHash)) {
                 throw Tokens.createUnknownTokenError();
             }
@@ -45,7 +42,7 @@ final class TokenHandshake implements Handshake {
             connection.refuse(Failures.fromException(e));
             return;
         }
-        connection.sendHandshake(Handshake.createMessage().build());
-        connection.establish();
+        connection.sendHandshake(connection.getVersions().createMessage().build());
+        connection.establish(wireVersion);
     }
 }

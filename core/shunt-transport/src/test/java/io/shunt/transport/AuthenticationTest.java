@@ -121,7 +121,7 @@ class AuthenticationTest {
     void refusesProofThatDoesNotCoverTheListenersNonce() throws IOException {
         TestProcess node = processes.startNode("b");
         HandshakeMessage.Builder hello =
-                Handshake.createMessage().setSenderId("a").setReceiverId("b");
+                new VersionNegotiator().createMessage().setSenderId("a").setReceiverId("b");
         hello.setProof(new ClusterKey(SECRET).computeProof(ByteString.EMPTY, hello));
 
         try (Socket socket = connect(node.network.listenForNodes(ANY_PORT))) {
@@ -137,11 +137,13 @@ class AuthenticationTest {
         int port = processes.startNode("b").network.listenForClients(ANY_PORT, _ -> true);
 
         try (Socket socket = connect(port)) {
-            byte[] hello =
-                    Handshake.createMessage().setProtocolVersion(9).build().toByteArray();
+            byte[] hello = HandshakeMessage.newBuilder()
+                    .setMaxProtocolVersion(9)
+                    .build()
+                    .toByteArray();
             socket.getOutputStream().write(encodeFrame(hello));
             assertThat(readHandshake(socket).getRefusal().getMessage())
-                    .isEqualTo("protocol_version=9, expected " + Handshake.PROTOCOL_VERSION);
+                    .contains("protocol versions 9 to 9 and", "upgrade the older one");
         }
     }
 

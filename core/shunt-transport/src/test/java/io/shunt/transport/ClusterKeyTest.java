@@ -17,11 +17,12 @@ class ClusterKeyTest {
     void computesTheSameProofOnEveryThread() throws Exception {
         var key = new ClusterKey(TestProcess.SECRET);
         ByteString nonce = key.createNonce();
-        ByteString expected = key.computeProof(nonce, Handshake.createMessage());
+        ByteString expected = key.computeProof(nonce, new VersionNegotiator().createMessage());
 
         runConcurrently(() -> {
             for (int count = 0; count < 50_000; count++) {
-                assertThat(key.computeProof(nonce, Handshake.createMessage())).isEqualTo(expected);
+                assertThat(key.computeProof(nonce, new VersionNegotiator().createMessage()))
+                        .isEqualTo(expected);
             }
         });
     }

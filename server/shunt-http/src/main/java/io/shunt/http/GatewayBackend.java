@@ -3,6 +3,7 @@ package io.shunt.http;
 import com.google.protobuf.ByteString;
 import io.shunt.api.Scan;
 import io.shunt.client.ShuntClient;
+import io.shunt.client.WireClient;
 import io.shunt.http.spool.ScanSpool;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.metrics.OutcomeRecorder;
@@ -74,7 +75,7 @@ public final class GatewayBackend implements Backend {
     public CompletableFuture<Optional<String>> checkReadiness() {
         return describeFailure(client.getActiveVersion(READINESS_TIMEOUT))
                 .thenCombine(
-                        describeFailure(client.callAdmin(READINESS_REQUEST, READINESS_TIMEOUT)),
+                        describeFailure(WireClient.of(client).callAdmin(READINESS_REQUEST, READINESS_TIMEOUT)),
                         (catalogReason, workerReason) -> catalogReason.or(() -> workerReason));
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ShuntException;
+import io.shunt.client.WireClient;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.AdminResponse;
 import io.shunt.protocol.wire.MetricsRequest;
@@ -77,7 +78,7 @@ final class MonitoringRoutes {
 
     private static CompletableFuture<Reply> callAdmin(
             Exchange exchange, AdminRequest.Builder request, Function<AdminResponse, Reply> formatter) {
-        return exchange.call(client -> client.callAdmin(request.build(), COLLECTION_TIMEOUT))
+        return exchange.call(client -> WireClient.of(client).callAdmin(request.build(), COLLECTION_TIMEOUT))
                 .thenApplyAsync(formatter, exchange.getBulkExecutor());
     }
 }

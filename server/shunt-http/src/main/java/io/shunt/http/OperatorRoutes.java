@@ -2,6 +2,7 @@ package io.shunt.http;
 
 import io.shunt.api.ShuntException;
 import io.shunt.client.ReplacementCheck;
+import io.shunt.client.WireClient;
 import io.shunt.json.JsonInput;
 import io.shunt.json.JsonOutput;
 import io.shunt.protocol.ClusterSetting;
@@ -55,6 +56,7 @@ final class OperatorRoutes {
                         OperatorRoutes::changeSettings,
                         BASE_EPOCH,
                         ALLOW_DATA_LOSS),
+                Route.createPost("/v1/cluster/finalize-upgrade", TokenRole.OPERATOR, OperatorRoutes::finalizeUpgrade),
                 Route.createPost("/v1/tokens/create", TokenRole.OPERATOR, OperatorRoutes::createToken, BASE_EPOCH),
                 createChangeRoute(
                         "/v1/tokens/revoke", (request, input) -> request.setRevokeToken(readOnlyField(input, "name"))));
@@ -109,6 +111,18 @@ final class OperatorRoutes {
                 .thenApply(OperatorRoutes::createEpochReply);
     }
 
+    private static CompletableFuture<Reply> finalizeUpgrade(Exchange exchange) {
+        exchange.readBody(input -> {
+            input.beginObject();
+            if (input.nextField() != null) {
+                throw input.createUnknownFieldError();
+            }
+            return input;
+        });
+        return exchange.call(client -> client.getAdmin().finalizeUpgrade(TIMEOUT))
+                .thenApply(version -> Reply.ofObject(json -> json.writeNumberProperty("cluster_version", version)));
+    }
+
     private static ChangeSettings.Builder readSettings(JsonInput input) {
         ChangeSettings.Builder change = ChangeSettings.newBuilder();
         input.beginObject();
@@ -155,7 +169,7 @@ final class OperatorRoutes {
     }
 
     private static CompletableFuture<CatalogResponse> callCatalog(Exchange exchange, CatalogRequest.Builder request) {
-        return exchange.call(client -> client.callCatalog(request.build(), TIMEOUT));
+        return exchange.call(client -> WireClient.of(client).callCatalog(request.build(), TIMEOUT));
     }
 
     private static Member readMember(JsonInput input) {

@@ -9,6 +9,7 @@ import io.shunt.api.Limits;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.ShuntException;
+import io.shunt.client.WireClient;
 import io.shunt.json.JsonOutput;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.CatalogRequest;
@@ -83,7 +84,8 @@ final class RuleRoutes {
         RuleChange change = exchange.readBody(RequestJson::readRuleChange);
         return runRead(1, () -> {
             CatalogRequest request = CatalogCodec.toPreviewRequest(CatalogCodec.encodeChange(change));
-            CatalogResponse response = exchange.call(client -> client.callCatalog(request, timeout))
+            CatalogResponse response = exchange.call(
+                            client -> WireClient.of(client).callCatalog(request, timeout))
                     .join();
             ChangePreview preview = response.getPreview();
             RuleDelta delta = CatalogCodec.parse(RuleDelta.parser(), response.getPayload());
@@ -176,8 +178,10 @@ final class RuleRoutes {
 
     private static CompletableFuture<Reply> getHistory(Exchange exchange) {
         long beforeVersion = Objects.requireNonNullElse(findVersion(exchange, "before_version"), 0L);
-        return exchange.call(client -> client.getRuleHistory(beforeVersion, getLimit(exchange), TIMEOUT))
-                .thenApply(versions -> Reply.ofList(_ -> {}, "versions", versions, AdminJson::writeMessage));
+        CatalogRequest request = CatalogCodec.encodeHistoryRequest(beforeVersion, getLimit(exchange));
+        return exchange.call(client -> WireClient.of(client).callCatalog(request, TIMEOUT))
+                .thenApply(response -> Reply.ofList(
+                        _ -> {}, "versions", response.getHistory().getVersionsList(), AdminJson::writeMessage));
     }
 
     private CompletableFuture<Reply> compareVersions(Exchange exchange) {
@@ -255,7 +259,8 @@ final class RuleRoutes {
     private static EncodedRules fetchRules(Exchange exchange, @Nullable Long version) {
         GetRules.Builder selection =
                 version == null ? GetRules.newBuilder() : GetRules.newBuilder().setVersion(version);
-        CatalogResponse response = exchange.call(client -> client.readEncodedRules(selection.build(), TIMEOUT))
+        CatalogResponse response = exchange.call(
+                        client -> WireClient.of(client).readEncodedRules(selection.build(), TIMEOUT))
                 .join();
         return new EncodedRules(
                 response.getVersion(),

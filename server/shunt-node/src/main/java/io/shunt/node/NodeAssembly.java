@@ -263,6 +263,8 @@ public final class NodeAssembly implements Component {
             return;
         }
         topology = newTopology;
+        // No component may use the new cluster version on a connection to an older node.
+        context.network().raiseClusterVersion(newTopology.getClusterVersion());
         for (Member member : newTopology.getLoops()) {
             context.network().setAddress(member.getId(), member.getAddress());
         }
@@ -288,6 +290,10 @@ public final class NodeAssembly implements Component {
     public @Nullable String getUnreadyReason() {
         if (draining) {
             return "draining before it stops";
+        }
+        String joinRefusal = context.network().getJoinRefusal();
+        if (joinRefusal != null) {
+            return joinRefusal;
         }
         String nodeId = LoopIds.getNodeId(context.nodeId());
         if (topology.findMember(nodeId) == null) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
+import io.shunt.client.WireClient;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.CatalogRequest;
@@ -57,7 +58,7 @@ final class MembershipChurn {
 
     /** Repeats a step until its outcome is known. A refusal means that an earlier attempt took effect. */
     private void sendStep(int step) {
-        var _ = client.api()
+        var _ = WireClient.of(client.api())
                 .callCatalog(cycle.get(step % cycle.size()), REQUEST_TIMEOUT)
                 .whenComplete((_, failure) -> {
                     if (failure == null

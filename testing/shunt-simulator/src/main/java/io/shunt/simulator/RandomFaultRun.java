@@ -2,6 +2,7 @@ package io.shunt.simulator;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.client.WireClient;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.Member;
@@ -98,7 +99,8 @@ public record RandomFaultRun(
         CatalogRequest request =
                 CatalogRequest.newBuilder().setGetTopology(true).build();
         List<Member> members = simulation
-                .await(simulation.getCluster().startClient().api().callCatalog(request, Duration.ofSeconds(5)))
+                .await(WireClient.of(simulation.getCluster().startClient().api())
+                        .callCatalog(request, Duration.ofSeconds(5)))
                 .getTopology()
                 .getMembersList();
         return simulation.getCluster().getInitialTopology().getState().getMembersList().stream()

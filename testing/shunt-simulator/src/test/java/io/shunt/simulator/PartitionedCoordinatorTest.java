@@ -12,6 +12,7 @@ import io.shunt.api.RecallRequest;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.SweepRequest;
+import io.shunt.client.WireClient;
 import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.SetDraining;
@@ -119,7 +120,7 @@ class PartitionedCoordinatorTest {
         CatalogRequest drain = CatalogRequest.newBuilder()
                 .setSetDraining(SetDraining.newBuilder().setNodeId("intake-3").setDraining(true))
                 .build();
-        simulation.await(client.api().callCatalog(drain, TIMEOUT));
+        simulation.await(WireClient.of(client.api()).callCatalog(drain, TIMEOUT));
 
         assertThat(simulation.await(startSweep(TIMEOUT)).rowCount()).isEqualTo(ROW_COUNT);
     }

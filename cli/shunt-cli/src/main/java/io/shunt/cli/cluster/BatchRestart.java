@@ -2,6 +2,7 @@ package io.shunt.cli.cluster;
 
 import io.shunt.cli.query.StatusCommand;
 import io.shunt.client.ShuntClient;
+import io.shunt.client.WireClient;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
@@ -38,8 +39,8 @@ final class BatchRestart {
         this.client = client;
         this.nodes = nodes;
         this.timeout = timeout;
-        List<Member> members = client.callCatalog(
-                        CatalogRequest.newBuilder().setGetTopology(true).build(), REQUEST_TIMEOUT)
+        List<Member> members = WireClient.of(client)
+                .callCatalog(CatalogRequest.newBuilder().setGetTopology(true).build(), REQUEST_TIMEOUT)
                 .join()
                 .getTopology()
                 .getMembersList();
@@ -81,7 +82,8 @@ final class BatchRestart {
                     .setNodeId(nodeIds.getFirst())
                     .addAllAdditionalNodeIds(nodeIds.subList(1, nodeIds.size()))
                     .setDraining(isDraining);
-            client.callCatalog(
+            WireClient.of(client)
+                    .callCatalog(
                             CatalogRequest.newBuilder().setSetDraining(draining).build(), REQUEST_TIMEOUT)
                     .join();
         }

@@ -6,6 +6,7 @@ import io.shunt.catalog.backup.BackupSummaries;
 import io.shunt.catalog.backup.Backups;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ShuntClient;
+import io.shunt.client.WireClient;
 import io.shunt.launcher.LocalCluster;
 import io.shunt.node.config.TokenConfig;
 import io.shunt.protocol.auth.Tokens;
@@ -66,8 +67,9 @@ public final class CatalogCommand {
             do {
                 var request = CatalogRequest.newBuilder()
                         .setGetBackupPage(GetBackupPage.newBuilder().setAfterVersion(version));
-                CatalogResponse response =
-                        client.callCatalog(request.build(), PAGE_TIMEOUT).join();
+                CatalogResponse response = WireClient.of(client)
+                        .callCatalog(request.build(), PAGE_TIMEOUT)
+                        .join();
                 page = BackupPage.parseFrom(response.getPayload());
                 Backups.addChecksum(page).writeDelimitedTo(output);
                 version = response.getVersion();
@@ -170,8 +172,10 @@ public final class CatalogCommand {
                                         ? options
                                         : options.clone().clearNewToken().setSummary(summary))
                         .setPayload(page.toByteString());
-                activeVersion.set(
-                        client.callCatalog(request.build(), PAGE_TIMEOUT).join().getVersion());
+                activeVersion.set(WireClient.of(client)
+                        .callCatalog(request.build(), PAGE_TIMEOUT)
+                        .join()
+                        .getVersion());
             });
         }
         getOut().println("Restored the catalog up to version " + summary.getLastVersion());

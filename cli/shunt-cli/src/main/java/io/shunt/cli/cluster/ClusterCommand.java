@@ -1,5 +1,8 @@
 package io.shunt.cli.cluster;
 
+import io.shunt.cli.ConnectionOptions;
+import io.shunt.cli.query.StatusCommand;
+import io.shunt.client.ShuntClient;
 import io.shunt.launcher.ClusterDirectory;
 import io.shunt.launcher.ClusterInitializer;
 import io.shunt.launcher.LaunchOptions;
@@ -8,6 +11,7 @@ import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.protocol.ClusterSetting;
 import io.shunt.protocol.Quorums;
+import io.shunt.protocol.wire.FleetStatus;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.workload.WorkloadClusters;
 import io.shunt.workload.WorkloadParser;
@@ -152,6 +156,28 @@ public final class ClusterCommand {
             throws IOException {
         Path revocationFile = ClusterInitializer.revokeCertificate(ClusterFile.read(path), nodeId);
         getOut().printf("Copy %s beside the ca.pem of every node and client%n", revocationFile);
+    }
+
+    @Command(
+            name = "finalize-upgrade",
+            description =
+                    "Raises the cluster version to what every member supports, which ends the option to roll back.")
+    void finalizeUpgrade(@Mixin ConnectionOptions connection) throws IOException {
+        try (ShuntClient client = connection.createClient()) {
+            FleetStatus status = StatusCommand.readStatus(client);
+            int version =
+                    client.getAdmin().finalizeUpgrade(Duration.ofSeconds(30)).join();
+            if (version > status.getClusterVersion()) {
+                getOut().printf("Raised the cluster version from %d to %d%n", status.getClusterVersion(), version);
+            } else {
+                getOut().printf(
+                                "The cluster version stays %d; %s%n",
+                                version,
+                                status.getUpgradeNotice().isEmpty()
+                                        ? "no upgrade is pending"
+                                        : status.getUpgradeNotice());
+            }
+        }
     }
 
     private static Quorums parseQuorums(String text) {

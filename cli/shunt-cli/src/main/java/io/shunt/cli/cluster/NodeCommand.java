@@ -3,6 +3,7 @@ package io.shunt.cli.cluster;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ReplacementCheck;
 import io.shunt.client.ShuntClient;
+import io.shunt.client.WireClient;
 import io.shunt.launcher.ClusterDirectory;
 import io.shunt.launcher.LocalCluster;
 import io.shunt.launcher.NodeCommandLine;
@@ -233,7 +234,11 @@ public final class NodeCommand {
         try (ShuntClient client = connection.createClient()) {
             CatalogRequest request =
                     CatalogRequest.newBuilder().setGetTopology(true).build();
-            return new Topology(client.callCatalog(request, TIMEOUT).join().getTopology()).findMember(nodeId);
+            return new Topology(WireClient.of(client)
+                            .callCatalog(request, TIMEOUT)
+                            .join()
+                            .getTopology())
+                    .findMember(nodeId);
         }
     }
 
@@ -270,7 +275,10 @@ public final class NodeCommand {
     private void changeMembers(ConnectionOptions connection, CatalogRequest.Builder request, String outcome)
             throws IOException {
         try (ShuntClient client = connection.createClient()) {
-            long epoch = client.callCatalog(request.build(), TIMEOUT).join().getEpoch();
+            long epoch = WireClient.of(client)
+                    .callCatalog(request.build(), TIMEOUT)
+                    .join()
+                    .getEpoch();
             spec.commandLine().getOut().println(outcome + " (topology epoch " + epoch + ")");
         }
     }

@@ -3,6 +3,7 @@ package io.shunt.cli.cluster;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.query.StatusCommand;
 import io.shunt.client.ShuntClient;
+import io.shunt.client.WireClient;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.FleetStatus;
 import io.shunt.protocol.wire.NodeStatus;
@@ -108,8 +109,8 @@ final class RestartCommand implements Callable<Integer> {
 
     /** A coordinator can lack the last drain, or its undoing, for a second. */
     private FleetStatus readCurrentStatus(ShuntClient client) throws IOException, InterruptedException {
-        long epoch = client.callCatalog(
-                        CatalogRequest.newBuilder().setGetTopology(true).build(), DISCOVERY_TIMEOUT)
+        long epoch = WireClient.of(client)
+                .callCatalog(CatalogRequest.newBuilder().setGetTopology(true).build(), DISCOVERY_TIMEOUT)
                 .join()
                 .getTopology()
                 .getEpoch();
@@ -219,7 +220,9 @@ final class RestartCommand implements Callable<Integer> {
 
     private RestartPlanner createPlanner(ShuntClient client, FleetStatus status) {
         return new RestartPlanner(
-                status, client.discover(DISCOVERY_TIMEOUT).join().getGroupsList(), maxUnavailablePercent / 100.0);
+                status,
+                WireClient.of(client).discover(DISCOVERY_TIMEOUT).join().getGroupsList(),
+                maxUnavailablePercent / 100.0);
     }
 
     private NodeRestarter createRestarter() {

@@ -4,6 +4,7 @@ import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
 import io.shunt.cli.query.StatusCommand;
 import io.shunt.client.ShuntClient;
+import io.shunt.client.WireClient;
 import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
@@ -77,7 +78,8 @@ public final class ScorersCommand {
             @Mixin ConnectionOptions connection)
             throws IOException {
         try (ShuntClient client = connection.createClient()) {
-            ClusterState topology = client.callCatalog(
+            ClusterState topology = WireClient.of(client)
+                    .callCatalog(
                             CatalogRequest.newBuilder().setGetTopology(true).build(), TIMEOUT)
                     .join()
                     .getTopology();
@@ -100,7 +102,8 @@ public final class ScorersCommand {
                     .findFirst()
                     .orElseThrow()
                     .getNamesList();
-            client.callCatalog(
+            WireClient.of(client)
+                    .callCatalog(
                             CatalogRequest.newBuilder()
                                     .setBaseEpoch(topology.getEpoch())
                                     .setActivateScorers(ActivateScorers.newBuilder()

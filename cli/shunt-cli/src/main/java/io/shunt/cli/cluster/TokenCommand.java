@@ -4,6 +4,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ShuntClient;
+import io.shunt.client.WireClient;
 import io.shunt.launcher.LocalCluster;
 import io.shunt.node.config.TokenConfig;
 import io.shunt.protocol.auth.Tokens;
@@ -112,7 +113,7 @@ public final class TokenCommand {
     private static CatalogResponse callCatalog(ConnectionOptions connection, CatalogRequest.Builder request)
             throws IOException {
         try (ShuntClient client = connection.createClient()) {
-            return client.callCatalog(request.build(), TIMEOUT).join();
+            return WireClient.of(client).callCatalog(request.build(), TIMEOUT).join();
         }
     }
 }

@@ -3,6 +3,7 @@ package io.shunt.cli.query;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
 import io.shunt.client.ShuntClient;
+import io.shunt.client.WireClient;
 import io.shunt.http.AdminJson;
 import io.shunt.json.JsonOutput;
 import io.shunt.protocol.wire.AdminRequest;
@@ -67,7 +68,7 @@ public final class StatusCommand implements Callable<Integer> {
 
     public static FleetStatus readStatus(ShuntClient client) {
         var request = AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance());
-        return client.callAdmin(request.build(), TIMEOUT).join().getStatus();
+        return WireClient.of(client).callAdmin(request.build(), TIMEOUT).join().getStatus();
     }
 
     static String formatStatus(FleetStatus status, boolean listsHealthyNodes) {
@@ -103,6 +104,10 @@ public final class StatusCommand implements Callable<Integer> {
                                 nodes.stream()
                                         .mapToLong(NodeStatus::getRepairedRowCount)
                                         .sum()));
+        summary.addRow(
+                "Cluster version:",
+                status.getClusterVersion()
+                        + (status.getUpgradeNotice().isEmpty() ? "" : "; " + status.getUpgradeNotice()));
         summary.addRow("Builds:", formatBuilds(nodes));
         summary.addRow("Last 2 minutes:", formatQueryCounts(status.getIntervalsList()));
 

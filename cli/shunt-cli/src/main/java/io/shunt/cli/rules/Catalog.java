@@ -9,6 +9,7 @@ import io.shunt.api.RuleSet;
 import io.shunt.api.ShuntException;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ShuntClient;
+import io.shunt.client.WireClient;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
@@ -39,7 +40,7 @@ final class Catalog implements AutoCloseable {
     Catalog(ConnectionOptions connection) throws IOException {
         client = connection.createClient();
         try {
-            cluster = await(client.discover(CONNECT_TIMEOUT));
+            cluster = await(WireClient.of(client).discover(CONNECT_TIMEOUT));
         } catch (ShuntException e) {
             client.close();
             throw e;
@@ -86,7 +87,7 @@ final class Catalog implements AutoCloseable {
                 .setGetHistory(
                         GetHistory.newBuilder().setBeforeVersion(beforeVersion).setLimit(limit))
                 .build();
-        return await(client.callCatalog(request, TIMEOUT)).getHistory();
+        return await(WireClient.of(client).callCatalog(request, TIMEOUT)).getHistory();
     }
 
     VersionInfo getVersionInfo(long version) {
@@ -108,11 +109,12 @@ final class Catalog implements AutoCloseable {
     }
 
     long changeRules(CatalogRequest change) {
-        return await(client.callCatalog(change, TIMEOUT)).getVersion();
+        return await(WireClient.of(client).callCatalog(change, TIMEOUT)).getVersion();
     }
 
     RuleChangePreview previewChange(CatalogRequest change) {
-        return CatalogCodec.decodePreview(await(client.callCatalog(CatalogCodec.toPreviewRequest(change), TIMEOUT)));
+        return CatalogCodec.decodePreview(
+                await(WireClient.of(client).callCatalog(CatalogCodec.toPreviewRequest(change), TIMEOUT)));
     }
 
     /** Returns the preview's diff with the previous content of each rule. */

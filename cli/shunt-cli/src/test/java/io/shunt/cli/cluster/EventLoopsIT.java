@@ -7,6 +7,7 @@ import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.cli.TestCluster;
 import io.shunt.client.ShuntClient;
+import io.shunt.client.WireClient;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.Metric;
@@ -79,7 +80,13 @@ class EventLoopsIT {
 
     private static Map<String, Double> readMetrics(ShuntClient client) {
         var request = AdminRequest.newBuilder().setMetrics(MetricsRequest.getDefaultInstance());
-        return client.callAdmin(request.build(), TIMEOUT).join().getMetrics().getNodes(0).getValuesList().stream()
+        return WireClient.of(client)
+                .callAdmin(request.build(), TIMEOUT)
+                .join()
+                .getMetrics()
+                .getNodes(0)
+                .getValuesList()
+                .stream()
                 .collect(Collectors.toMap(Metric::getName, Metric::getValue));
     }
 }

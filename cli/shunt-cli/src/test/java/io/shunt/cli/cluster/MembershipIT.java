@@ -7,6 +7,7 @@ import io.shunt.api.QueryResult;
 import io.shunt.api.SweepRequest;
 import io.shunt.cli.TestCluster;
 import io.shunt.cli.TestCluster.CommandResult;
+import io.shunt.client.WireClient;
 import io.shunt.launcher.ClusterDirectory;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.node.config.MemberConfig;
@@ -69,7 +70,7 @@ class MembershipIT {
     @Test
     void sweepsAnAddedStationBeforeItsNodeStartsAndThenStoresItsScans() throws Exception {
         MemberConfig member = CLUSTER.getDirectory().allocateMember("intake-3", NodeRole.INTAKE, /* rack= */ 3, null);
-        CLUSTER.getClient()
+        WireClient.of(CLUSTER.getClient())
                 .callCatalog(
                         CatalogRequest.newBuilder()
                                 .setAddMember(member.toMember(/* tls= */ false))
@@ -143,7 +144,7 @@ class MembershipIT {
         Member member = CLUSTER.getDirectory()
                 .allocateMember("coordinator-2", NodeRole.COORDINATOR, /* rack= */ 2, null)
                 .toMember(/* hasTls= */ false);
-        CLUSTER.getClient()
+        WireClient.of(CLUSTER.getClient())
                 .callCatalog(CatalogRequest.newBuilder().setAddMember(member).build(), TestCluster.TIMEOUT)
                 .join();
 
@@ -159,7 +160,7 @@ class MembershipIT {
         run("node", "add", "coordinator-2");
         assertThat(new Topology(readTopology()).findMember("coordinator-2").getDraining())
                 .isTrue();
-        CLUSTER.getClient()
+        WireClient.of(CLUSTER.getClient())
                 .callCatalog(
                         CatalogRequest.newBuilder()
                                 .setRemoveMember("coordinator-2")
@@ -177,7 +178,7 @@ class MembershipIT {
     void restartsTheProcessOfAnInterruptedRemovalWhenItIsAddedAgain() throws Exception {
         run("node", "add", "rule-5");
         long removedPid = CLUSTER.getProcesses().requireProcess("rule-5").pid();
-        CLUSTER.getClient()
+        WireClient.of(CLUSTER.getClient())
                 .callCatalog(
                         CatalogRequest.newBuilder().setRemoveMember("rule-5").build(), TestCluster.TIMEOUT)
                 .join();
@@ -202,7 +203,7 @@ class MembershipIT {
     }
 
     private static ClusterState readTopology() {
-        return CLUSTER.getClient()
+        return WireClient.of(CLUSTER.getClient())
                 .callCatalog(CatalogRequest.newBuilder().setGetTopology(true).build(), TestCluster.TIMEOUT)
                 .join()
                 .getTopology();

@@ -12,6 +12,7 @@ import io.shunt.api.RuleSet;
 import io.shunt.api.ShuntException;
 import io.shunt.cli.TestCluster;
 import io.shunt.client.ShuntClient;
+import io.shunt.client.WireClient;
 import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.fault.FaultSettings;
 import io.shunt.protocol.wire.AdminRequest;
@@ -104,7 +105,7 @@ class ProductionClusterIT {
         var request =
                 AdminRequest.newBuilder().setMetrics(MetricsRequest.newBuilder().setAllNodes(true));
 
-        TestCluster.waitUntilAsserted(() -> assertThat(CLUSTER.getClient()
+        TestCluster.waitUntilAsserted(() -> assertThat(WireClient.of(CLUSTER.getClient())
                         .callAdmin(request.build(), TestCluster.TIMEOUT)
                         .join()
                         .getMetrics()

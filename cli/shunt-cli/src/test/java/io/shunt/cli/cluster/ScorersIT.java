@@ -14,6 +14,7 @@ import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.SweepRequest;
 import io.shunt.cli.TestCluster;
+import io.shunt.client.WireClient;
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ScanJson;
 import io.shunt.node.ScorerDigests;
@@ -215,7 +216,9 @@ class ScorersIT {
         AdminRequest request = AdminRequest.newBuilder()
                 .setReadiness(ReadinessRequest.getDefaultInstance())
                 .build();
-        CLUSTER.getClient().callAdmin(request, Duration.ofMillis(800)).join();
+        WireClient.of(CLUSTER.getClient())
+                .callAdmin(request, Duration.ofMillis(800))
+                .join();
     }
 
     private static void waitUntilEveryWorkerScores() {
@@ -352,7 +355,7 @@ class ScorersIT {
 
         assertThat(CLUSTER.run("cluster", "restart", nodeId).errors()).isEmpty();
 
-        ClusterState topology = CLUSTER.getClient()
+        ClusterState topology = WireClient.of(CLUSTER.getClient())
                 .callCatalog(CatalogRequest.newBuilder().setGetTopology(true).build(), TestCluster.TIMEOUT)
                 .join()
                 .getTopology();

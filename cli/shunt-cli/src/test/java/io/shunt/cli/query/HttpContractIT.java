@@ -6,14 +6,17 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shunt.api.ClusterStatus;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.RuleChange;
 import io.shunt.api.SweepRequest;
 import io.shunt.cli.TestCluster;
 import io.shunt.cli.query.ApiCaller.Outcome;
+import io.shunt.client.WireClient;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.node.fault.FaultSettings;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.NodeRole;
 import java.io.IOException;
@@ -237,10 +240,11 @@ class HttpContractIT {
     void changesNothingOnARejectedRequest() {
         JsonNode rulesBefore = api.get("/v1/rules").assertSuccess();
         assertThat(rulesBefore.get("digest").asString())
-                .isEqualTo(CatalogCodec.formatDigest(CLUSTER.getClient()
-                        .getRuleHistory(0, 1, TestCluster.TIMEOUT)
+                .isEqualTo(CatalogCodec.formatDigest(WireClient.of(CLUSTER.getClient())
+                        .callCatalog(CatalogCodec.encodeHistoryRequest(0, 1), TestCluster.TIMEOUT)
                         .join()
-                        .getFirst()
+                        .getHistory()
+                        .getVersions(0)
                         .getContentHash()));
         String valid = formatScan(4, "valid", "");
         List<Outcome> outcomes = new ArrayList<>();
@@ -446,6 +450,25 @@ class HttpContractIT {
                 .contains("belt");
         api.post("/v1/tokens/revoke", "{\"name\": \"belt\"}").assertSuccess();
         controller.get("/v1/rules").assertError(401, "UNAUTHENTICATED");
+    }
+
+    @Test
+    void repeatedFinalizationKeepsTheClusterVersion() {
+        int version = ProtocolVersions.RELEASE.maxVersion();
+
+        assertThat(api.post("/v1/cluster/finalize-upgrade", "{}")
+                        .assertSuccess()
+                        .get("cluster_version")
+                        .intValue())
+                .isEqualTo(version);
+
+        assertThat(api.get("/v1/status").assertSuccess().get("cluster_version").intValue())
+                .isEqualTo(version);
+        ClusterStatus status =
+                CLUSTER.getClient().getAdmin().getStatus(TestCluster.TIMEOUT).join();
+        assertThat(status.clusterVersion()).isEqualTo(version);
+        assertThat(status.upgradeNotice()).isEmpty();
+        assertThat(status.healthByNodeId()).containsKey("catalog-0");
     }
 
     @Test

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.history.ContentHashes;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.VersionTransfer;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 record ReceivedVersion(VersionTransfer transfer, ByteString content, HeldVersions.@Nullable Entry base) {
     /** Throws {@link IllegalStateException} if the content is damaged. */
     HeldVersions.Entry buildEntry(IndexCache indexCache, List<String> scorerNames, Runnable checkpoint) {
+        ProtocolVersions.RELEASE.checkClusterVersion(transfer.getClusterVersion());
         ByteString contentHash = transfer.getId().getContentHash();
         ByteString baseHash = base == null ? ByteString.EMPTY : base.id().getContentHash();
         boolean isIntact;

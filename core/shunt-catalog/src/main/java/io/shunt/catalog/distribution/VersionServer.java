@@ -6,6 +6,7 @@ import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.ReplicaContext;
 import io.shunt.catalog.history.ContentHashes;
 import io.shunt.catalog.history.RuleTable;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Blob;
 import io.shunt.protocol.wire.CatalogMessage;
@@ -101,7 +102,8 @@ public final class VersionServer {
     }
 
     private void send(Peer worker, VersionTransfer.Builder transfer) {
-        transfer.clearScorerNames()
+        transfer.setClusterVersion(Topology.getClusterVersion(replica.getState().topology()))
+                .clearScorerNames()
                 .addAllScorerNames(replica.getState().topology().getScorerNamesList());
         CatalogMessages.send(worker, CatalogMessage.newBuilder().setVersionTransfer(transfer));
     }

@@ -2,6 +2,7 @@ package io.shunt.coordinator.admin;
 
 import io.shunt.coordinator.admin.ReportCollector.Reply;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.UpgradeProgress;
 import io.shunt.protocol.wire.FleetStatus;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.Metric;
@@ -74,6 +75,7 @@ final class FleetStatusBuilder {
                 .setScorerDigest(HexFormat.of().toHexDigits(topology.getState().getScorerDigest()))
                 .setCollectedAtMillis(wallTimeMillis)
                 .setTopologyEpoch(topology.getEpoch())
+                .setClusterVersion(topology.getClusterVersion())
                 .addAllLatencyBoundsMs(QueryStatistics.LATENCY_BOUNDS_MS)
                 .addAllIntervals(IntervalCounts.sumIntervals(intervals.values()));
         for (Member member : topology.getState().getMembersList()) {
@@ -88,7 +90,8 @@ final class FleetStatusBuilder {
             }
         }
         previousReplyByNode = replyByNode;
-        return status.build();
+        return status.setUpgradeNotice(new UpgradeProgress(status.build()).describeNextStep())
+                .build();
     }
 
     private NodeStatus buildNodeStatus(Member member, @Nullable Reply reply) {
@@ -105,6 +108,7 @@ final class FleetStatusBuilder {
         node.setUnreadyReason(report.getUnreadyReason())
                 .setUptimeMillis(report.getUptimeMillis())
                 .setTopologyEpoch(report.getTopologyEpoch())
+                .setMaxClusterVersion(report.getMaxClusterVersion())
                 .setRoundTripMs(reply.roundTripNanos() / 1e6)
                 .setCpuCores(computeCpuCores(report, previousReplyByNode.get(member.getId())))
                 .setBacklogMs(findMetric(report, BACKLOG_SECONDS).orElse(0) * 1000)

@@ -2,6 +2,7 @@ package io.shunt.coordinator.admin;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.NodeContext;
@@ -76,6 +77,7 @@ public final class StatusReporter implements Component {
                 .setProbeId(probe.getId())
                 .setUnreadyReason(Objects.requireNonNullElse(unreadyReason.get(), ""))
                 .setTopologyEpoch(topologyEpoch)
+                .setMaxClusterVersion(ProtocolVersions.RELEASE.maxVersion())
                 .setUptimeMillis(NANOSECONDS.toMillis(context.loop().nanoTime() - startNanos));
         if (request.hasStatus() || request.hasMetrics()) {
             context.metrics().takeSnapshot().forEach((name, value) -> {

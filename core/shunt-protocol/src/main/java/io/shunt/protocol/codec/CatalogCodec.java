@@ -10,14 +10,17 @@ import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleChangePreview;
 import io.shunt.api.RuleSet;
+import io.shunt.api.RuleVersion;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ChangePreview;
 import io.shunt.protocol.wire.ChangeRules;
+import io.shunt.protocol.wire.GetHistory;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.RuleRecord;
 import io.shunt.protocol.wire.VersionInfo;
+import java.time.Instant;
 import java.util.AbstractList;
 import java.util.HexFormat;
 import java.util.List;
@@ -48,6 +51,7 @@ public final class CatalogCodec {
                     CREATE_TOKEN,
                     REVOKE_TOKEN,
                     CHANGE_SETTINGS,
+                    FINALIZE_UPGRADE,
                     ACTIVATE_SCORERS -> true;
             case CHANGE_RULES,
                     RESTORE_BACKUP_PAGE,
@@ -160,5 +164,24 @@ public final class CatalogCodec {
         } catch (InvalidProtocolBufferException e) {
             throw ShuntException.invalidArgument("malformed catalog payload: " + e.getMessage());
         }
+    }
+
+    public static RuleVersion decodeVersion(VersionInfo info) {
+        return new RuleVersion(
+                info.getVersion(),
+                info.getAuthor(),
+                info.getComment(),
+                Instant.ofEpochMilli(info.getCreatedAtMillis()),
+                info.getRuleCount(),
+                info.getAddedCount(),
+                info.getModifiedCount(),
+                info.getDeletedCount());
+    }
+
+    public static CatalogRequest encodeHistoryRequest(long beforeVersion, int limit) {
+        return CatalogRequest.newBuilder()
+                .setGetHistory(
+                        GetHistory.newBuilder().setBeforeVersion(beforeVersion).setLimit(limit))
+                .build();
     }
 }

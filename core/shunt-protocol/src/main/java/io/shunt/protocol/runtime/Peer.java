@@ -1,6 +1,7 @@
 package io.shunt.protocol.runtime;
 
 import com.google.protobuf.ByteString;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.wire.Envelope;
 import org.jspecify.annotations.Nullable;
 
@@ -24,4 +25,12 @@ public interface Peer {
 
     /** Returns false while the send buffer is above its high-water mark. Bulk senders wait for true. */
     boolean isWritable();
+
+    /**
+     * Returns the {@linkplain ProtocolVersions protocol version} that the receiver of a message sent now understands. It can
+     * change with each connection. The default is for a peer within this process.
+     */
+    default int getWireVersion() {
+        return ProtocolVersions.RELEASE.maxVersion();
+    }
 }

@@ -1,6 +1,7 @@
 package io.shunt.node.config;
 
 import io.shunt.protocol.ClusterSetting;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.query.SchedulingPolicy;
@@ -155,6 +156,7 @@ public record ClusterConfig(
                 .setScorerDigest(ScorerConfig.computeSettingsDigest(scorers))
                 .setRetentionMillis(Math.round(retentionS * 1_000))
                 .setRepairAfterMillis(Math.round(repairAfterS * 1_000))
+                .setClusterVersion(ProtocolVersions.RELEASE.maxVersion())
                 .build();
     }
 }

@@ -107,6 +107,7 @@ public final class NodeMain {
         String loggedStatus = "";
         String writtenStatus = "";
         do {
+            server.checkRelease();
             String status = server.readStatus();
             if (status.equals(StatusFile.READY)) {
                 server.checkClusterFile();

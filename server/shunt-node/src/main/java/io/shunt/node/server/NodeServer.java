@@ -137,6 +137,14 @@ final class NodeServer implements MonitorServer.Source, AutoCloseable {
         return checkReadiness().join().orElse(StatusFile.READY);
     }
 
+    /** Fails if the cluster has finalized an upgrade to a newer release. */
+    void checkRelease() throws IOException {
+        Optional<String> refusal = loops.getFirst().readJoinRefusal();
+        if (refusal.isPresent()) {
+            throw new IOException(refusal.get());
+        }
+    }
+
     /** Compares the cluster file with the catalog's topology, which a ready node has. The settings of a catalog that awaits a restore are unknown. */
     void checkClusterFile() throws IOException {
         ClusterState state = loops.getFirst().readTopology().getState();

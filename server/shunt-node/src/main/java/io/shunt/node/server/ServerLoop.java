@@ -119,6 +119,10 @@ final class ServerLoop implements AutoCloseable {
         return CompletableFuture.supplyAsync(() -> Optional.ofNullable(assembly.getUnreadyReason()), loop::execute);
     }
 
+    Optional<String> readJoinRefusal() throws IOException {
+        return EventLoops.call(loop, () -> Optional.ofNullable(network.getJoinRefusal()));
+    }
+
     Topology readTopology() throws IOException {
         return EventLoops.call(loop, assembly::getTopology);
     }

@@ -8,6 +8,7 @@ import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.SweepRequest;
 import io.shunt.client.ShuntClient;
+import io.shunt.client.WireClient;
 import io.shunt.node.config.ClusterConfig;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.NodeRole;
@@ -82,7 +83,8 @@ final class WarmUp {
             Thread.sleep(10);
         }
         changeRules(RULE_COUNT);
-        client.callAdmin(
+        WireClient.of(client)
+                .callAdmin(
                         AdminRequest.newBuilder()
                                 .setStatus(StatusRequest.getDefaultInstance())
                                 .build(),

@@ -7,6 +7,7 @@ import io.shunt.api.QueryResult;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
 import io.shunt.client.ShuntClient;
+import io.shunt.client.WireClient;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.CatalogRequest;
@@ -136,7 +137,7 @@ public final class ControlDriver {
                 .setGetRules(GetRules.getDefaultInstance())
                 .build();
         Futures.listen(
-                retryAudit(() -> client.callCatalog(request, ATTEMPT_TIMEOUT)),
+                retryAudit(() -> WireClient.of(client).callCatalog(request, ATTEMPT_TIMEOUT)),
                 response -> {
                     RuleSet rules = CatalogCodec.decodeRuleSet(response);
                     session.history().accept(new Event.RulesRead(session.getTimeNanos(), startNanos, rules));

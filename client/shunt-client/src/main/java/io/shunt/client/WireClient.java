@@ -1,0 +1,78 @@
+package io.shunt.client;
+
+import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.wire.AdminRequest;
+import io.shunt.protocol.wire.AdminResponse;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.CatalogResponse;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.GetRules;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The calls of a {@link ShuntClient} in wire messages, for Shunt's own HTTP server and command line. It is no part of the
+ * public API: the messages change between releases.
+ */
+public final class WireClient {
+    private final ClientEngine engine;
+
+    WireClient(ClientEngine engine) {
+        this.engine = engine;
+    }
+
+    /** Returns a view that shares the connections of {@code client}. */
+    public static WireClient of(ShuntClient client) {
+        return client.getWireClient();
+    }
+
+    /**
+     * Sends any catalog request, such as a change of members or tokens. A failure in the response fails the future. A
+     * change other than a rule change is never repeated once it may have arrived, and ends in {@code OUTCOME_UNKNOWN}.
+     * The client first reads the {@code base_epoch} of a change that has none, so that such a change cannot undo a later
+     * one to the same member or token.
+     */
+    public CompletableFuture<CatalogResponse> callCatalog(CatalogRequest request, Duration timeout) {
+        Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
+        if (!CatalogCodec.isTopologyChange(request) || request.getBaseEpoch() != 0) {
+            return submitCatalogCall(request, deadline);
+        }
+        return CallFutures.composeResult(
+                submitCatalogCall(
+                        CatalogRequest.newBuilder().setGetTopology(true).build(), deadline),
+                base -> submitCatalogCall(
+                        request.toBuilder()
+                                .setBaseEpoch(base.getTopology().getEpoch())
+                                .build(),
+                        deadline));
+    }
+
+    /**
+     * Reads rules for an HTTP server, which promises no order among overlapping responses. Unlike {@link ShuntClient#getRules}, it can
+     * return a version below one that an overlapping call has delivered.
+     */
+    public CompletableFuture<CatalogResponse> readEncodedRules(GetRules selection, Duration timeout) {
+        return submitRuleRead(
+                CatalogRequest.newBuilder().setGetRules(selection).build(), Deadline.after(engine.nanoTime(), timeout));
+    }
+
+    /** Reads status, metrics or traces. */
+    public CompletableFuture<AdminResponse> callAdmin(AdminRequest request, Duration timeout) {
+        Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
+        return engine.submit(context -> ReadCall.createForAdmin(context, request, deadline));
+    }
+
+    /** Reads the coordinators, replica groups and scorer names. */
+    public CompletableFuture<ClusterState> discover(Duration timeout) {
+        Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
+        return engine.submit(context -> ReadCall.createForDiscovery(context, deadline));
+    }
+
+    CompletableFuture<CatalogResponse> submitCatalogCall(CatalogRequest request, Deadline deadline) {
+        return engine.submit(context -> new CatalogCall(context, request, deadline));
+    }
+
+    CompletableFuture<CatalogResponse> submitRuleRead(CatalogRequest request, Deadline deadline) {
+        return engine.submit(context -> new CatalogCall(context, request, deadline, /* repeatsOutdatedRead= */ false));
+    }
+}

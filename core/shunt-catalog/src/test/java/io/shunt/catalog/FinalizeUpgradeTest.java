@@ -1,0 +1,66 @@
+package io.shunt.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.protocol.ProtocolVersions;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.CatalogCommand;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.NodeRole;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class FinalizeUpgradeTest {
+    private static final int VERSION = ProtocolVersions.RELEASE.maxVersion();
+
+    private final TestCluster cluster = new TestCluster(3, 1);
+
+    @Test
+    void clusterVersionReachesEveryNodeAndNeverFalls() {
+        cluster.callSuccessfully(createRequest(VERSION).build());
+        cluster.callSuccessfully(createRequest(VERSION - 1).build());
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.topologyById.values())
+                .extracting(topology -> topology.getState().getClusterVersion())
+                .containsOnly(VERSION);
+    }
+
+    @Test
+    void leaderRefusesAVersionThatItDoesNotSupport() {
+        cluster.assertRefused(createRequest(VERSION + 1).build(), ErrorCode.INVALID_ARGUMENT, "supports at most");
+    }
+
+    @Test
+    void memberAddedAfterTheCheckIsAConflict() {
+        cluster.callSuccessfully(CatalogRequest.newBuilder()
+                .setAddMember(TestCluster.createMember("rule-9", NodeRole.RULE, 0))
+                .build());
+
+        cluster.assertRefused(createRequest(VERSION).setBaseEpoch(1).build(), ErrorCode.VERSION_CONFLICT, "rule-9");
+    }
+
+    @Test
+    void olderReplicaAppliesNothingPastTheFinalization() {
+        CatalogCommand command = CatalogState.createCommand()
+                .setTopology(ClusterState.newBuilder().setEpoch(1).setClusterVersion(VERSION + 1))
+                .build();
+
+        assertThatThrownBy(() -> new CatalogStateMachine(() -> {}).apply(command.toByteString()))
+                .hasMessageContaining("install the newer release");
+    }
+
+    @Test
+    void clusterFileEnablesNoNewerVersion() {
+        assertThat(Topology.getClusterVersion(
+                        ClusterState.newBuilder().setClusterVersion(VERSION + 1).build()))
+                .isEqualTo(ProtocolVersions.RELEASE.minVersion());
+    }
+
+    private static CatalogRequest.Builder createRequest(int version) {
+        return CatalogRequest.newBuilder().setFinalizeUpgrade(version);
+    }
+}

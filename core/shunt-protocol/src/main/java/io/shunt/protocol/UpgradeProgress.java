@@ -1,0 +1,58 @@
+package io.shunt.protocol;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.wire.FleetStatus;
+import io.shunt.protocol.wire.NodeStatus;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Compares the cluster version of {@code status} with what its nodes support. */
+public record UpgradeProgress(FleetStatus status) {
+    private static final int MAX_LISTED_NODE_COUNT = 5;
+
+    /**
+     * Returns the cluster version that every member supports. Throws {@code VERSION_CONFLICT} if that depends on an
+     * unreachable member.
+     */
+    public int selectClusterVersion() {
+        int version = status.getNodesList().stream()
+                .filter(node -> node.getHealth() != NodeStatus.Health.UNREACHABLE)
+                .mapToInt(NodeStatus::getMaxClusterVersion)
+                .min()
+                .orElse(0);
+        if (version > status.getClusterVersion() && !listPendingNodeIds().isEmpty()) {
+            throw new ShuntException(
+                    ErrorCode.VERSION_CONFLICT,
+                    "cluster_version=%d needs every member; start or remove the unreachable %s"
+                            .formatted(version, formatPendingNodeIds()));
+        }
+        return Math.max(version, status.getClusterVersion());
+    }
+
+    /** Returns an empty string unless a node supports a higher cluster version. */
+    public String describeNextStep() {
+        int pendingCount = listPendingNodeIds().size();
+        if (pendingCount == status.getNodesCount()) {
+            return "";
+        }
+        return pendingCount == 0
+                ? "the upgrade is not finalized; once you need no rollback, run: shunt cluster finalize-upgrade"
+                : "the upgrade is not finalized; not upgraded or unreachable: " + formatPendingNodeIds();
+    }
+
+    private List<String> listPendingNodeIds() {
+        return status.getNodesList().stream()
+                .filter(node -> node.getMaxClusterVersion() <= status.getClusterVersion())
+                .map(NodeStatus::getId)
+                .toList();
+    }
+
+    private String formatPendingNodeIds() {
+        List<String> nodeIds = listPendingNodeIds();
+        int omittedCount = nodeIds.size() - MAX_LISTED_NODE_COUNT;
+        return nodeIds.stream()
+                .limit(MAX_LISTED_NODE_COUNT)
+                .collect(Collectors.joining(", ", "", omittedCount > 0 ? " and " + omittedCount + " more" : ""));
+    }
+}
