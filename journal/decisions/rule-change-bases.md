@@ -27,7 +27,8 @@ a ban that an analyst published with another token. The exemption therefore cove
 
 ## Costs and remainder
 
-- An import sends the whole file instead of a diff, and reads two versions afterwards to print what it did.
+- An import sends the whole file instead of a diff, and reads two versions afterwards to print what it did. With the command and a default cluster on three cores of a busy machine,
+  one run each, a first import of 200,000 rules took 9.9 s instead of 7.2 s, the same file with one more rule 4.8 s instead of 3.4 s, and renaming all rules 15 s instead of 30 s.
 - Merging an old export, a revert and a rollback may replay the history, on the compilation thread.
 - People who share the token of `--dir` can still undo each other's changes with a file that has no digest, and a source's import undoes manual edits of its rules.
 - An upsert without `base_version` replaces the rule that it names, whatever that holds.

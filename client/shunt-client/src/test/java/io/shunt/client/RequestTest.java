@@ -342,6 +342,20 @@ class RequestTest {
     }
 
     @Test
+    void reportsUnknownOutcomeIfAnEarlierAttemptOfAReplacementWithoutABaseCanStillApply() {
+        cluster.setHandler(exchange -> {
+            if (cluster.exchanges.size() == 2) {
+                exchange.fail(ErrorCode.VERSION_CONFLICT);
+            }
+        });
+        var future =
+                cluster.client.changeRules(RuleChange.replaceSource("ofac", CHANGE.upsert()), Duration.ofSeconds(30));
+
+        cluster.waitFor(future);
+        assertThat(getErrorCode(future)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    @Test
     void reportsUnansweredRuleChangeAsUnknownOutcome() {
         cluster.setHandler(_ -> {});
         var future = cluster.client.changeRules(CHANGE, Duration.ofSeconds(5));
