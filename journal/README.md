@@ -75,6 +75,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [When a revocation takes effect](decisions/token-revocation.md)
 - [Transport: event loop, dead connections and TLS](decisions/transport.md)
 - [Doubtful scans match, and doubtful items are refused](decisions/doubtful-items-and-scans.md)
+- [Each rule version has a matching version](decisions/pinned-matching-version.md)
 - [Pinning a rule version](decisions/version-pin.md)
 - [Rebasing a running query onto a newer version](decisions/version-rebase.md)
 - [Names and codes as people write them](decisions/wider-matching.md)

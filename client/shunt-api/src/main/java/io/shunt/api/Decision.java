@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param coordinator the coordinator whose log holds it
  * @param type {@code screen} or {@code sweep}
  * @param at when the query ended, on that coordinator's clock
- * @param matchingVersion the version of text and code matching in the release that decided
+ * @param matchingVersion the version of text and code matching that gave the verdict
  * @param scores in the order of the cluster's scorers
  * @param scorerDigest null in a log of format 1
  */

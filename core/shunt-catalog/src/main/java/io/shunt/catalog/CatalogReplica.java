@@ -4,6 +4,7 @@ import io.shunt.catalog.distribution.Activator;
 import io.shunt.catalog.distribution.BlobTransfers;
 import io.shunt.catalog.distribution.TopologySubscription;
 import io.shunt.catalog.distribution.VersionServer;
+import io.shunt.catalog.history.MatcherUpgrade;
 import io.shunt.catalog.history.RuleTable;
 import io.shunt.catalog.pin.Positions;
 import io.shunt.catalog.recovery.CatalogRecovery;
@@ -46,6 +47,7 @@ public final class CatalogReplica implements Component {
     private final RequestServer requestServer;
     private final VersionServer versionServer;
     private final Activator activator;
+    private final MatcherUpgrade matcherUpgrade;
     private final SlowLeaderDetector slowLeaderDetector;
     private final LostStateDetector lostStateDetector;
 
@@ -107,6 +109,7 @@ public final class CatalogReplica implements Component {
         requestServer = new RequestServer(replica, compileExecutor, maxHeapBytes);
         versionServer = new VersionServer(replica);
         activator = new Activator(replica);
+        matcherUpgrade = new MatcherUpgrade(replica);
         slowLeaderDetector = new SlowLeaderDetector(replica, requestServer::hasLargeRequest);
         subscription = new TopologySubscription(context, onNewTopology, this::hasOwnAddress);
         Metrics metrics = context.metrics();
@@ -294,6 +297,7 @@ public final class CatalogReplica implements Component {
             announceTopology(state.topology());
         }
         lostStateDetector.update();
+        matcherUpgrade.update();
         activator.update();
         slowLeaderDetector.update();
         requestServer.update();

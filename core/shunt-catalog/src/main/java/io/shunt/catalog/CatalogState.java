@@ -18,6 +18,7 @@ import io.shunt.protocol.wire.StateRelation;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.VersionRange;
+import io.shunt.rules.MatchingVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -59,12 +60,18 @@ public record CatalogState(
         private final Map<String, StoredVersion> versionByRequestKey = new HashMap<>();
         private final List<VersionRange> ranges = new ArrayList<>();
 
+        private final NavigableMap<Long, Integer> matchingVersionByFirstVersion =
+                new TreeMap<>(Map.of(0L, MatchingVersion.V3.getNumber()));
         private long byteCount;
 
         synchronized void append(StoredVersion version) {
             byteCount += HistoryLimits.estimateBytes(version);
             versionByNumber.put(version.getInfo().getVersion(), version);
             versionByRequestKey.put(version.getRequestKey(), version);
+            if (version.getInfo().getMatchingVersion() != 0) {
+                matchingVersionByFirstVersion.put(
+                        version.getInfo().getVersion(), version.getInfo().getMatchingVersion());
+            }
             long number = version.getInfo().getVersion();
             boolean extendsRange = !ranges.isEmpty()
                     && ranges.getLast().getWriterId() == version.getWriterId()
@@ -86,6 +93,10 @@ public record CatalogState(
                             ? range
                             : range.toBuilder().setLastVersion(lastVersion).build())
                     .toList();
+        }
+
+        synchronized int getMatchingVersion(long version) {
+            return matchingVersionByFirstVersion.floorEntry(version).getValue();
         }
 
         public synchronized long getByteCount() {
@@ -186,6 +197,11 @@ public record CatalogState(
         return history.list(afterVersion, Math.min(lastVersion, headVersion));
     }
 
+    /** For a version after the head, it returns that of the head. */
+    public int getMatchingVersion(long version) {
+        return history.getMatchingVersion(Math.min(version, headVersion));
+    }
+
     public ByteString getContentHash(long version) {
         return getVersion(version).getInfo().getContentHash();
     }
@@ -207,6 +223,7 @@ public record CatalogState(
                 .setCatalogId(topology.getCatalogId())
                 .setActiveVersion(activeVersion)
                 .setContentHash(getContentHash(activeVersion))
+                .setMatchingVersion(getMatchingVersion(activeVersion))
                 .setEpoch(topology.getEpoch());
         if (topology.getEpoch() > receiverEpoch) {
             position.setTopology(topology);

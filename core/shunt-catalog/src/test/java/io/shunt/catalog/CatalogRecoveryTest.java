@@ -366,7 +366,8 @@ class CatalogRecoveryTest {
 
         call(createRestore(RestoreOptions.newBuilder().setVersionFloor(2).setNewToken(TestCluster.ADMIN)));
 
-        assertThat(listVersions()).containsExactly(2L, 1L);
+        // The newest version activates this release's matcher.
+        assertThat(listVersions()).hasSize(3).endsWith(2L, 1L);
         assertThat(cluster.getRules(GetRules.newBuilder()).rules())
                 .map(Rule::id)
                 .containsExactly("horn", "ivory");
@@ -388,7 +389,7 @@ class CatalogRecoveryTest {
 
         call(createRestore(RestoreOptions.newBuilder().setVersionFloor(20).setNewToken(TestCluster.ADMIN)));
 
-        assertThat(listVersions()).hasSize(20);
+        assertThat(listVersions()).hasSize(21);
         assertThat(cluster.getRules(GetRules.newBuilder()).rules()).hasSize(40);
     }
 

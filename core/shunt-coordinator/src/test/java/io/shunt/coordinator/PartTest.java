@@ -125,12 +125,23 @@ class PartTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"query_id", "token", "window", "stations", "deadline", "scorer_digest", "topology_epoch"})
+    @ValueSource(
+            strings = {
+                "query_id",
+                "token",
+                "window",
+                "stations",
+                "deadline",
+                "scorer_digest",
+                "topology_epoch",
+                "matching_version"
+            })
     void requestThatDiffersNeverAttaches(String difference) {
         Request.Builder request = createRequest();
         switch (difference) {
             case "query_id" -> request.getSweepBuilder().setQueryId(8);
             case "token" -> request.getPartBuilder().setTokenHash(ByteString.copyFromUtf8("other"));
+            case "matching_version" -> request.getPartBuilder().setMatchingVersion(3);
             case "window" -> request.getSweepBuilder().getToBuilder().setNano(1);
             case "stations" -> request.getSweepBuilder().addStations("intake-1");
             case "deadline" -> request.setTimeoutMicros(2 * request.getTimeoutMicros());

@@ -4,8 +4,11 @@ import static io.shunt.coordinator.TestCluster.assertExactResult;
 import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.api.Conditions;
+import io.shunt.api.Scan;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.codec.RuleCodec;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.ConditionsRecord;
@@ -48,6 +51,24 @@ class SweepTest {
         }
 
         assertExactResult(cluster.await(cluster.sweep(300)), scans, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "4, 1"})
+    void appliesItsWhereWithThePinnedMatcher(int matchingVersion, int expectedRowCount) {
+        List<EncodedScan> scans = List.of(EncodedScan.of(Scan.builder("intake-0", "0", TestCluster.NOW, "parcel-0")
+                .description("rhino%20horn")
+                .weightG(0L)
+                .build()));
+        cluster.storeEverywhere(scans);
+        cluster.matchingVersion = matchingVersion;
+        SweepQuery.Builder sweep = TestCluster.createSweep()
+                .setWhere(RuleCodec.encode(Conditions.builder().keyword("horn").build()));
+
+        assertExactResult(
+                cluster.await(cluster.submit(Request.newBuilder().setSweep(sweep), 300)),
+                scans.subList(0, expectedRowCount),
+                1);
     }
 
     @Test

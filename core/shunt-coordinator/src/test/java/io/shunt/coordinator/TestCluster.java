@@ -110,6 +110,7 @@ final class TestCluster {
     final List<Decisions> loggedDecisions = new ArrayList<>();
     final SimulatedNode coordinatorNode;
     long activeVersion = 1;
+    int matchingVersion = 4;
 
     int pinRoundCount;
     int unflushedWriteCount;
@@ -261,8 +262,11 @@ final class TestCluster {
                             pinnedTopology = topology;
                             coordinator.onTopology(topology);
                         }
-                        onPinned.accept(
-                                new Pin(activeVersion, ByteString.copyFromUtf8("hash-" + activeVersion), topology));
+                        onPinned.accept(new Pin(
+                                activeVersion,
+                                ByteString.copyFromUtf8("hash-" + activeVersion),
+                                matchingVersion,
+                                topology));
                     }
                 });
             }

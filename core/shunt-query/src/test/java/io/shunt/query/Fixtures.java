@@ -24,7 +24,7 @@ public final class Fixtures {
     public static final long SCORE_NANOS = 200_000;
     public static final long JOIN_NANOS = 400_000;
     public static final Snapshot SNAPSHOT =
-            new Snapshot(7, ByteString.copyFromUtf8("hash"), 42, List.of("risk", "fraud"));
+            new Snapshot(7, ByteString.copyFromUtf8("hash"), 4, 42, List.of("risk", "fraud"));
 
     private Fixtures() {}
 

@@ -10,6 +10,7 @@ import io.shunt.protocol.wire.RuleForm;
 import io.shunt.protocol.wire.VersionDelta;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,7 +28,10 @@ public final class DeltaIndex {
 
     private final List<Form> forms;
     private final long heapBytes;
-    private final RuleIndex index;
+
+    /** One for the forms of each matching version. */
+    private final List<RuleIndex> indexes;
+
     private final int[] maxScores;
 
     /** A rule as the versions from {@code firstVersion} to {@code lastVersion} have it. */
@@ -100,11 +104,12 @@ public final class DeltaIndex {
         }
     }
 
-    private DeltaIndex(List<Form> forms, long formBytes, RuleIndex index) {
+    private DeltaIndex(List<Form> forms, long formBytes, List<RuleIndex> indexes, int scorerCount) {
         this.forms = forms;
-        this.index = index;
-        heapBytes = formBytes + index.getHeapBytes();
-        maxScores = new int[index.getScorerNames().size()];
+        this.indexes = indexes;
+        heapBytes =
+                formBytes + indexes.stream().mapToLong(RuleIndex::getHeapBytes).sum();
+        maxScores = new int[scorerCount];
         Arrays.fill(maxScores, Integer.MAX_VALUE);
     }
 
@@ -116,7 +121,7 @@ public final class DeltaIndex {
      */
     public static @Nullable DeltaIndex compile(
             VersionDelta delta, List<String> scorerNames, long maxBytes, Runnable checkpoint) {
-        var rules = new RuleStore(delta.getFormsCount());
+        Map<MatchingVersion, RuleStore> rulesByVersion = new EnumMap<>(MatchingVersion.class);
         List<Form> forms = new ArrayList<>(delta.getFormsCount());
         long formBytes = 0;
         long ruleBytes = 0;
@@ -126,20 +131,25 @@ public final class DeltaIndex {
             boolean blocks = rule.action() == Action.BLOCK;
             formBytes +=
                     FORM_OVERHEAD_BYTES + (long) Character.BYTES * rule.id().length();
+            MatchingVersion version = MatchingVersion.fromNumber(form.getMatchingVersion());
+            RuleStore rules =
+                    rulesByVersion.computeIfAbsent(version, _ -> new RuleStore(delta.getFormsCount() - forms.size()));
             // The forms of a rule share its id, so the index knows each by its position.
             ruleBytes += rules.add(
                     Integer.toString(forms.size()),
                     blocks,
                     RuleValidator.compile(rule, scorerNames),
-                    MatchingVersion.LATEST,
+                    version,
                     maxBytes - formBytes - ruleBytes);
             if (formBytes + ruleBytes > maxBytes) {
                 return null;
             }
             forms.add(new Form(rule.id(), blocks, form.getFirstVersion(), form.getLastVersion()));
         }
-        return new DeltaIndex(
-                forms, formBytes, new RuleIndex(List.copyOf(scorerNames), MatchingVersion.LATEST, rules, checkpoint));
+        List<RuleIndex> indexes = new ArrayList<>();
+        rulesByVersion.forEach(
+                (version, rules) -> indexes.add(new RuleIndex(List.copyOf(scorerNames), version, rules, checkpoint)));
+        return new DeltaIndex(forms, formBytes, indexes, scorerNames.size());
     }
 
     public long getHeapBytes() {
@@ -148,16 +158,22 @@ public final class DeltaIndex {
 
     /** Returns whether a form matches {@code scan} with some scores. */
     public boolean isCandidate(ScanFields scan) {
-        return index.hasBaseMatch(scan, maxScores);
+        for (RuleIndex index : indexes) {
+            if (index.hasBaseMatch(scan, maxScores)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public List<Form> findForms(ScanFields scan, int[] scores) {
-        List<String> positions = index.match(scan, scores).ruleIds();
-        return positions.isEmpty()
-                ? List.of()
-                : positions.stream()
-                        .map(position -> forms.get(Integer.parseInt(position)))
-                        .toList();
+        List<Form> matchingForms = new ArrayList<>();
+        for (RuleIndex index : indexes) {
+            for (String position : index.match(scan, scores).ruleIds()) {
+                matchingForms.add(forms.get(Integer.parseInt(position)));
+            }
+        }
+        return matchingForms;
     }
 
     /** Returns the number of forms that exactly one of the two versions has. */

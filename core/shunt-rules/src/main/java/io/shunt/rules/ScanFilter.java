@@ -24,10 +24,12 @@ public final class ScanFilter implements Predicate<ScanFields> {
     private static final int SET_ENTRY_BYTES = 40;
 
     private final RuleStore rules;
+    private final MatchingVersion version;
     private final KeyFilter filter;
     private final Set<String> parcels;
 
-    private ScanFilter(RuleStore rules, List<String> parcels) {
+    private ScanFilter(RuleStore rules, MatchingVersion version, List<String> parcels) {
+        this.version = version;
         this.rules = rules;
         this.filter = KeyFilter.create(rules, () -> {});
         this.parcels = new HashSet<>(parcels);
@@ -35,17 +37,16 @@ public final class ScanFilter implements Predicate<ScanFields> {
 
     /** Throws {@link ShuntException} if a condition is invalid or tests a score. */
     public static ScanFilter compile(Conditions where) {
-        return compile(where, Long.MAX_VALUE);
+        return compile(where, MatchingVersion.LATEST, Long.MAX_VALUE);
     }
 
     /** Also throws {@link ShuntException} with {@code LIMIT_EXCEEDED}, as soon as the compiled size exceeds {@code maxBytes}. */
-    public static ScanFilter compile(Conditions where, long maxBytes) {
+    public static ScanFilter compile(Conditions where, MatchingVersion version, long maxBytes) {
         var rules = new RuleStore(1);
-        if (rules.add("where", /* blocks= */ false, parseConditions(where), MatchingVersion.LATEST, maxBytes)
-                > maxBytes) {
+        if (rules.add("where", /* blocks= */ false, parseConditions(where), version, maxBytes) > maxBytes) {
             throw createSizeError(maxBytes);
         }
-        return new ScanFilter(rules, where.parcel());
+        return new ScanFilter(rules, version, where.parcel());
     }
 
     public static ShuntException createSizeError(long maxBytes) {
@@ -72,7 +73,7 @@ public final class ScanFilter implements Predicate<ScanFields> {
     @Override
     public boolean test(ScanFields scan) {
         return (parcels.isEmpty() || parcels.contains(scan.getText(ScanRecord.PARCEL_FIELD_NUMBER)))
-                && rules.matches(0, ScanFeatures.load(scan, NO_SCORES, filter, MatchingVersion.LATEST));
+                && rules.matches(0, ScanFeatures.load(scan, NO_SCORES, filter, version));
     }
 
     public long getHeapBytes() {

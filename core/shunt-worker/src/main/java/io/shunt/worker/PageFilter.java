@@ -12,6 +12,7 @@ import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.VersionDelta;
 import io.shunt.rules.DeltaIndex;
+import io.shunt.rules.MatchingVersion;
 import io.shunt.rules.ScanFilter;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,7 +65,10 @@ public final class PageFilter {
     Predicate<ScanFields> getPredicate(ByteString encodedWhere) {
         return getOrCompile(new Key(encodedWhere, null), () -> {
             ConditionsRecord where = CatalogCodec.parse(ConditionsRecord.parser(), encodedWhere);
-            ScanFilter filter = ScanFilter.compile(RuleCodec.decode(where), Limits.MAX_COMPILED_FILTER_BYTES);
+            ScanFilter filter = ScanFilter.compile(
+                    RuleCodec.decode(where),
+                    MatchingVersion.fromNumber(where.getMatchingVersion()),
+                    Limits.MAX_COMPILED_FILTER_BYTES);
             return new Entry(filter, filter.getHeapBytes());
         });
     }

@@ -507,7 +507,7 @@ class DecisionLogTest {
             return new Decisions(
                     getQueryId(),
                     isSweep,
-                    new Snapshot(getRuleVersion(), ByteString.EMPTY, 0xab, List.of("risk")),
+                    new Snapshot(getRuleVersion(), ByteString.EMPTY, 4, 0xab, List.of("risk")),
                     getJoinedRowCount,
                     getJoinedRowCount * ROW_BYTES,
                     Collections.nCopies(getJoinedRowCount, decision));

@@ -51,7 +51,8 @@ class StoredFormatIT {
                             CatalogRequest.newBuilder().setGetTopology(true).build())
                     .getTopology();
 
-            assertThat(node.readMetric("catalog_head_version")).isEqualTo(20);
+            // The leader may already have added the version that activates this release's matcher.
+            assertThat(node.readMetric("catalog_head_version")).isBetween(20.0, 21.0);
             assertThat(rules.rules())
                     .containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, 20)
                             .boxed()

@@ -12,7 +12,7 @@ import io.shunt.decisionlog.DecisionLog;
 import io.shunt.decisionlog.DecisionSearch;
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ScanJson;
-import io.shunt.protocol.RowMatcher;
+import io.shunt.rules.MatchingVersion;
 import io.shunt.rules.RuleIndex;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -129,7 +129,8 @@ public final class DecisionsCommand implements Callable<Integer> {
                     indexedVersion = decision.ruleVersion();
                     index = RuleIndex.build(
                             catalog.getRules(indexedVersion).rules(),
-                            List.copyOf(decision.scores().keySet()));
+                            List.copyOf(decision.scores().keySet()),
+                            selectMatcher(decision));
                 }
                 Match match = index.match(
                         decision.scan(),
@@ -149,11 +150,17 @@ public final class DecisionsCommand implements Callable<Integer> {
         printLine("Reproduced %d of %<d verdicts".formatted(decisions.size()));
     }
 
+    /** Returns the matcher that gave the verdict, or the nearest that this release implements. */
+    private static MatchingVersion selectMatcher(Decision decision) {
+        return MatchingVersion.fromNumber(Math.clamp(
+                decision.matchingVersion(), MatchingVersion.V3.getNumber(), MatchingVersion.LATEST.getNumber()));
+    }
+
     private static String describeMatchingChange(Decision decision) {
-        return decision.matchingVersion() == RowMatcher.MATCHING_VERSION
+        return decision.matchingVersion() == selectMatcher(decision).getNumber()
                 ? ""
                 : " with this release's matching=%d, but a release with matching=%d logged the verdict; reproduce it with that release's `shunt rules test --draft`"
-                        .formatted(RowMatcher.MATCHING_VERSION, decision.matchingVersion());
+                        .formatted(selectMatcher(decision).getNumber(), decision.matchingVersion());
     }
 
     private void printLine(String line) {

@@ -6,6 +6,7 @@ import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.TopologyChanges;
 import io.shunt.catalog.history.ContentHashes;
 import io.shunt.catalog.history.HistoryLimits;
+import io.shunt.catalog.history.MatcherUpgrade;
 import io.shunt.catalog.recovery.Lineages;
 import io.shunt.catalog.recovery.RevokedTokens;
 import io.shunt.catalog.scorer.ScorerUsage;
@@ -177,6 +178,9 @@ public final class Backups {
 
     private static void checkAlreadyRestored(CatalogState state, RestoreOptions options, long backupVersion) {
         VersionInfo head = state.getVersion(state.headVersion()).getInfo();
+        if (head.getVersion() > backupVersion && head.getAuthor().equals(MatcherUpgrade.AUTHOR)) {
+            head = state.getVersion(CatalogCodec.getPreviousVersion(head)).getInfo();
+        }
         boolean isRepublished = head.getAuthor().equals(Lineages.RECOVERY_AUTHOR)
                 && CatalogCodec.getPreviousVersion(head) == backupVersion;
 

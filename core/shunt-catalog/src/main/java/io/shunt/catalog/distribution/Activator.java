@@ -201,11 +201,13 @@ public final class Activator {
     private long computeDeadlineNanos(StoredVersion stored, long now) {
         VersionInfo info = stored.getInfo();
         Map.Entry<Long, PendingVersion> previous = pendingByVersion.lowerEntry(info.getVersion());
+        int compiledRuleCount =
+                info.getMatchingVersion() != 0 ? info.getRuleCount() : info.getAddedCount() + info.getModifiedCount();
         long previousRemainingNanos = previous == null ? 0 : previous.getValue().deadlineNanos - now;
         return now
                 + Math.max(BASE_TIMEOUT_NANOS, previousRemainingNanos)
                 + Math.max(
-                        TIMEOUT_PER_RULE_NANOS * (info.getAddedCount() + info.getModifiedCount()),
+                        TIMEOUT_PER_RULE_NANOS * compiledRuleCount,
                         TIMEOUT_PER_BYTE_NANOS * stored.getDelta().size());
     }
 

@@ -8,6 +8,7 @@ import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.VersionTransfer;
+import io.shunt.rules.MatchingVersion;
 import io.shunt.rules.RuleIndex;
 import java.util.List;
 import java.util.function.Supplier;
@@ -44,7 +45,10 @@ record ReceivedVersion(VersionTransfer transfer, ByteString content, HeldVersion
         RuleDelta delta = CatalogCodec.parse(RuleDelta.parser(), content);
         // Without a base, the worker is starting or lagging, and has no queries to leave CPU for.
         return base == null
-                ? RuleIndex.build(CatalogCodec.viewUpserts(delta), scorerNames)
+                ? RuleIndex.build(
+                        CatalogCodec.viewUpserts(delta),
+                        scorerNames,
+                        MatchingVersion.fromNumber(transfer.getMatchingVersion()))
                 : base.index()
                         .withScorerNames(scorerNames, checkpoint)
                         .apply(CatalogCodec.viewUpserts(delta), delta.getDeletedIdsList(), checkpoint);

@@ -45,22 +45,28 @@ public final class VersionServer {
         }
         long lag = state.activeVersion() - version;
         if (state.hasVersion(version)
-                && state.hasVersion(version + 1)
+                && hasDelta(state, version + 1)
                 && held.getContentHash().equals(state.getContentHash(version))
                 && lag <= (version == 0 ? 1 : MAX_DELTA_LAG)) {
             long lastVersion = Math.min(state.getPublishedVersion(), version + MAX_OFFER_COUNT);
-            for (long next = version + 1; next <= lastVersion && state.hasVersion(next); next++) {
+            for (long next = version + 1; next <= lastVersion && hasDelta(state, next); next++) {
                 send(worker, offerDelta(state.getVersion(next), held.getCompiledFormat()));
             }
-        } else if (selectFullVersion(state) > version) {
+        } else if (selectFullVersion(state, version) > version) {
             if (waitingWorkerById.isEmpty()) {
-                replica.background().submit(this::encodeFullVersion, this::sendFullVersion, exception -> {
+                replica.background().submit(() -> encodeFullVersion(version), this::sendFullVersion, exception -> {
                     LOG.error("cannot encode the active rule version", exception);
                     waitingWorkerById.clear();
                 });
             }
             waitingWorkerById.put(worker.getId(), worker);
         }
+    }
+
+    /** An index cannot change its matcher, so a worker needs all rules of a version that does. */
+    private static boolean hasDelta(CatalogState state, long version) {
+        return state.hasVersion(version)
+                && (version == 1 || state.getMatchingVersion(version) == state.getMatchingVersion(version - 1));
     }
 
     private VersionTransfer.Builder offerDelta(StoredVersion stored, String compiledFormat) {
@@ -78,14 +84,21 @@ public final class VersionServer {
     }
 
     /** Returns the active version, or a later one that no delta leads to. */
-    private static long selectFullVersion(CatalogState state) {
+    private static long selectFullVersion(CatalogState state, long heldVersion) {
+        if (heldVersion >= state.activeVersion()
+                && state.hasVersion(heldVersion + 1)
+                && !hasDelta(state, heldVersion + 1)) {
+            return heldVersion + 1;
+        }
         long firstAboveFloor = state.topology().getLineage().getVersionFloor() + 1;
         return Math.max(state.activeVersion(), state.hasVersion(firstAboveFloor) ? firstAboveFloor : 0);
     }
 
-    private RuleTable.Encoded encodeFullVersion() {
+    private RuleTable.Encoded encodeFullVersion(long heldVersion) {
         CatalogState state = replica.getState();
-        return replica.table().getTable(state, selectFullVersion(state)).encode(state);
+        return replica.table()
+                .getTable(state, selectFullVersion(state, heldVersion))
+                .encode(state);
     }
 
     private void sendFullVersion(RuleTable.Encoded encoded) {
@@ -104,6 +117,8 @@ public final class VersionServer {
     private void send(Peer worker, VersionTransfer.Builder transfer) {
         transfer.setClusterVersion(Topology.getClusterVersion(replica.getState().topology()))
                 .clearScorerNames()
+                .setMatchingVersion(
+                        replica.getState().getMatchingVersion(transfer.getId().getVersion()))
                 .addAllScorerNames(replica.getState().topology().getScorerNamesList());
         CatalogMessages.send(worker, CatalogMessage.newBuilder().setVersionTransfer(transfer));
     }

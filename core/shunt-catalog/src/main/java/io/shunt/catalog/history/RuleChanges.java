@@ -19,6 +19,7 @@ import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.rules.CompiledRules;
+import io.shunt.rules.MatchingVersion;
 import io.shunt.rules.RuleValidator;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,7 +103,10 @@ public final class RuleChanges {
                 restoresStoredRules || delta.getSerializedSize() <= HistoryLimits.MAX_SMALL_DELTA_BYTES);
 
         List<String> scorerNames = state.topology().getScorerNamesList();
-        var compiledRules = new CompiledRules(scorerNames, delta.getUpsertsCount());
+        MatchingVersion matchingVersion = base.version() == 0
+                ? MatcherUpgrade.getTargetVersion(state)
+                : MatchingVersion.fromNumber(state.getMatchingVersion(base.version()));
+        var compiledRules = new CompiledRules(scorerNames, matchingVersion, delta.getUpsertsCount());
         var sizes = new CompiledSizes(base.rules(), compiledRules, base.cache());
         change.getEntries().forEach(entry -> compileEntry(entry, sizes, restoresStoredRules));
         long compiledBytes =
@@ -117,6 +121,7 @@ public final class RuleChanges {
                         .setComment(request.getChangeOptions().getComment())
                         .setCreatedAtMillis(wallTimeMillis)
                         .setRuleCount(ruleCount)
+                        .setMatchingVersion(base.version() == 0 ? matchingVersion.getNumber() : 0)
                         .setAddedCount(addedCount)
                         .setModifiedCount(delta.getUpsertsCount() - addedCount)
                         .setDeletedCount(delta.getDeletedIdsCount())

@@ -12,10 +12,13 @@ import io.shunt.protocol.wire.RuleForm;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionDelta;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Combines the changes between two versions into one {@link VersionDelta}. */
 public final class VersionDeltaBuilder {
+    private final CatalogState state;
     private final GetDelta request;
     private final RuleTable firstTable;
     private final VersionDelta.Builder delta = VersionDelta.newBuilder();
@@ -25,7 +28,8 @@ public final class VersionDeltaBuilder {
 
     private long byteCount;
 
-    private VersionDeltaBuilder(GetDelta request, RuleTable firstTable) {
+    private VersionDeltaBuilder(CatalogState state, GetDelta request, RuleTable firstTable) {
+        this.state = state;
         this.request = request;
         this.firstTable = firstTable;
     }
@@ -40,8 +44,11 @@ public final class VersionDeltaBuilder {
         }
         state.checkNotSkipped(request.getFromVersion());
         state.checkNotSkipped(toVersion);
-        var builder = new VersionDeltaBuilder(request, table.getTable(state, request.getFromVersion()));
+        var builder = new VersionDeltaBuilder(state, request, table.getTable(state, request.getFromVersion()));
         for (StoredVersion version : state.listVersions(request.getFromVersion(), toVersion)) {
+            if (version.getInfo().getMatchingVersion() != 0) {
+                builder.renewAllForms(version.getInfo().getVersion());
+            }
             builder.addChange(version.getDelta(), version.getInfo().getVersion());
         }
         builder.addChange(proposal, toVersion + 1);
@@ -52,6 +59,16 @@ public final class VersionDeltaBuilder {
                 .setContentHash(state.getContentHash(toVersion))
                 .setRuleCount(state.getVersion(toVersion).getInfo().getRuleCount())
                 .build();
+    }
+
+    /** Any rule may match other scans under a new matcher, so the delta then has the whole catalog under both. */
+    private void renewAllForms(long version) {
+        Set<String> ids = new LinkedHashSet<>(firstTable.listIds());
+        ids.addAll(openFormById.keySet());
+        for (String id : ids) {
+            RuleForm.Builder form = openFormById.get(id);
+            replaceForm(id, form != null ? form.getRule() : firstTable.findRule(id), version);
+        }
     }
 
     private void addChange(ByteString encodedChange, long version) {
@@ -84,7 +101,8 @@ public final class VersionDeltaBuilder {
                                     byteCount - form.getRule().size()));
         }
         if (!form.getRule().isEmpty()) {
-            delta.addForms(form.setLastVersion(lastVersion));
+            delta.addForms(form.setLastVersion(lastVersion)
+                    .setMatchingVersion(state.getMatchingVersion(form.getFirstVersion())));
         }
     }
 }

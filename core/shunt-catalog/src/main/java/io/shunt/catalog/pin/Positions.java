@@ -9,7 +9,7 @@ import io.shunt.protocol.wire.ClusterState;
 /** Treats a {@link Pin} as two registers that only rise: the active rule version and the topology epoch. */
 public final class Positions {
     /** What a node knows before it has read its cluster file. */
-    public static final Pin EMPTY = new Pin(0, ByteString.EMPTY, new Topology(ClusterState.getDefaultInstance()));
+    public static final Pin EMPTY = new Pin(0, ByteString.EMPTY, 0, new Topology(ClusterState.getDefaultInstance()));
 
     private Positions() {}
 
@@ -20,7 +20,7 @@ public final class Positions {
                 .setActiveVersion(pin.ruleVersion())
                 .setEpoch(pin.topology().getEpoch());
         if (pin.ruleVersion() > receiverVersion) {
-            position.setContentHash(pin.contentHash());
+            position.setContentHash(pin.contentHash()).setMatchingVersion(pin.matchingVersion());
         }
         if (pin.topology().getEpoch() > receiverEpoch) {
             position.setTopology(pin.topology().getState());
@@ -36,7 +36,11 @@ public final class Positions {
         Pin merged = pin;
         if (position.getActiveVersion() > pin.ruleVersion()
                 && !position.getContentHash().isEmpty()) {
-            merged = new Pin(position.getActiveVersion(), position.getContentHash(), merged.topology());
+            merged = new Pin(
+                    position.getActiveVersion(),
+                    position.getContentHash(),
+                    position.getMatchingVersion(),
+                    merged.topology());
         }
         if (position.getTopology().getEpoch() > pin.topology().getEpoch()) {
             merged = withTopology(merged, new Topology(position.getTopology()));
@@ -52,7 +56,7 @@ public final class Positions {
     }
 
     public static Pin withTopology(Pin pin, Topology topology) {
-        return new Pin(pin.ruleVersion(), pin.contentHash(), topology);
+        return new Pin(pin.ruleVersion(), pin.contentHash(), pin.matchingVersion(), topology);
     }
 
     /** Returns false if every catalog disk was lost in between, which makes versions and epochs incomparable. */

@@ -82,6 +82,8 @@ final class PartExecution implements RowPipeline.Listener {
         return (coveredCallIds.contains(part.getCallId()) || scan instanceof ScanExecution)
                 && request.message().getSweep().equals(firstRequest.message().getSweep())
                 && part.getTokenHash().equals(first.getTokenHash())
+                // Under another matcher, a where selects other rows.
+                && part.getMatchingVersion() == first.getMatchingVersion()
                 && part.getScorerDigest() == first.getScorerDigest()
                 && part.getTopologyEpoch() == first.getTopologyEpoch()
                 && request.deadlineNanos() - firstRequest.deadlineNanos() < request.getTimeoutNanos() / 4;

@@ -1,6 +1,7 @@
 package io.shunt.query.execution;
 
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.ScanSlice;
@@ -30,7 +31,7 @@ final class RowCounter {
     private static final int MAX_SLICE_COUNT = 512;
 
     private final SweepExecution sweep;
-    private final SweepQuery query;
+    private final ConditionsRecord where;
     private final TaskTracker tasks;
     private final Fragment fragment;
     private long rowCount;
@@ -39,17 +40,18 @@ final class RowCounter {
     /** A replica group's uncounted slices, and its replicas that have no task. */
     private record Group(Queue<ScanSlice> slices, Queue<NodeModel> idleReplicas) {}
 
-    private RowCounter(SweepExecution sweep, TaskTracker tasks, Fragment fragment) {
+    private RowCounter(SweepExecution sweep, TaskTracker tasks, Fragment fragment, ConditionsRecord where) {
         this.sweep = sweep;
-        this.query = sweep.request.message().getSweep();
+        this.where = where;
         this.tasks = tasks;
         this.fragment = fragment;
     }
 
     static void startCounting(
             SweepExecution sweep, Snapshot snapshot, TaskTracker tasks, Topology topology, long nowNanos) {
-        Plan plan = Planner.planPart(sweep.request.message().getSweep(), snapshot, topology);
-        var counter = new RowCounter(sweep, tasks, plan.createReadFragment(0));
+        SweepQuery query = sweep.request.message().getSweep();
+        Plan plan = Planner.planPart(query, snapshot, topology);
+        var counter = new RowCounter(sweep, tasks, plan.createReadFragment(0), Planner.pinWhere(query, snapshot));
         for (ScanRange range : ((PlanNode.QuorumScan) plan.getLeaf()).ranges()) {
             var group = new Group(new ArrayDeque<>(), new ArrayDeque<>());
             group.slices().add(ScanSlice.newBuilder().setRange(range).build());
@@ -87,7 +89,7 @@ final class RowCounter {
         private void send() {
             // Even an empty where makes the replica read the rows. Its index would count a resent row twice.
             SliceRequest.Builder request =
-                    SliceRequest.newBuilder().setSlice(slice).setWhere(query.getWhere());
+                    SliceRequest.newBuilder().setSlice(slice).setWhere(where);
             sendTask(
                     Task.newBuilder().setSlice(request),
                     sweep.request.deadlineNanos(),

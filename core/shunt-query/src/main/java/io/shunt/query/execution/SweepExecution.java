@@ -153,6 +153,7 @@ public final class SweepExecution extends QueryExecution {
                 .setPart(PartQuery.newBuilder()
                         .setRuleVersion(snapshot.ruleVersion())
                         .setContentHash(snapshot.contentHash())
+                        .setMatchingVersion(snapshot.matchingVersion())
                         .setScorerDigest(snapshot.scorerDigest())
                         .addAllScorerNames(snapshot.scorerNames())
                         .setTopologyEpoch(router.getLayout().getTopology().getEpoch())

@@ -2,6 +2,7 @@ package io.shunt.query.plan;
 
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.SweepQuery;
 import java.util.ArrayList;
@@ -49,9 +50,16 @@ public final class Planner {
         if (query.hasRecall()) {
             scan = new PlanNode.DeltaFilter(scan, query.getRecall().getSinceVersion());
         } else if (query.hasWhere()) {
-            scan = new PlanNode.Filter(scan, query.getWhere());
+            scan = new PlanNode.Filter(scan, pinWhere(query, snapshot));
         }
         return aggregate(addStages(scan, snapshot), query, snapshot);
+    }
+
+    /** Returns the sweep's {@code where} for a task, so that every replica applies it with the same matcher. */
+    public static ConditionsRecord pinWhere(SweepQuery query, Snapshot snapshot) {
+        return query.getWhere().toBuilder()
+                .setMatchingVersion(snapshot.matchingVersion())
+                .build();
     }
 
     private static Plan aggregate(PlanNode source, SweepQuery query, Snapshot snapshot) {

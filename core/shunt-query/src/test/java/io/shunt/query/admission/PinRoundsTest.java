@@ -101,6 +101,6 @@ class PinRoundsTest {
     }
 
     private void answerRound(int index, long version) {
-        sentRounds.get(index).accept(new Pin(version, ByteString.EMPTY, createTopology(1, 1, 1)));
+        sentRounds.get(index).accept(new Pin(version, ByteString.EMPTY, 4, createTopology(1, 1, 1)));
     }
 }

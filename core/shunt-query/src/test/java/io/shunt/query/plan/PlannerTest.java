@@ -86,7 +86,8 @@ class PlannerTest {
         assertThat(((QuorumScan) plan.getLeaf()).ranges())
                 .extracting(ScanRange::getGroupId, range -> List.copyOf(range.getStationsList()), ScanRange::getTo)
                 .containsExactly(tuple(0, List.of("a0", "b0"), query.getTo()), tuple(2, List.of("a2"), query.getTo()));
-        assertThat(plan.createReadFragment(0).createTask().getWhere()).isEqualTo(query.getWhere());
+        assertThat(plan.createReadFragment(0).createTask().getWhere())
+                .isEqualTo(query.getWhere().toBuilder().setMatchingVersion(4).build());
         assertThat(plan.createReadFragment(2).createTask().getScorerIndexesList())
                 .containsExactly(0, 1);
     }
