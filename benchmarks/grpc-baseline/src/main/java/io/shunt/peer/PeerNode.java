@@ -123,7 +123,7 @@ public final class PeerNode {
     }
 
     private Component assembleCoordinator() {
-        var writer = new QuorumWriter(context);
+        var writer = new QuorumWriter(context, Runnable::run);
         ManagedChannel joinWorkers = channels.connectBalanced(
                 PeerClient.findAddresses(config, NodeRole.RULE, NodeRole.MIXED),
                 Map.of(Methods.JOIN_SCREEN, PeerTuning.SCREEN_HEDGE_MS, Methods.JOIN_SWEEP, PeerTuning.SWEEP_HEDGE_MS));
@@ -142,7 +142,7 @@ public final class PeerNode {
 
     private Component assembleIntake() throws IOException {
         var replica = new ScanReplica(
-                context,
+                context, Runnable::run,
                 new FileDisk(options.dataDirectory().resolve("scans")),
                 new BackgroundThread("scan-write", loop),
                 new BackgroundThread("scan-read", loop));

@@ -1,5 +1,6 @@
 package io.shunt.catalog;
 
+import io.shunt.protocol.wire.GroupCopyProgress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -228,7 +229,11 @@ public final class TestCluster {
             components.add(new GroupRegistration(
                     context,
                     groupId ->
-                            readyGroupIdsByNodeId.getOrDefault(nodeId, Set.of()).contains(groupId)));
+                            readyGroupIdsByNodeId.getOrDefault(nodeId, Set.of()).contains(groupId),
+                    () -> topologyById.get(nodeId).getState().getGroupsList().stream()
+                            .filter(group -> group.hasChange() && readyGroupIdsByNodeId.getOrDefault(nodeId, Set.of()).contains(group.getId()))
+                            .map(group -> GroupCopyProgress.newBuilder().setGroupId(group.getId()).setGroupEpoch(group.getEpoch()).setIsComplete(true).build())
+                            .toList()));
         }
         if (role == NodeRole.RULE) {
             workerById.put(nodeId, new RuleSubscription(context, background, indexCache));

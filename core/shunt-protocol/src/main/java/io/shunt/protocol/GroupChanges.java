@@ -1,5 +1,7 @@
 package io.shunt.protocol;
 
+import io.shunt.protocol.wire.ScanRange;
+import java.util.Collections;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.ClusterState;
@@ -95,11 +97,27 @@ public final class GroupChanges {
                 .build();
     }
 
+    /** Release 0.3.0 appended replicas to a group without raising its epoch. */
+    public static boolean isLaterConfiguration(ReplicaGroup group, ReplicaGroup earlier) {
+        return group.getId() == earlier.getId()
+                && group.getStationsList().equals(earlier.getStationsList())
+                && (group.getEpoch() == earlier.getEpoch()
+                        ? group.getReplicasCount() > earlier.getReplicasCount()
+                                && Collections.indexOfSubList(group.getReplicasList(), earlier.getReplicasList()) == 0
+                        : group.getEpoch() > earlier.getEpoch());
+    }
+
     /** Returns whether {@code nodeId} is a member that may lack the rows of earlier epochs. */
     public static boolean isJoining(ReplicaGroup group, String nodeId) {
         return group.hasChange()
                 && group.getReplicasList().contains(nodeId)
                 && !group.getChange().getSourcesList().contains(nodeId);
+    }
+
+    /** Returns a range that names {@code group}, and the epochs in which a member may answer for it. */
+    public static ScanRange.Builder createRange(ReplicaGroup group) {
+        ScanRange.Builder range = ScanRange.newBuilder().setGroupId(group.getId()).setGroupEpoch(group.getEpoch());
+        return group.hasChange() ? range.setPreviousGroupEpoch(group.getChange().getPreviousEpoch()) : range;
     }
 
     /** Returns the members that are not joining. */

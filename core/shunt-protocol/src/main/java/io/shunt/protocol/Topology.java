@@ -37,14 +37,6 @@ public final class Topology {
         state.getTokensList().forEach(grant -> grantByTokenHash.put(grant.getTokenHash(), grant));
     }
 
-    /** Returns whether {@code group} is {@code earlier} with further replicas. */
-    public static boolean isGrownGroup(ReplicaGroup group, ReplicaGroup earlier) {
-        return group.getId() == earlier.getId()
-                && group.getStationsList().equals(earlier.getStationsList())
-                && group.getReplicasCount() > earlier.getReplicasCount()
-                && Collections.indexOfSubList(group.getReplicasList(), earlier.getReplicasList()) == 0;
-    }
-
     public ClusterState getState() {
         return state;
     }

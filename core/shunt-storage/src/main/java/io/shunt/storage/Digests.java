@@ -20,7 +20,8 @@ final class Digests {
 
     private Digests() {}
 
-    static DigestQuery createQuery(NavigableMap<Long, Bucket> buckets, long fromSecond, boolean settledOnly) {
+    static DigestQuery createQuery(NavigableMap<Long, Bucket> allBuckets, long fromSecond, long toSecond, boolean settledOnly) {
+        NavigableMap<Long, Bucket> buckets = allBuckets.headMap(toSecond, false);
         DigestQuery.Builder query =
                 DigestQuery.newBuilder().setFromSecond(fromSecond).setSettledOnly(settledOnly);
         Long second = buckets.ceilingKey(fromSecond);
@@ -28,7 +29,7 @@ final class Digests {
             query.addSpanDigests(computeSpanDigest(buckets, second));
             second = buckets.ceilingKey(getSpanEnd(second));
         }
-        return query.setToSecond(second == null ? Long.MAX_VALUE : getSpanStart(second))
+        return query.setToSecond(second == null ? toSecond : getSpanStart(second))
                 .build();
     }
 
@@ -39,7 +40,7 @@ final class Digests {
         Long firstSecond = buckets.ceilingKey(query.getFromSecond());
         for (int spanCount = 0; firstSecond != null && spanCount < MAX_SPAN_COUNT; spanCount++) {
             if (!remoteSpans.contains(computeSpanDigest(buckets, firstSecond))) {
-                buckets.subMap(firstSecond, getSpanEnd(firstSecond)).forEach((second, bucket) -> {
+                selectSpan(buckets, firstSecond).forEach((second, bucket) -> {
                     if (bucket.rowCount > 0
                             && !(query.getSettledOnly() && nowNanos - bucket.lastWriteNanos < SETTLE_NANOS)) {
                         page.addSecondDigests(bucket.getDigest(second));
@@ -55,8 +56,13 @@ final class Digests {
     /** Covers the seconds from {@code fromSecond} to the end of its span. */
     private static RowDigest computeSpanDigest(NavigableMap<Long, Bucket> buckets, long fromSecond) {
         var total = new Bucket();
-        buckets.subMap(fromSecond, getSpanEnd(fromSecond)).values().forEach(total::merge);
+        selectSpan(buckets, fromSecond).values().forEach(total::merge);
         return total.getDigest(getSpanStart(fromSecond));
+    }
+
+    /** {@code buckets} has {@code fromSecond}, and may be a view that ends within its span. */
+    private static NavigableMap<Long, Bucket> selectSpan(NavigableMap<Long, Bucket> buckets, long fromSecond) {
+        return buckets.subMap(fromSecond, true, Math.min(getSpanEnd(fromSecond) - 1, buckets.lastKey()), true);
     }
 
     private static long getSpanStart(long second) {

@@ -3,144 +3,201 @@ package io.shunt.storage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.SliceSource;
+import io.shunt.protocol.TopologyPinner;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.GroupCopyProgress;
 import io.shunt.protocol.wire.HandoffStatus;
 import io.shunt.protocol.wire.RepairReply;
 import io.shunt.protocol.wire.RepairRequest;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.ReplicaStatus;
-import io.shunt.protocol.wire.RowDigest;
 import io.shunt.protocol.wire.RowPage;
 import io.shunt.protocol.wire.RowQuery;
 import io.shunt.protocol.wire.StorageMessage;
+import io.shunt.protocol.wire.WriteAck;
 import io.shunt.storage.retention.RetentionWindow;
+import io.shunt.storage.row.Rows;
 import io.shunt.storage.store.PageReader;
 import io.shunt.storage.store.ScanStore;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This node's membership in one replica group. Each start, and each loss of rows, begins a new incarnation, which
- * registers with its peers, then acknowledges writes and merges from them, and then answers reads and repairs in the
- * background. A peer makes an incarnation durable before it replies, and echoes it in its acknowledgements.
+ * This node's part in one replica group, whose transitions {@link ReplicaState} lists. Each start, and each loss of rows,
+ * begins a new incarnation, which registers with its peers in each epoch of the group. A peer makes the incarnation and the
+ * epoch durable before it replies, and echoes the incarnation in its acknowledgements. Messages of other epochs are ignored.
  */
 final class GroupReplica implements Merge.Owner {
     static final long REPAIR_INTERVAL_NANOS = SECONDS.toNanos(10);
+    /** The low bits of an incarnation are random, so that two starts on one old disk differ. */
+    static final int NONCE_BITS = 36;
 
     private static final Logger LOG = LoggerFactory.getLogger(GroupReplica.class);
     private static final long RECOVERY_RETRY_NANOS = MILLISECONDS.toNanos(200);
-    /** The low bits of an incarnation are random, so that two starts on one old disk differ. */
-    static final int NONCE_BITS = 36;
+
+    /** What a recovery starts from. */
+    private enum Origin {
+        /** The node was just added to the group, or the group to the cluster, so no quorum relies on it for any row. */
+        ADDED,
+        /** The disk has no state of the group, and may have lost it. */
+        EMPTY_DISK,
+        EARLIER_INCARNATION
+    }
 
     ReplicaGroup group;
 
     private final NodeContext context;
     private final EventLoop loop;
+    private final String ownId;
     private final ScanStore store;
     private final PageReader reader;
+    private final TopologyPinner pinner;
     private final Runnable onReady;
-    private final int ownIndex;
     private final IncarnationHistory history;
     private final RollbackQuorum rollbacks;
+    private final PeerMerges merges;
     private final LongAdder repairedRowCounter;
-    private final List<NavigableMap<Long, RowDigest>> mergedDigestsByPeer = new ArrayList<>();
     /** The latest request of each peer that awaits a durable state. */
-    private final NavigableMap<Integer, RepairRequest> deferredRequests = new TreeMap<>();
+    private final NavigableMap<String, RepairRequest> deferredRequestByPeerId = new TreeMap<>();
+    /** The replicas, this one included, that have rows which sweeps cannot find. */
+    private final Set<String> nodeIdsWithMisplacedRows = new HashSet<>();
+
+    private ReplicaState state = ReplicaState.OPENING;
+    private Origin origin = Origin.EMPTY_DISK;
+    private List<String> peerIds = List.of();
+    /** 0 until the end of {@link ReplicaState#DISCOVERING}. */
+    private long incarnation;
 
     private Recovery recovery;
     private Handoff handoff;
-    /** 0 while a replica without state asks whether its peers remember an earlier incarnation. */
-    private long incarnation;
+    /** Present while this node is a member of a group with a pending change. */
+    private @Nullable GroupCopy copy;
 
-    private boolean announced;
-    private boolean ready;
-    private boolean suspect;
-    /** Whether the group was just added, and neither this disk nor any peer so far knows an earlier incarnation. */
-    private boolean isNewGroup;
-
-    /** Whether the disk had an incarnation when the store was opened. */
-    private boolean hasState;
-
-    /** Whether the replica became ready with the rows that it had lost in memory, and its state files still record the loss. */
-    private boolean hasUnwrittenRepair;
-
-    private boolean isClosed;
-    /** Whether the topology is from before the group grew. Its smaller quorums would miss confirmed rows. */
-    private boolean isOutdated;
-
-    /** The replicas, this one included, that have rows which sweeps cannot find, as a bit mask. */
-    private int replicasWithMisplacedRows;
-    /** The replicas of all groups in this node's topology, which later ones never reduce. */
-    private int totalReplicaCount;
-
+    private long topologyEpoch;
     private long mergedRowCount;
-    private @Nullable Merge merge;
-    private int lastPeerIndex;
-    /** The peers that were suspect or whose merge failed since the last timer, as a bit mask. */
-    private int failedPeers;
-
     private Cancellable timer = () -> {};
 
-    GroupReplica(NodeContext context, ScanStore store, PageReader reader, ReplicaGroup group, Runnable onReady) {
+    GroupReplica(
+            NodeContext context, ScanStore store, PageReader reader, TopologyPinner pinner, ReplicaGroup group, Runnable onReady) {
         this.context = context;
         this.loop = context.loop();
+        this.ownId = context.nodeId();
         this.store = store;
         this.reader = reader;
+        this.pinner = pinner;
         this.group = group;
         this.onReady = onReady;
-        this.ownIndex = group.getReplicasList().indexOf(context.nodeId());
         this.history = store.state.getHistory(group.getId());
         this.rollbacks = store.state.getRollbacks(group.getId());
-        this.lastPeerIndex = ownIndex;
-        this.recovery = new Recovery(group, loop.nanoTime(), /* isJoining= */ false, /* hasRestarted= */ false);
+        this.merges = new PeerMerges(loop, store, reader, this, group.getId());
+        this.recovery = new Recovery(group, ownId, loop.nanoTime());
         this.handoff = new Handoff(group);
         this.repairedRowCounter = context.metrics().getCounter("storage_repaired_rows_total");
-        group.getReplicasList().forEach(_ -> mergedDigestsByPeer.add(new TreeMap<>()));
     }
 
     /**
      * Starts a new incarnation on a store that was just opened, or for a group that was just learned.
      *
      * @param isStarted whether the catalog has recorded that the group has served
-     * @param isAdded whether the group was just added, so that a lack of state is expected
+     * @param isAdded whether this node cannot have acknowledged a confirmed write since it became a member
      */
     void open(boolean isStarted, boolean isAdded) {
-        isOutdated = !store.acceptsLoss() && history.hasServedLargerGroup(group.getReplicasCount(), ownIndex);
-        if (isOutdated) {
+        if (!store.acceptsLoss()
+                && (!followsEpoch(group, store.state.getEpoch(group.getId())) || history.hasServedLargerGroup(group, ownId))) {
+            state = ReplicaState.OUTDATED;
             return;
         }
-        history.initialize(group.getReplicasCount(), ownIndex);
-        rollbacks.recordStart(ownIndex);
-        if (store.acceptsLoss()) {
+        boolean isJoining = GroupChanges.isJoining(group, ownId);
+        boolean isFirstJoin = isJoining && store.state.getEpoch(group.getId()) != group.getEpoch();
+        adoptGroup(group);
+        if (isFirstJoin) {
+            history.forgetPeers(ownId);
+        }
+        if (store.acceptsLoss() || isFirstJoin) {
             rollbacks.clearStarts();
         }
-        hasState = getIncarnations().get(ownIndex) != 0;
-        isNewGroup = isAdded && !isStarted && !hasState;
-        if (hasState) {
+        if ((isAdded && isJoining) || history.getHighestIncarnation(ownId) != 0) {
+            origin = isAdded && isJoining ? Origin.ADDED : Origin.EARLIER_INCARNATION;
             startIncarnation();
             return;
         }
+        origin = isAdded ? Origin.ADDED : Origin.EMPTY_DISK;
         // Peers with empty disks remember no earlier incarnation, so only the catalog can reveal this loss.
-        if (isStarted) {
-            store.state.setJoining(group.getId());
+        if (isStarted && !isJoining) {
+            store.state.setLostRows(group.getId(), true);
         }
-        suspect = true;
         restartRecovery();
+    }
+
+    /** Returns false if the catalog has lost {@code knownEpoch}. A joining member copies every row, whatever it has served. */
+    private boolean followsEpoch(ReplicaGroup next, long knownEpoch) {
+        return next.getEpoch() == knownEpoch
+                || (next.getEpoch() > knownEpoch
+                        && (!next.hasChange()
+                                || next.getChange().getPreviousEpoch() >= knownEpoch
+                                || GroupChanges.isJoining(next, ownId)));
+    }
+
+    /** Continues under {@code next} and returns true, unless it redefines the group, or removes this node or adds it again. */
+    boolean tryReconfigure(ReplicaGroup next) {
+        if (next.equals(group)) {
+            return true;
+        }
+        boolean isCompletion = group.hasChange() && next.equals(GroupChanges.completeChange(group));
+        boolean hasStayed = GroupChanges.isJoining(next, ownId)
+                ? isMember() && next.getChange().getPreviousEpoch() == group.getEpoch()
+                : GroupChanges.listParticipants(next).contains(ownId);
+        if (!state.exchangesMessages()
+                || !hasStayed
+                || !next.getStationsList().equals(group.getStationsList())
+                || !(isCompletion || (next.getEpoch() > group.getEpoch() && followsEpoch(next, group.getEpoch())))) {
+            return false;
+        }
+        adoptGroup(next);
+        if (!state.isServing()) {
+            // Peers that were merged before a change was complete need not have had the rows of earlier epochs.
+            restartRecovery();
+        } else if (isCompletion) {
+            copy = null;
+            handoff = new Handoff(group);
+            merges.cancelMerge();
+        } else {
+            registerInEpoch();
+        }
+        return true;
+    }
+
+    private void adoptGroup(ReplicaGroup next) {
+        group = next;
+        List<String> participantIds = GroupChanges.listParticipants(group);
+        peerIds = participantIds.stream().filter(id -> !id.equals(ownId)).toList();
+        history.initialize(group, ownId);
+        rollbacks.initialize(group, ownId);
+        merges.setParticipants(participantIds, ownId);
+        nodeIdsWithMisplacedRows.retainAll(participantIds);
+        deferredRequestByPeerId.values().removeIf(request -> request.getGroupEpoch() != group.getEpoch());
+        store.state.setEpoch(group.getId(), group.getEpoch());
+    }
+
+    void retire() {
+        state = ReplicaState.RETIRED;
+        copy = null;
+        merges.cancelMerge();
+        timer.cancel();
     }
 
     /**
@@ -149,9 +206,9 @@ final class GroupReplica implements Merge.Owner {
      * @param lacksCommits whether that process had a longer log than this one found
      */
     void learnWitnessedIncarnation(long witnessedIncarnation, boolean lacksCommits) {
-        history.addIncarnation(ownIndex, witnessedIncarnation);
+        history.addIncarnation(ownId, witnessedIncarnation);
         boolean isRolledBack = lacksCommits && history.isRestoredIncarnation(witnessedIncarnation);
-        if (isRolledBack || history.hasForgottenIncarnation(ownIndex)) {
+        if (isRolledBack || history.hasForgottenIncarnation(ownId)) {
             LOG.warn("This disk is older than what the node last reported for group {}", group.getId());
             startIncarnation(/* lostRows= */ true);
         }
@@ -166,7 +223,7 @@ final class GroupReplica implements Merge.Owner {
 
     /** Handles a coordinator's record of a commit of {@code commitIncarnation} beyond the log that this process found. */
     void learnMissingCommit(long commitIncarnation) {
-        learnRollback(commitIncarnation, /* isLate= */ ready);
+        learnRollback(commitIncarnation, /* isLate= */ state.isServing());
     }
 
     /** Detects a rollback from which an earlier process may have recovered without knowing of it. */
@@ -189,96 +246,127 @@ final class GroupReplica implements Merge.Owner {
         exchangeStatus();
     }
 
-    /** Continues a ready replica under {@code grownGroup}. It keeps answering reads, and acknowledges once it has registered again. */
-    void growGroup(ReplicaGroup grownGroup) {
-        group = grownGroup;
-        while (mergedDigestsByPeer.size() < group.getReplicasCount()) {
-            mergedDigestsByPeer.add(new TreeMap<>());
-        }
-        history.initialize(group.getReplicasCount(), ownIndex);
-        store.state.markDirty();
-        deferredRequests.clear();
-        restartRecovery();
-        ready = true;
-    }
-
-    /** Ends the membership, because a recovered catalog has removed or redefined the group. */
-    void close() {
-        isClosed = true;
-        restartRecovery();
-        timer.cancel();
-    }
-
     /** While any replica has misplaced rows, all refuse reads, because the rows may belong to this group's stations. */
-    void setMisplacedRows(boolean hasMisplacedRows, int newTotalReplicaCount) {
-        boolean hasChanged =
-                hasMisplacedRows != hasMisplacedRows(ownIndex) || newTotalReplicaCount != totalReplicaCount;
-        totalReplicaCount = newTotalReplicaCount;
-        recordMisplacedRows(ownIndex, hasMisplacedRows);
-        if (hasChanged) {
+    void setMisplacedRows(boolean hasMisplacedRows, long newTopologyEpoch) {
+        boolean isNewEpoch = newTopologyEpoch != topologyEpoch;
+        topologyEpoch = newTopologyEpoch;
+        if (recordMisplacedRows(ownId, hasMisplacedRows) || (hasMisplacedRows && isNewEpoch)) {
             exchangeStatus();
         }
     }
 
+    /** Returns whether that is a change. */
+    private boolean recordMisplacedRows(String nodeId, boolean hasMisplacedRows) {
+        return hasMisplacedRows ? nodeIdsWithMisplacedRows.add(nodeId) : nodeIdsWithMisplacedRows.remove(nodeId);
+    }
+
     /** Sends this replica's status to every peer, which replies with its own. */
     void exchangeStatus() {
-        if (announced) {
-            sendStatus(_ -> true);
-        }
+        sendStatus(_ -> true);
     }
 
     /** Stops answering until peers confirm this incarnation again. They reply only to the node's current address. */
-    void restartRecovery() {
-        cancelMerge();
-        boolean isJoining = ownIndex == group.getReplicasCount() - 1 && store.state.isJoining(group.getId());
-        recovery = new Recovery(group, loop.nanoTime(), isJoining, hasState);
-        handoff = new Handoff(group);
-        mergedDigestsByPeer.forEach(Map::clear);
-        announced = false;
-        ready = false;
+    void onAddressChanged() {
+        if (state.exchangesMessages()) {
+            requireMerges();
+            restartRecovery();
+        }
+    }
+
+    /** Called when another process with this node's id may have acknowledged writes. */
+    private void requireMerges() {
+        origin = origin == Origin.ADDED ? Origin.EMPTY_DISK : origin;
+    }
+
+    private void restartRecovery() {
+        if (incarnation == 0) {
+            state = ReplicaState.DISCOVERING;
+        } else {
+            state = GroupChanges.isJoining(group, ownId) ? ReplicaState.JOINING : ReplicaState.RECOVERING;
+        }
+        merges.forgetDigests();
         mergedRowCount = 0;
+        registerInEpoch();
+    }
+
+    private void registerInEpoch() {
+        merges.cancelMerge();
+        recovery = new Recovery(group, ownId, loop.nanoTime());
+        handoff = new Handoff(group);
+        copy = null;
+        if (group.hasChange() && isMember() && state != ReplicaState.DISCOVERING) {
+            var newCopy = new GroupCopy(store, group, ownId, MILLISECONDS.toSeconds(loop.wallTimeMillis()));
+            copy = newCopy;
+            pinner.pinTopology(() -> {
+                newCopy.recordPin();
+                advance();
+            });
+        }
         scheduleTimer();
         advance();
+    }
+
+    ReplicaState getState() {
+        return state;
     }
 
     long getIncarnation() {
         return incarnation;
     }
 
-    List<Long> getIncarnations() {
-        return history.getHighestIncarnations();
+    void addIncarnations(WriteAck.Builder ack) {
+        for (String nodeId : group.getReplicasList()) {
+            ack.addIncarnations(history.getHighestIncarnation(nodeId));
+        }
     }
 
-    boolean hasState() {
-        return hasState;
+    boolean hasEarlierIncarnation() {
+        return origin == Origin.EARLIER_INCARNATION;
+    }
+
+    /** Returns whether the replica was added to a group that can answer reads without it, and has lost no row. */
+    boolean isNewMember() {
+        return origin == Origin.ADDED && group.hasChange();
+    }
+
+    boolean isMember() {
+        return group.getReplicasList().contains(ownId);
     }
 
     boolean canAcknowledge() {
-        return store.isOpen() && announced && incarnation != 0 && recovery.isRegistered();
+        return store.isOpen()
+                && state.exchangesMessages()
+                && state != ReplicaState.DISCOVERING
+                && recovery.isAnnounced
+                && recovery.isRegistered()
+                && isMember();
     }
 
-    boolean isReady() {
-        return ready && store.isLoaded();
+    boolean isServing() {
+        return state.isServing() && store.isLoaded();
     }
 
-    boolean hasUnwrittenRepair() {
-        return hasUnwrittenRepair;
+    /** Returns whether the replica counts towards a read quorum for the rows from {@code fromSecond} on. */
+    boolean canAnswerReads(long fromSecond) {
+        boolean hasRows = state.isServing() || (isNewMember() && copy != null && fromSecond >= copy.getCopiedFromSecond());
+        return hasRows && store.isLoaded() && isMember() && nodeIdsWithMisplacedRows.isEmpty() && !mayHaveLostRows();
     }
 
-    boolean canAnswerReads() {
-        return isReady() && replicasWithMisplacedRows == 0 && !mayHaveLostRows();
-    }
-
-    /** Returns whether a ready replica must first merge from a further peer, which may have the only copy of a commit. */
+    /** Returns whether a serving replica must first merge from a further peer, which may have the only copy of a commit. */
     boolean mayHaveLostRows() {
-        return rollbacks.mayHaveLostRows(group) && !isLossAccepted();
+        return rollbacks.mayHaveLostRows() && !isLossAccepted();
+    }
+
+    @Nullable
+    GroupCopyProgress describeCopy() {
+        return copy == null ? null : copy.describeProgress(isTrustedByPeers() && !mayHaveLostRows());
     }
 
     String describeRecovery() {
-        if (isOutdated) {
-            return ("group %d had more replicas than the catalog's %d, which may have confirmed scans that this disk lacks; "
+        if (state == ReplicaState.OUTDATED) {
+            return ("group %d had more replicas or a later epoch than the catalog's, and may have confirmed scans that this disk lacks; "
                             + "restore the catalog that had them, or create the file scans/%s and restart to accept the loss")
-                    .formatted(group.getId(), group.getReplicasCount(), ScanStore.ACCEPT_LOSS_FILE_NAME);
+                    .formatted(group.getId(), ScanStore.ACCEPT_LOSS_FILE_NAME);
         }
         String damagedFile = store.findDamagedFile();
         if (hasLostRows() && recovery.isWriteQuorumSuspect()) {
@@ -291,30 +379,32 @@ final class GroupReplica implements Merge.Owner {
                                     : "file " + damagedFile + " is corrupt, missing or unreadable",
                             ScanStore.ACCEPT_LOSS_FILE_NAME);
         }
+        GroupCopyProgress progress = describeCopy();
+        if (state == ReplicaState.JOINING && progress != null) {
+            return "joining group %d: %d rows are copied and about %d remain%s"
+                    .formatted(
+                            group.getId(),
+                            progress.getRowCount(),
+                            progress.getRemainingRowCount(),
+                            progress.getLacksSpace() ? "; waiting for free disk space" : "");
+        }
         return "recovering group %d: %s; %d rows are copied and about %d remain"
-                .formatted(
-                        group.getId(),
-                        recovery.describeProgress(),
-                        mergedRowCount,
-                        merge == null ? 0 : merge.countMissingRows());
+                .formatted(group.getId(), recovery.describeProgress(), mergedRowCount, merges.countMissingRows());
     }
 
     boolean isBusy(RowQuery query) {
-        return isReady() && reader.isBusy(query);
+        return isServing() && reader.isBusy(query);
     }
 
-    /** Calls {@code onPage} once, with null if the page cannot be read. */
-    void readPage(RowQuery query, SliceSource.@Nullable RowVisitor visitor, Consumer<@Nullable RowPage> onPage) {
-        readInIncarnation(query, onRead -> reader.read(group.getId(), addStationNames(query), visitor, onRead), onPage);
-    }
-
-    private RowQuery addStationNames(RowQuery query) {
-        return query.toBuilder().addAllStationNames(group.getStationsList()).build();
-    }
-
-    /** A cursor is valid only in the incarnation that issued it, because it points into that incarnation's cache or segments. */
-    private void readInIncarnation(
-            RowQuery query, Consumer<Consumer<@Nullable RowPage>> startRead, Consumer<@Nullable RowPage> onPage) {
+    /**
+     * Calls {@code onPage} once, with null if the page cannot be read. A cursor is valid only in the incarnation that issued
+     * it, because it points into that incarnation's cache or segments.
+     */
+    void readPage(
+            RowQuery query,
+            SliceSource.@Nullable RowVisitor visitor,
+            PageReader.Priority priority,
+            Consumer<@Nullable RowPage> onPage) {
         long readIncarnation = incarnation;
         if (!store.isLoaded()
                 || incarnation == 0
@@ -322,8 +412,9 @@ final class GroupReplica implements Merge.Owner {
             onPage.accept(null);
             return;
         }
-        startRead.accept(page -> {
-            if (page == null || !store.isLoaded() || incarnation != readIncarnation) {
+        RowQuery namedQuery = query.toBuilder().addAllStationNames(group.getStationsList()).build();
+        reader.read(group.getId(), namedQuery, visitor, priority, page -> {
+            if (page == null || !store.isLoaded() || incarnation != readIncarnation || state == ReplicaState.RETIRED) {
                 onPage.accept(null);
             } else if (page.hasNextCursor()) {
                 onPage.accept(page.toBuilder()
@@ -335,125 +426,149 @@ final class GroupReplica implements Merge.Owner {
         });
     }
 
-    void onRequest(String senderId, RepairRequest request) {
-        int peerIndex = learnStatus(senderId, request.getStatus());
-        if (peerIndex >= 0) {
-            deferredRequests.put(peerIndex, request);
-            if (announced
-                    && isStarting()
-                    && request.getRequestId() == 0
-                    && request.getIncarnations(ownIndex) != incarnation) {
-                // The peer has just started, so it missed the announcement.
-                sendRequest(peerIndex, RepairRequest.newBuilder());
-            }
-            advance();
-        }
-    }
-
-    void onReply(String senderId, RepairReply reply) {
-        int peerIndex = learnStatus(senderId, reply.getStatus());
-        if (peerIndex < 0 || reply.getIncarnations(ownIndex) != incarnation) {
+    void onRequest(String peerId, RepairRequest request) {
+        if (!learnStatus(peerId, request.getGroupEpoch(), request.getStatus())) {
             return;
         }
-        recovery.recordRegistration(peerIndex, reply.getSuspect());
-        if (merge != null && merge.peerIndex == peerIndex) {
-            merge.onReply(reply);
+        deferredRequestByPeerId.put(peerId, request);
+        if (isStarting() && request.getRequestId() == 0 && !echoesIncarnation(request.getStatus())) {
+            // The peer has just started, so it missed the announcement.
+            sendStatus(peerId::equals);
         }
         advance();
     }
 
-    /** Takes every step whose conditions hold. */
-    void advance() {
-        if (isClosed || isOutdated || !store.isOpen() || !store.state.isSaved()) {
-            return;
-        }
-        while (!deferredRequests.isEmpty()) {
-            Map.Entry<Integer, RepairRequest> entry = deferredRequests.pollFirstEntry();
-            answerRequest(entry.getKey(), entry.getValue());
-        }
-        if (!announced) {
-            announced = true;
-            announceIncarnation();
-        }
-        if (incarnation == 0 && (isNewGroup ? recovery.knowsEarlierIncarnations() : recovery.canStartIncarnation())) {
-            startIncarnation();
-            return;
-        }
-        if (hasUnwrittenRepair && isReady()) {
-            if (canClearLoss()) {
-                store.state.setLostRows(group.getId(), false);
-            } else {
-                hasUnwrittenRepair = store.state.hasLostRows(group.getId());
-            }
-        }
-        if (incarnation == 0 || !store.isLoaded()) {
-            return;
-        }
-        if (ready) {
-            continueHandoffs();
-            return;
-        }
-        if (tryCompleteHandoff()) {
-            finishRecovery();
-            return;
-        }
-        if (merge != null) {
-            return;
-        }
-        if (store.findDamagedFile() != null || isLossAccepted()) {
-            recovery.requireMergeQuorum();
-        }
-        boolean lostRows = hasLostRows() && !isLossAccepted();
-        // A first incarnation has acknowledged nothing, so no read quorum relies on it for any row.
-        if (!isNewGroup && !(recovery.isComplete(lostRows, loop.nanoTime()) && tryInheritWatermark(lostRows))) {
-            startMerge(peerIndex -> recovery.needsMerge(peerIndex, lostRows) && (failedPeers & (1 << peerIndex)) == 0);
-        } else {
-            finishRecovery();
+    void onReply(String peerId, RepairReply reply) {
+        if (learnStatus(peerId, reply.getGroupEpoch(), reply.getStatus()) && echoesIncarnation(reply.getStatus())) {
+            recovery.recordRegistration(peerId, reply.getSuspect());
+            merges.onReply(peerId, reply);
+            advance();
         }
     }
 
-    private void continueHandoffs() {
-        if (merge == null && store.writer.getFailure() == null) {
-            findNextPeer(peerIndex -> handoff.needsMerge(peerIndex) && (failedPeers & (1 << peerIndex)) == 0)
-                    .ifPresent(this::startMergeFrom);
+    private boolean echoesIncarnation(ReplicaStatus status) {
+        return IncarnationHistory.findHighestIncarnation(status, ownId) == incarnation;
+    }
+
+    /** Takes every step whose conditions hold. */
+    void advance() {
+        if (!state.exchangesMessages() || !store.isOpen() || !store.state.isSaved()) {
+            return;
+        }
+        while (!deferredRequestByPeerId.isEmpty()) {
+            var entry = deferredRequestByPeerId.pollFirstEntry();
+            answerRequest(entry.getKey(), entry.getValue());
+        }
+        if (!recovery.isAnnounced) {
+            recovery.isAnnounced = true;
+            announceIncarnation();
+        }
+        if (state == ReplicaState.DISCOVERING) {
+            if (origin == Origin.ADDED ? recovery.knowsEarlierIncarnations() : recovery.isRegistered()) {
+                startIncarnation();
+            }
+        } else if (store.isLoaded()) {
+            switch (state) {
+                case JOINING -> continueJoining();
+                case RECOVERING -> continueRecovery();
+                default -> continueServing();
+            }
+        }
+    }
+
+    private void continueJoining() {
+        if (isCopying()) {
+            continueCopy();
+        } else {
+            state = ReplicaState.RECOVERING;
+            continueRecovery();
+        }
+    }
+
+    private void continueRecovery() {
+        if (tryCompleteHandoff()) {
+            finishRecovery();
+        } else if (!merges.isRunning()) {
+            boolean lostRows = hasLostRows() && !isLossAccepted();
+            if (origin == Origin.ADDED || (recovery.isComplete(lostRows, loop.nanoTime()) && tryInheritWatermark(lostRows))) {
+                finishRecovery();
+            } else {
+                startMerge(peerId -> recovery.needsMerge(peerId, lostRows), Merge.Scope.RECOVERY);
+            }
+        }
+    }
+
+    private void continueServing() {
+        if (state == ReplicaState.SERVING_FROM_MEMORY) {
+            if (canClearLoss()) {
+                store.state.setLostRows(group.getId(), false);
+            } else if (!store.state.hasLostRows(group.getId())) {
+                state = ReplicaState.SERVING;
+            }
+        }
+        if (store.writer.getFailure() == null) {
+            continueCopy();
+            startMerge(handoff::needsMerge, Merge.Scope.RECOVERY);
+        }
+    }
+
+    private boolean isCopying() {
+        return copy != null && !copy.isComplete();
+    }
+
+    private void continueCopy() {
+        GroupCopy runningCopy = copy;
+        if (runningCopy != null) {
+            startMerge(peerId -> recovery.isRegisteredWith(peerId) && runningCopy.needsMerge(peerId), runningCopy.getScope());
+        }
+    }
+
+    private void startMerge(Predicate<String> isEligible, Merge.Scope scope) {
+        if (!merges.isRunning()) {
+            merges.findNextPeer(isEligible).ifPresent(peerId -> {
+                handoff.recordMergeStart(scope.equals(Merge.Scope.RECOVERY));
+                merges.startMerge(peerId, scope);
+            });
         }
     }
 
     private boolean tryCompleteHandoff() {
         long watermarkSecond = handoff.getWatermarkSecond();
         if (!recovery.isRegistered()
-                || !handoff.isComplete(ownIndex, incarnation)
+                || !handoff.isComplete(ownId, incarnation)
                 || (watermarkSecond > store.state.getWatermarkSecond()
                         && store.purgePolicy.isPremature(watermarkSecond))) {
             return false;
         }
-        cancelMerge();
+        merges.cancelMerge();
         store.raiseWatermark(watermarkSecond);
         return true;
     }
 
     /** Returns whether the recovery has to wait for free space. */
     private boolean needsHandoff() {
-        return !ready
+        return state == ReplicaState.RECOVERING
+                && !group.hasChange()
                 && store.isLoaded()
                 && store.writer.getFailure() != null
                 && (!store.writer.hasCapacity() || needsDurableRows());
     }
 
     private void finishRecovery() {
+        if (hasLostRows()) {
+            giveUpExpiredRows();
+        }
         if (canClearLoss()) {
             store.state.setLostRows(group.getId(), false);
-        } else {
-            LOG.info("Recovered group {} with {} rows copied from peers", group.getId(), mergedRowCount);
-            ready = true;
-            hasUnwrittenRepair = store.state.hasLostRows(group.getId());
-            rollbacks.recordRecovery(group, recovery);
-            suspect = false;
-            failedPeers = 0;
-            isNewGroup = false;
-            scheduleTimer();
-            onReady.run();
+            return;
         }
+        LOG.info("Recovered group {} with {} rows copied from peers", group.getId(), mergedRowCount);
+        state = store.state.hasLostRows(group.getId()) ? ReplicaState.SERVING_FROM_MEMORY : ReplicaState.SERVING;
+        origin = Origin.EARLIER_INCARNATION;
+        rollbacks.recordRecovery(recovery);
+        merges.resumePeers();
+        scheduleTimer();
+        onReady.run();
     }
 
     private boolean canClearLoss() {
@@ -483,36 +598,42 @@ final class GroupReplica implements Merge.Owner {
         return recovery.hasEnoughIntactPeers() || isLossAccepted();
     }
 
-    /** A ready replica records the damage of files as repaired. */
+    /** A serving replica records the damage of files as repaired. */
     @Override
     public boolean needsDurableRows() {
         return store.findDamagedFile() != null;
     }
 
-    /** Also true for a ready replica whose replaced rows wait in memory for a full disk. */
+    /** Also true for a serving replica whose replaced rows wait in memory for a full disk. */
     private boolean hasLostRows() {
         return store.state.hasLostRows(group.getId()) || store.findDamagedFile() != null;
     }
 
-    /** Returns whether the operator has accepted the loss, or every row from before this recovery has expired. */
     private boolean isLossAccepted() {
-        return store.acceptsLoss()
-                || recovery.getElapsedNanos(loop.nanoTime())
-                        > MILLISECONDS.toNanos(store.window.getRetentionMillis() + RetentionWindow.MAX_FUTURE_MILLIS);
+        return store.acceptsLoss() || haveEarlierRowsExpired();
+    }
+
+    private boolean haveEarlierRowsExpired() {
+        return recovery.getElapsedNanos(loop.nanoTime())
+                > MILLISECONDS.toNanos(store.window.getRetentionMillis() + RetentionWindow.MAX_FUTURE_MILLIS);
+    }
+
+    /** If a loss ends because its rows have expired, a longer retention must not bring their range back. */
+    private void giveUpExpiredRows() {
+        if (haveEarlierRowsExpired()) {
+            store.raiseWatermark(Rows.toEpochSecond(store.getAcceptedRange().getFromNanos()));
+        }
     }
 
     /** The replica of a new group can answer reads before it is registered. */
     private boolean isStarting() {
-        return !ready || !recovery.isRegistered();
+        return !state.isServing() || !recovery.isRegistered() || isCopying();
     }
 
     @Override
-    public void sendRequest(int peerIndex, RepairRequest.Builder request) {
-        request.setGroupId(group.getId())
-                .clearIncarnations()
-                .addAllIncarnations(getIncarnations())
-                .setStatus(createStatus());
-        send(peerIndex, StorageMessage.newBuilder().setRepairRequest(request));
+    public void sendRequest(String peerId, RepairRequest.Builder request) {
+        request.setGroupId(group.getId()).setGroupEpoch(group.getEpoch()).setStatus(createStatus());
+        send(peerId, StorageMessage.newBuilder().setRepairRequest(request));
     }
 
     @Override
@@ -522,189 +643,139 @@ final class GroupReplica implements Merge.Owner {
     }
 
     @Override
-    public void onMergeEnded(Merge endedMerge, boolean succeeded) {
-        merge = null;
+    public void onMergeEnded(Merge merge, boolean succeeded) {
         // A peer lowers a watermark in the future at its next start or write.
-        boolean isUsable = succeeded
-                && (store.acceptsLoss() || !store.purgePolicy.isInFuture(endedMerge.getPeerWatermarkSecond()));
-        if (isUsable) {
-            recovery.recordMerge(endedMerge);
+        boolean isUsable =
+                succeeded && (store.acceptsLoss() || !store.purgePolicy.isInFuture(merge.getPeerWatermarkSecond()));
+        boolean isDurable = !store.writer.hasUnwrittenRowsToRead();
+        boolean isFromServingPeer = isUsable && merge.wasPeerReady() && isDurable;
+        if (isUsable && merge.scope.purpose() != Merge.Purpose.COPY) {
+            recovery.recordMerge(merge);
+            if (!merge.wasPeerSuspect()) {
+                rollbacks.recordMerge(merge.peerId, isDurable);
+            }
         }
-        if (isUsable && !endedMerge.wasPeerSuspect()) {
-            rollbacks.recordMerge(endedMerge.peerIndex, /* isDurable= */ !store.writer.hasUnwrittenRowsToRead());
-        }
-        boolean countsForHandoff = isUsable && endedMerge.wasPeerReady() && !store.writer.hasUnwrittenRowsToRead();
-        if (countsForHandoff && handoff.recordMerge(endedMerge)) {
+        if (isFromServingPeer && handoff.recordMerge(merge.peerId, merge.getPeerWatermarkSecond())) {
             exchangeStatus();
         }
-        if (!isUsable || endedMerge.wasPeerSuspect() || (ready && !countsForHandoff)) {
-            failedPeers |= 1 << endedMerge.peerIndex;
+        boolean isProgress = !merge.wasPeerSuspect() && (state == ReplicaState.RECOVERING ? isUsable : isFromServingPeer);
+        if (isProgress && copy != null && isCopying() && state != ReplicaState.RECOVERING) {
+            isProgress = copy.recordMerge(merge);
+        }
+        if (!isProgress) {
+            merges.postponePeer(merge.peerId);
         }
         advance();
     }
 
     private void startIncarnation() {
-        startIncarnation(history.hasForgottenIncarnation(ownIndex));
+        startIncarnation(history.hasForgottenIncarnation(ownId));
     }
 
     private void startIncarnation(boolean lostRows) {
         if (lostRows) {
-            isNewGroup = false;
+            requireMerges();
             store.state.setLostRows(group.getId(), true);
         }
-        long counter = (getIncarnations().get(ownIndex) >>> NONCE_BITS) + 1;
+        long counter = (history.getHighestIncarnation(ownId) >>> NONCE_BITS) + 1;
         incarnation = (counter << NONCE_BITS) | loop.random().nextLong(1L << NONCE_BITS);
-        history.addOwnIncarnation(ownIndex, incarnation, lostRows);
+        history.addOwnIncarnation(ownId, incarnation, lostRows);
         store.state.markDirty();
         restartRecovery();
     }
 
-    /** Merges a peer's status, and returns its index, or -1 if its message must be ignored. */
-    private int learnStatus(String senderId, ReplicaStatus status) {
-        int peerIndex = group.getReplicasList().indexOf(senderId);
-        if (peerIndex < 0
-                || peerIndex == ownIndex
-                || isOutdated
+    /** Merges a peer's status. Returns false if its message must be ignored. */
+    private boolean learnStatus(String peerId, long groupEpoch, ReplicaStatus status) {
+        if (!state.exchangesMessages()
                 || !store.isOpen()
-                || status.getRecentIncarnationsCount()
-                        != history.getRecentIncarnations().size()) {
-            return -1;
+                || groupEpoch != group.getEpoch()
+                || !peerIds.contains(peerId)
+                || !status.getIncarnationsByNodeIdMap().keySet().containsAll(group.getReplicasList())) {
+            return false;
         }
-        store.clocks.recordTime(senderId, status.getWallTimeMillis());
-        // A peer whose topology is from a stale catalog replica takes the rows of later groups as misplaced.
-        if (status.getTotalReplicaCount() >= totalReplicaCount) {
-            recordMisplacedRows(peerIndex, status.getHasMisplacedRows());
+        store.clocks.recordTime(peerId, status.getWallTimeMillis());
+        // A peer with an earlier topology takes the rows of later groups as misplaced.
+        if (!status.getHasMisplacedRows() || status.getTopologyEpoch() >= topologyEpoch) {
+            recordMisplacedRows(peerId, status.getHasMisplacedRows());
         }
-        if (history.addRecentIncarnations(status.getRecentIncarnationsList())) {
+        if (history.mergeStatus(status)) {
             store.state.markDirty();
         }
-        rollbacks.recordPeerRollback(peerIndex, status.getRolledBackIncarnation());
+        rollbacks.recordPeerRollback(peerId, status.getRolledBackIncarnation());
         checkForLostRows();
-        handoff.recordStatus(peerIndex, status.getHandoff());
-        return peerIndex;
+        handoff.recordStatus(peerId, status.getHandoff());
+        return true;
     }
 
     private void checkForLostRows() {
-        rollbacks.markLostQuorum(group);
+        rollbacks.markLostQuorum();
         rollbacks.invalidateEarlierMerges();
-        if (history.hasForgottenIncarnation(ownIndex)) {
+        if (history.hasForgottenIncarnation(ownId)) {
             startIncarnation();
         }
     }
 
-    private void recordMisplacedRows(int replicaIndex, boolean hasMisplacedRows) {
-        if (hasMisplacedRows != hasMisplacedRows(replicaIndex)) {
-            replicasWithMisplacedRows ^= 1 << replicaIndex;
-        }
-    }
-
-    private boolean hasMisplacedRows(int replicaIndex) {
-        return (replicasWithMisplacedRows & (1 << replicaIndex)) != 0;
-    }
-
     private ReplicaStatus createStatus() {
-        HandoffStatus.Builder handoffStatus = isRecovered() ? handoff.createStatus() : HandoffStatus.newBuilder();
-        return ReplicaStatus.newBuilder()
+        HandoffStatus.Builder handoffStatus = isTrustedByPeers() ? handoff.createStatus() : HandoffStatus.newBuilder();
+        ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
                 .setHandoff(handoffStatus.setRequestedIncarnation(needsHandoff() ? incarnation : 0))
                 .setWallTimeMillis(loop.wallTimeMillis())
-                .addAllRecentIncarnations(history.getRecentIncarnations())
-                .setHasMisplacedRows(hasMisplacedRows(ownIndex))
-                .setTotalReplicaCount(totalReplicaCount)
-                .setRolledBackIncarnation(rollbacks.getReportedIncarnation())
-                .build();
+                .setHasMisplacedRows(nodeIdsWithMisplacedRows.contains(ownId))
+                .setTopologyEpoch(topologyEpoch)
+                .setRolledBackIncarnation(rollbacks.getReportedIncarnation());
+        history.addToStatus(status);
+        return status.build();
     }
 
     private void announceIncarnation() {
-        sendStatus(peerIndex -> !recovery.isRegisteredWith(peerIndex));
+        sendStatus(peerId -> !recovery.isRegisteredWith(peerId));
     }
 
-    private void sendStatus(IntPredicate isReceiver) {
-        for (int peerIndex = 0; peerIndex < group.getReplicasCount(); peerIndex++) {
-            if (peerIndex != ownIndex && isReceiver.test(peerIndex)) {
-                sendRequest(peerIndex, RepairRequest.newBuilder());
-            }
+    private void sendStatus(Predicate<String> isReceiver) {
+        if (recovery.isAnnounced && state.exchangesMessages()) {
+            peerIds.stream().filter(isReceiver).forEach(peerId -> sendRequest(peerId, RepairRequest.newBuilder()));
         }
     }
 
-    /** Digests omit the rows in memory, so a peer cannot recover them from this replica. */
-    private boolean isRecovered() {
-        return isReady() && !hasUnwrittenRepair;
+    private boolean isTrustedByPeers() {
+        return state == ReplicaState.SERVING && store.isLoaded();
     }
 
-    private void answerRequest(int peerIndex, RepairRequest request) {
-        boolean isRecovered = isRecovered();
+    private void answerRequest(String peerId, RepairRequest request) {
+        boolean isTrusted = isTrustedByPeers();
         RepairReply.Builder reply = RepairReply.newBuilder()
                 .setGroupId(group.getId())
-                .addAllIncarnations(getIncarnations())
+                .setGroupEpoch(group.getEpoch())
                 .setStatus(createStatus())
                 .setRequestId(request.getRequestId())
-                .setReady(isRecovered)
-                .setSuspect((!isRecovered && (suspect || hasLostRows())) || mayHaveLostRows());
+                .setRowCount(store.index.getRowCount(group.getId()))
+                .setReady(isTrusted)
+                .setSuspect((!isTrusted && (!hasEarlierIncarnation() || hasLostRows())) || mayHaveLostRows());
         if (request.hasRowQuery()) {
-            RowQuery query = request.getRowQuery();
-            readInIncarnation(
-                    query, onRead -> reader.readForMerge(group.getId(), addStationNames(query), onRead), page -> {
-                        if (page != null) {
-                            reply.setRowPage(page);
-                        }
-                        sendReply(peerIndex, reply);
-                    });
+            var priority = request.getIsForCopy() ? PageReader.Priority.COPY : PageReader.Priority.MERGE;
+            readPage(request.getRowQuery(), null, priority, page -> {
+                if (page != null) {
+                    reply.setRowPage(page);
+                }
+                sendReply(peerId, reply);
+            });
             return;
         }
         if (store.isLoaded() && request.hasDigestQuery()) {
             reply.setDigestPage(Digests.answerQuery(
                     store.index.getBuckets(group.getId()), request.getDigestQuery(), loop.nanoTime()));
         }
-        sendReply(peerIndex, reply);
+        sendReply(peerId, reply);
     }
 
-    private void sendReply(int peerIndex, RepairReply.Builder reply) {
+    private void sendReply(String peerId, RepairReply.Builder reply) {
         reply.setWatermarkSecond(store.state.getWatermarkSecond());
-        send(peerIndex, StorageMessage.newBuilder().setRepairReply(reply));
+        send(peerId, StorageMessage.newBuilder().setRepairReply(reply));
     }
 
     /** Sends replies to the topology's address too, so that a replaced node that is still running cannot register. */
-    private void send(int peerIndex, StorageMessage.Builder message) {
-        context.network()
-                .getPeer(group.getReplicas(peerIndex))
-                .send(Envelope.newBuilder().setStorage(message).build());
-    }
-
-    /** Starts a merge with the next eligible peer in round-robin order. */
-    private void startMerge(IntPredicate isEligible) {
-        findNextPeer(isEligible).ifPresent(peerIndex -> {
-            lastPeerIndex = peerIndex;
-            startMergeFrom(peerIndex);
-        });
-    }
-
-    private OptionalInt findNextPeer(IntPredicate isEligible) {
-        return IntStream.rangeClosed(1, group.getReplicasCount())
-                .map(step -> (lastPeerIndex + step) % group.getReplicasCount())
-                .filter(peerIndex -> peerIndex != ownIndex && isEligible.test(peerIndex))
-                .findFirst();
-    }
-
-    private void startMergeFrom(int peerIndex) {
-        boolean includesAllSeconds = !ready || handoff.needsMerge(peerIndex);
-        handoff.recordMergeStart(includesAllSeconds);
-        merge = new Merge(
-                loop,
-                store,
-                reader,
-                this,
-                group.getId(),
-                peerIndex,
-                includesAllSeconds,
-                mergedDigestsByPeer.get(peerIndex));
-        merge.start();
-    }
-
-    private void cancelMerge() {
-        if (merge != null) {
-            merge.cancel();
-            merge = null;
-        }
+    private void send(String peerId, StorageMessage.Builder message) {
+        context.network().getPeer(peerId).send(Envelope.newBuilder().setStorage(message).build());
     }
 
     private void scheduleTimer() {
@@ -719,20 +790,23 @@ final class GroupReplica implements Merge.Owner {
 
     private void onTimer() {
         scheduleTimer();
-        failedPeers = 0;
+        merges.resumePeers();
+        if (rollbacks.mayHaveLostRows()) {
+            giveUpExpiredRows();
+        }
         if (isLossAccepted()) {
             rollbacks.clearStarts();
         }
-        if (replicasWithMisplacedRows != 0 || needsHandoff()) {
+        if (!nodeIdsWithMisplacedRows.isEmpty() || needsHandoff()) {
             exchangeStatus();
         }
         if (isStarting()) {
-            if (announced) {
-                announceIncarnation();
-            }
+            announceIncarnation();
             advance();
-        } else if (merge == null && store.isLoaded() && store.writer.getFailure() == null) {
-            startMerge(_ -> true);
+        }
+        if ((!isStarting() || mayHaveLostRows()) && isServing() && store.writer.getFailure() == null) {
+            startMerge(handoff::needsMerge, Merge.Scope.RECOVERY);
+            startMerge(_ -> true, Merge.Scope.REPAIR);
         }
     }
 }

@@ -2,106 +2,109 @@ package io.shunt.storage;
 
 import io.shunt.protocol.wire.HandoffStatus;
 import io.shunt.protocol.wire.ReplicaGroup;
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Lets a replica recover that has no space for the rows that it lacks. W of its peers merge from each other instead, and are then
- * a write quorum of every row that it has acknowledged. An instance has both roles, for one {@link Recovery}. Sets of peers are
- * bit masks of their indexes. See journal/bugs/full-disk-handoff.md.
+ * a write quorum of every row that it has acknowledged. An instance has both roles, for one {@link Recovery}. It does nothing
+ * during a change, when the members need not have the rows of earlier epochs. See journal/bugs/full-disk-handoff.md.
  */
 final class Handoff {
+    /** A peer's request in its highest incarnation. */
+    private static final class Request {
+        final String requesterId;
+        final long incarnation;
+        /** The peers of the merges that started after the request. */
+        final Set<String> mergedPeerIds = new HashSet<>();
+
+        boolean precedesRunningMerge;
+
+        Request(String requesterId, long incarnation) {
+            this.requesterId = requesterId;
+            this.incarnation = incarnation;
+        }
+    }
+
     private final ReplicaGroup group;
-    private final HandoffStatus[] statusByPeer;
-    /** The highest incarnation in which each peer has asked for a handoff, or 0. */
-    private final long[] requestedIncarnations;
-    /** The sources of the merges that started after each peer's request. */
-    private final int[] mergedPeersByRequester;
-
-    /** The peers whose request preceded the start of the running merge. */
-    private int mergeRequesters;
-
+    private final Map<String, HandoffStatus> statusByPeerId = new HashMap<>();
+    private final Map<String, Request> requestByPeerId = new TreeMap<>();
     private long mergedWatermarkSecond;
 
     Handoff(ReplicaGroup group) {
         this.group = group;
-        this.statusByPeer = new HandoffStatus[group.getReplicasCount()];
-        this.requestedIncarnations = new long[group.getReplicasCount()];
-        this.mergedPeersByRequester = new int[group.getReplicasCount()];
-        Arrays.fill(statusByPeer, HandoffStatus.getDefaultInstance());
     }
 
-    void recordStatus(int peerIndex, HandoffStatus status) {
-        statusByPeer[peerIndex] = status;
-        if (status.getRequestedIncarnation() > requestedIncarnations[peerIndex]) {
-            requestedIncarnations[peerIndex] = status.getRequestedIncarnation();
-            mergedPeersByRequester[peerIndex] = 0;
-            mergeRequesters &= ~(1 << peerIndex);
+    void recordStatus(String peerId, HandoffStatus status) {
+        if (group.hasChange()) {
+            return;
+        }
+        statusByPeerId.put(peerId, status);
+        Request request = requestByPeerId.get(peerId);
+        if (status.getRequestedIncarnation() > (request == null ? 0 : request.incarnation)) {
+            requestByPeerId.put(peerId, new Request(peerId, status.getRequestedIncarnation()));
         }
     }
 
     /** Returns the requests that this replica has completed. */
     HandoffStatus.Builder createStatus() {
         HandoffStatus.Builder status = HandoffStatus.newBuilder().setWatermarkSecond(mergedWatermarkSecond);
-        streamRequesters()
+        requestByPeerId.values().stream()
                 .filter(this::hasMergedEnough)
-                .forEach(index -> status.putCompletedIncarnationByReplicaIndex(index, requestedIncarnations[index]));
+                .forEach(request -> status.putCompletedIncarnationByNodeId(request.requesterId, request.incarnation));
         return status;
     }
 
-    /** Returns whether another peer's request needs a merge from {@code peerIndex}. */
-    boolean needsMerge(int peerIndex) {
-        return streamRequesters()
-                .anyMatch(index -> index != peerIndex
-                        && statusByPeer[index].getRequestedIncarnation() != 0
-                        && !hasMergedEnough(index)
-                        && (mergedPeersByRequester[index] & (1 << peerIndex)) == 0);
+    /** Returns whether another peer's request needs a merge from {@code peerId}. */
+    boolean needsMerge(String peerId) {
+        return requestByPeerId.values().stream()
+                .anyMatch(request -> lacksMerge(request, peerId)
+                        && statusByPeerId.getOrDefault(request.requesterId, HandoffStatus.getDefaultInstance()).getRequestedIncarnation() != 0);
+    }
+
+    private boolean lacksMerge(Request request, String peerId) {
+        return !request.requesterId.equals(peerId) && !hasMergedEnough(request) && !request.mergedPeerIds.contains(peerId);
     }
 
     /** Only a merge that includes the seconds that are being written counts for a request. */
     void recordMergeStart(boolean includesAllSeconds) {
-        mergeRequesters =
-                includesAllSeconds ? streamRequesters().map(index -> 1 << index).sum() : 0;
+        requestByPeerId.values().forEach(request -> request.precedesRunningMerge = includesAllSeconds);
     }
 
-    /** The peer of {@code merge} was ready, and its rows are durable here. Returns whether that has completed a request. */
-    boolean recordMerge(Merge merge) {
+    /** {@code peerId} was ready, and its rows are durable here. Returns whether that has completed a request. */
+    boolean recordMerge(String peerId, long peerWatermarkSecond) {
         boolean hasCompletedRequest = false;
-        for (int index = 0; index < mergedPeersByRequester.length; index++) {
-            if (index != merge.peerIndex && (mergeRequesters & (1 << index)) != 0 && !hasMergedEnough(index)) {
-                mergedPeersByRequester[index] |= 1 << merge.peerIndex;
-                mergedWatermarkSecond = Math.max(mergedWatermarkSecond, merge.getPeerWatermarkSecond());
-                hasCompletedRequest |= hasMergedEnough(index);
+        for (Request request : requestByPeerId.values()) {
+            if (request.precedesRunningMerge && lacksMerge(request, peerId)) {
+                request.mergedPeerIds.add(peerId);
+                mergedWatermarkSecond = Math.max(mergedWatermarkSecond, peerWatermarkSecond);
+                hasCompletedRequest |= hasMergedEnough(request);
             }
         }
         return hasCompletedRequest;
     }
 
     /** Returns whether a write quorum of peers has completed this replica's request. */
-    boolean isComplete(int ownIndex, long incarnation) {
-        return Stream.of(statusByPeer)
-                        .filter(status ->
-                                status.getCompletedIncarnationByReplicaIndexOrDefault(ownIndex, -1) == incarnation)
+    boolean isComplete(String ownId, long incarnation) {
+        return statusByPeerId.values().stream()
+                        .filter(status -> status.getCompletedIncarnationByNodeIdOrDefault(ownId, -1) == incarnation)
                         .count()
                 >= group.getWriteQuorum();
     }
 
     /** Returns the epoch second before which the peers may lack rows of this replica although {@link #isComplete} holds. */
     long getWatermarkSecond() {
-        return Stream.of(statusByPeer)
+        return statusByPeerId.values().stream()
                 .mapToLong(HandoffStatus::getWatermarkSecond)
                 .max()
                 .orElse(0);
     }
 
     /** Of the requester's N - 1 peers, W - 1 have each of its rows, so this replica and N - W others include one. */
-    private boolean hasMergedEnough(int requesterIndex) {
-        return Integer.bitCount(mergedPeersByRequester[requesterIndex])
-                >= group.getReplicasCount() - group.getWriteQuorum();
-    }
-
-    private IntStream streamRequesters() {
-        return IntStream.range(0, requestedIncarnations.length).filter(index -> requestedIncarnations[index] != 0);
+    private boolean hasMergedEnough(Request request) {
+        return request.mergedPeerIds.size() >= group.getReplicasCount() - group.getWriteQuorum();
     }
 }

@@ -1,10 +1,16 @@
 package io.shunt.storage;
 
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.wire.GroupState;
+import io.shunt.protocol.wire.RecentIncarnations;
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * The latest incarnations of each replica of one group that this node has heard of, and those that its own disk has had.
@@ -14,18 +20,22 @@ public final class IncarnationHistory {
     /** Each list is padded to this length, so that a start needs no free space for a larger state. */
     private static final int LENGTH = 8;
 
-    /** {@link #LENGTH} ascending values for each replica. */
-    private final List<Long> recentIncarnations = new ArrayList<>();
+    private static final List<Long> NO_INCARNATIONS = Collections.nCopies(LENGTH, 0L);
 
-    private List<Long> highestIncarnations = List.of();
+    /** {@link #LENGTH} ascending values for each replica. */
+    private final Map<String, List<Long>> incarnationsByNodeId = new LinkedHashMap<>();
     /** Ascending, and complete from its first value. Empty if the state was written by a release without it. */
     private List<Long> ownIncarnations = new ArrayList<>();
 
     private long lastRestoredIncarnation;
 
     public void merge(GroupState state) {
-        addIncarnations(state.getIncarnationsList(), 1);
-        addRecentIncarnations(state.getRecentIncarnationsList());
+        for (int index = 0; index < state.getIncarnationsCount(); index++) {
+            addIncarnation(getNodeId(state, index), state.getIncarnations(index));
+        }
+        for (int index = 0; index < state.getRecentIncarnationsCount(); index++) {
+            addIncarnation(getNodeId(state, index / LENGTH), state.getRecentIncarnations(index));
+        }
         List<Long> other = state.getOwnIncarnationsList();
         if (ownIncarnations.isEmpty() || (!other.isEmpty() && other.getLast() > ownIncarnations.getLast())) {
             ownIncarnations = new ArrayList<>(other);
@@ -33,60 +43,122 @@ public final class IncarnationHistory {
         }
     }
 
-    public void writeTo(GroupState.Builder state) {
-        state.addAllIncarnations(highestIncarnations)
-                .addAllRecentIncarnations(recentIncarnations)
-                .addAllOwnIncarnations(ownIncarnations);
+    /** Formats 1 and 2 have no node ids, so a placeholder stands for each index until {@link #initialize}. */
+    static String getNodeId(GroupState state, int index) {
+        return index < state.getNodeIdsCount() ? state.getNodeIds(index) : formatPlaceholder(index);
     }
 
-    /** Adapts the history to the group's present definition. It precedes every call below. */
-    void initialize(int replicaCount, int ownIndex) {
-        if (highestIncarnations.size() != replicaCount) {
-            if (highestIncarnations.size() > replicaCount || !hasOwnRow(ownIndex)) {
-                recentIncarnations.clear();
-                ownIncarnations.clear();
+    private static String formatPlaceholder(int index) {
+        return "#" + index;
+    }
+
+    /** Returns the member that {@code storedId} is a placeholder for, or else {@code storedId}. Indexes hold only in epoch 0. */
+    static String resolvePlaceholder(String storedId, ReplicaGroup group) {
+        for (int index = 0; group.getEpoch() == 0 && index < group.getReplicasCount(); index++) {
+            if (storedId.equals(formatPlaceholder(index))) {
+                return group.getReplicas(index);
             }
-            addIncarnations(Collections.nCopies(replicaCount, 0L), 1);
         }
-        if (ownIncarnations.isEmpty()) {
-            ownIncarnations.addAll(Collections.nCopies(LENGTH, highestIncarnations.get(ownIndex)));
-        }
+        return storedId;
     }
 
-    /** Returns whether this disk has served the group with more than {@code replicaCount} replicas. */
-    boolean hasServedLargerGroup(int replicaCount, int ownIndex) {
-        return highestIncarnations.size() > replicaCount && hasOwnRow(ownIndex);
+    public void writeTo(GroupState.Builder state) {
+        incarnationsByNodeId.forEach((nodeId, incarnations) ->
+                state.addNodeIds(nodeId).addIncarnations(incarnations.getLast()).addAllRecentIncarnations(incarnations));
+        state.addAllOwnIncarnations(ownIncarnations);
+    }
+
+    /** Returns whether this disk has served epoch 0 with more replicas. Release 0.3.0 added them without an epoch. */
+    boolean hasServedLargerGroup(ReplicaGroup group, String ownId) {
+        return group.getEpoch() == 0 && incarnationsByNodeId.size() > group.getReplicasCount() && hasOwnEntry(group, ownId);
     }
 
     /** Returns false if the history is of another definition of the group, in which this node had another index. */
-    private boolean hasOwnRow(int ownIndex) {
-        return ownIndex < highestIncarnations.size()
-                && (ownIncarnations.isEmpty() || ownIncarnations.contains(highestIncarnations.get(ownIndex)));
+    private boolean hasOwnEntry(ReplicaGroup group, String ownId) {
+        return incarnationsByNodeId.containsKey(ownId)
+                || incarnationsByNodeId.keySet().stream()
+                        .anyMatch(id -> resolvePlaceholder(id, group).equals(ownId)
+                                && (ownIncarnations.isEmpty() || ownIncarnations.contains(getHighestIncarnation(id))));
     }
 
-    /** Returns an immutable list with the highest known incarnation of each replica; 0 means none. */
-    List<Long> getHighestIncarnations() {
-        return highestIncarnations;
+    /** Keeps the entries of the group's present participants. It precedes every call below. */
+    void initialize(ReplicaGroup group, String ownId) {
+        Map<String, List<Long>> stored = new LinkedHashMap<>();
+        if (group.getEpoch() > 0 || incarnationsByNodeId.size() == group.getReplicasCount() || hasOwnEntry(group, ownId)) {
+            incarnationsByNodeId.forEach((id, incarnations) ->
+                    stored.computeIfAbsent(resolvePlaceholder(id, group), _ -> new ArrayList<>()).addAll(incarnations));
+        } else {
+            ownIncarnations.clear();
+        }
+        incarnationsByNodeId.clear();
+        for (String nodeId : GroupChanges.listParticipants(group)) {
+            stored.getOrDefault(nodeId, NO_INCARNATIONS).forEach(incarnation -> addIncarnation(nodeId, incarnation));
+        }
+        if (ownIncarnations.isEmpty()) {
+            ownIncarnations.addAll(Collections.nCopies(LENGTH, getHighestIncarnation(ownId)));
+        }
+        addIncarnation(ownId, ownIncarnations.getLast());
     }
 
-    List<Long> getRecentIncarnations() {
-        return Collections.unmodifiableList(recentIncarnations);
+    /**
+     * Called when this node joins the group again. A peer may have done so too, on a new disk, and would take the incarnations
+     * of its earlier membership for a loss of rows.
+     */
+    void forgetPeers(String ownId) {
+        incarnationsByNodeId.replaceAll((nodeId, incarnations) -> nodeId.equals(ownId) ? incarnations : new ArrayList<>(NO_INCARNATIONS));
     }
 
-    /** Merges a peer's {@link #getRecentIncarnations}, and returns whether any was new. */
-    boolean addRecentIncarnations(List<Long> incarnations) {
-        return addIncarnations(incarnations, LENGTH);
+    /** Returns the ids in the order of {@link #writeTo}. */
+    Set<String> getNodeIds() {
+        return incarnationsByNodeId.keySet();
     }
 
-    void addIncarnation(int replicaIndex, long incarnation) {
-        List<Long> incarnations = new ArrayList<>(highestIncarnations);
-        incarnations.set(replicaIndex, incarnation);
-        addIncarnations(incarnations, 1);
+    /** Returns 0 if none is known. */
+    long getHighestIncarnation(String nodeId) {
+        return incarnationsByNodeId.getOrDefault(nodeId, NO_INCARNATIONS).getLast();
+    }
+
+    /** Returns the highest incarnation of {@code nodeId} that the sender of {@code status} knows, or 0. */
+    static long findHighestIncarnation(ReplicaStatus status, String nodeId) {
+        List<Long> incarnations = listIncarnations(status, nodeId);
+        return incarnations.isEmpty() ? 0 : incarnations.getLast();
+    }
+
+    private static List<Long> listIncarnations(ReplicaStatus status, String nodeId) {
+        return status.getIncarnationsByNodeIdOrDefault(nodeId, RecentIncarnations.getDefaultInstance())
+                .getValuesList();
+    }
+
+    void addToStatus(ReplicaStatus.Builder status) {
+        incarnationsByNodeId.forEach((nodeId, incarnations) -> status.putIncarnationsByNodeId(
+                nodeId, RecentIncarnations.newBuilder().addAllValues(incarnations).build()));
+    }
+
+    /** Merges a peer's history, and returns whether any incarnation was new. */
+    boolean mergeStatus(ReplicaStatus status) {
+        boolean hasChanged = false;
+        for (String nodeId : incarnationsByNodeId.keySet()) {
+            for (long incarnation : listIncarnations(status, nodeId)) {
+                hasChanged |= addIncarnation(nodeId, incarnation);
+            }
+        }
+        return hasChanged;
+    }
+
+    /** Returns whether {@code incarnation} was new, and recent enough to keep. */
+    boolean addIncarnation(String nodeId, long incarnation) {
+        List<Long> incarnations = incarnationsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>(NO_INCARNATIONS));
+        if (incarnation <= incarnations.getFirst() || incarnations.contains(incarnation)) {
+            return false;
+        }
+        incarnations.set(0, incarnation);
+        Collections.sort(incarnations);
+        return true;
     }
 
     /** After {@code lostRows}, no earlier incarnation is evidence of a further loss. */
-    void addOwnIncarnation(int ownIndex, long incarnation, boolean lostRows) {
-        addIncarnation(ownIndex, incarnation);
+    void addOwnIncarnation(String ownId, long incarnation, boolean lostRows) {
+        addIncarnation(ownId, incarnation);
         ownIncarnations.removeFirst();
         ownIncarnations.add(incarnation);
         if (lostRows) {
@@ -100,35 +172,9 @@ public final class IncarnationHistory {
     }
 
     /** Returns whether a peer has reported an incarnation of this replica that its disk never had. */
-    boolean hasForgottenIncarnation(int ownIndex) {
-        return getRow(ownIndex).stream()
+    boolean hasForgottenIncarnation(String ownId) {
+        return incarnationsByNodeId.getOrDefault(ownId, NO_INCARNATIONS).stream()
                 .anyMatch(incarnation ->
                         incarnation > ownIncarnations.getFirst() && !ownIncarnations.contains(incarnation));
-    }
-
-    private boolean addIncarnations(List<Long> incarnations, int countPerReplica) {
-        boolean changed = false;
-        for (int index = 0; index < incarnations.size(); index++) {
-            if (index / countPerReplica * LENGTH == recentIncarnations.size()) {
-                changed = recentIncarnations.addAll(Collections.nCopies(LENGTH, 0L));
-            }
-            List<Long> row = getRow(index / countPerReplica);
-            Long incarnation = incarnations.get(index);
-            if (incarnation > row.getFirst() && !row.contains(incarnation)) {
-                row.set(0, incarnation);
-                Collections.sort(row);
-                changed = true;
-            }
-        }
-        if (changed) {
-            highestIncarnations = IntStream.range(0, recentIncarnations.size() / LENGTH)
-                    .mapToObj(replicaIndex -> getRow(replicaIndex).getLast())
-                    .toList();
-        }
-        return changed;
-    }
-
-    private List<Long> getRow(int replicaIndex) {
-        return recentIncarnations.subList(replicaIndex * LENGTH, (replicaIndex + 1) * LENGTH);
     }
 }

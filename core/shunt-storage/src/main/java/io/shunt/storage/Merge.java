@@ -47,7 +47,7 @@ final class Merge {
 
     /** The replica that merges. */
     interface Owner {
-        void sendRequest(int peerIndex, RepairRequest.Builder request);
+        void sendRequest(String peerId, RepairRequest.Builder request);
 
         void onRowsMerged(int rowCount);
 
@@ -58,6 +58,20 @@ final class Merge {
         void onMergeEnded(Merge merge, boolean succeeded);
     }
 
+    enum Purpose {
+        /** Omits the seconds that are being written. */
+        REPAIR,
+        RECOVERY,
+        /** For a joining member. It yields to queries, and ends before the disk is full. */
+        COPY
+    }
+
+    /** Selects the rows with {@code fromSecond <= scanned_at < toSecond}. */
+    record Scope(Purpose purpose, long fromSecond, long toSecond) {
+        static final Scope REPAIR = new Scope(Purpose.REPAIR, 0, Long.MAX_VALUE);
+        static final Scope RECOVERY = new Scope(Purpose.RECOVERY, 0, Long.MAX_VALUE);
+    }
+
     /** The pages of one query, from either replica. */
     private record Read(RowQuery query, Consumer<RowBuffer> onRows, Runnable onEnd) {
         Read continueAfter(RowPage page) {
@@ -65,14 +79,14 @@ final class Merge {
         }
     }
 
-    final int peerIndex;
+    final String peerId;
+    final Scope scope;
 
     private final EventLoop loop;
     private final ScanStore store;
     private final PageReader reader;
     private final Owner owner;
     private final int groupId;
-    private final boolean recovery;
     /** The peer's digests at earlier merges. A duplicate row makes digests differ although no row is missing. */
     private final NavigableMap<Long, RowDigest> mergedDigests;
 
@@ -85,36 +99,32 @@ final class Merge {
     private boolean peerReady = true;
     private boolean peerSuspect;
     private long peerWatermarkSecond;
+    private long peerRowCount;
     private Cancellable timer = () -> {};
     private boolean ended;
 
-    /**
-     * Prepares a merge.
-     *
-     * @param recovery whether to include the seconds that are being written
-     */
     Merge(
             EventLoop loop,
             ScanStore store,
             PageReader reader,
             Owner owner,
             int groupId,
-            int peerIndex,
-            boolean recovery,
+            String peerId,
+            Scope scope,
             NavigableMap<Long, RowDigest> mergedDigests) {
         this.loop = loop;
         this.store = store;
         this.reader = reader;
         this.owner = owner;
         this.groupId = groupId;
-        this.peerIndex = peerIndex;
-        this.recovery = recovery;
+        this.peerId = peerId;
+        this.scope = scope;
         this.mergedDigests = mergedDigests;
     }
 
     void start() {
-        nextFromSecond = store.state.getWatermarkSecond();
-        mergedDigests.headMap(nextFromSecond).clear();
+        nextFromSecond = Math.max(scope.fromSecond(), store.state.getWatermarkSecond());
+        mergedDigests.headMap(store.state.getWatermarkSecond()).clear();
         startNextRun();
     }
 
@@ -131,6 +141,14 @@ final class Merge {
 
     boolean wasPeerSuspect() {
         return peerSuspect;
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    long getPeerRowCount() {
+        return peerRowCount;
     }
 
     long getPeerWatermarkSecond() {
@@ -151,7 +169,7 @@ final class Merge {
         }
         requestId = 0;
         timer.cancel();
-        long incarnation = reply.getIncarnations(peerIndex);
+        long incarnation = IncarnationHistory.findHighestIncarnation(reply.getStatus(), peerId);
         if (peerIncarnation >= 0 && incarnation != peerIncarnation) {
             // The peer has restarted, perhaps without the rows of its digests.
             end(false);
@@ -161,6 +179,11 @@ final class Merge {
         peerReady &= reply.getReady();
         peerSuspect |= reply.getSuspect();
         peerWatermarkSecond = Math.max(peerWatermarkSecond, reply.getWatermarkSecond());
+        peerRowCount = reply.getRowCount();
+        if (scope.purpose() == Purpose.COPY && !peerReady) {
+            end(false);
+            return;
+        }
         switch (reply.getResultCase()) {
             case DIGEST_PAGE -> onDigestPage(reply.getDigestPage());
             case ROW_PAGE -> onPeerPage(requireNonNull(peerRead), reply.getRowPage());
@@ -232,9 +255,9 @@ final class Merge {
             mergePartition(createQuery(runDigests)
                     .setPartitionMask(Long.highestOneBit(2 * partitionCount - 1) - 1)
                     .build());
-        } else if (nextFromSecond != Long.MAX_VALUE) {
+        } else if (nextFromSecond < scope.toSecond()) {
             store.mergePermits.release(this);
-            DigestQuery digestQuery = Digests.createQuery(store.index.getBuckets(groupId), nextFromSecond, !recovery);
+            DigestQuery digestQuery = Digests.createQuery(store.index.getBuckets(groupId), nextFromSecond, scope.toSecond(), scope.purpose() == Purpose.REPAIR);
             sendRequest(RepairRequest.newBuilder().setDigestQuery(digestQuery));
         } else {
             end(true);
@@ -342,7 +365,8 @@ final class Merge {
         if (ended) {
             return;
         }
-        reader.readForMerge(groupId, read.query(), page -> {
+        var priority = scope.purpose() == Purpose.COPY ? PageReader.Priority.COPY : PageReader.Priority.MERGE;
+        reader.read(groupId, read.query(), null, priority, page -> {
             if (ended || page == null) {
                 end(false);
                 return;
@@ -358,7 +382,18 @@ final class Merge {
 
     private void readFromPeer(Read read) {
         peerRead = read;
-        sendRequest(RepairRequest.newBuilder().setRowQuery(read.query()));
+        RepairRequest.Builder request = RepairRequest.newBuilder().setRowQuery(read.query());
+        if (scope.purpose() != Purpose.COPY) {
+            sendRequest(request);
+            return;
+        }
+        store.freeSpace.checkSpace(hasSpace -> {
+            if (hasSpace && !ended) {
+                sendRequest(request.setIsForCopy(true));
+            } else {
+                end(false);
+            }
+        });
     }
 
     private void onPeerPage(Read read, RowPage page) {
@@ -405,7 +440,7 @@ final class Merge {
             return;
         }
         timer = loop.schedule(RESEND_INTERVAL_NANOS, () -> transmit(request, sendCount + 1));
-        owner.sendRequest(peerIndex, request);
+        owner.sendRequest(peerId, request);
     }
 
     private void end(boolean succeeded) {

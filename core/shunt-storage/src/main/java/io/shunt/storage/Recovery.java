@@ -3,98 +3,116 @@ package io.shunt.storage;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.wire.ReplicaGroup;
-import io.shunt.storage.store.DurableState;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
- * Decides when one incarnation of a replica may acknowledge writes and when it may answer reads. Sets of peers are bit
- * masks of their indexes in the group.
+ * Decides when one incarnation of a replica may acknowledge writes in one epoch, and when it may answer reads. During a
+ * change, a source that is also a member recovers twice: from the members, and from the sources.
  */
 final class Recovery {
     /** How long to wait for a silent peer before relying on peers that are themselves recovering. */
     static final long GRACE_NANOS = SECONDS.toNanos(2);
 
-    private final int peerCount;
-    /** The number of peers that intersects every write quorum that included this replica. */
-    private final int intersectingPeerCount;
-    /** The same, but at most {@link #peerCount}. */
-    private final int mergeQuorum;
-    /** The number of peers that also intersects the peers with which an earlier incarnation registered. */
-    private final int registrationQuorum;
+    /** Any {@code intersectingCount} of the peers intersect every write quorum that included this replica. */
+    private record PeerSet(List<String> peerIds, int intersectingCount) {
+        int getMergeQuorum() {
+            return Math.min(peerIds.size(), intersectingCount);
+        }
+
+        /** Returns the number of peers that also intersects the peers with which an earlier incarnation registered. */
+        int getRegistrationQuorum() {
+            return Math.min(peerIds.size(), Math.max(intersectingCount, peerIds.size() / 2 + 1));
+        }
+
+        int getRequiredCount(boolean lostRows) {
+            return lostRows ? intersectingCount : getMergeQuorum();
+        }
+
+        int countPeers(Predicate<String> filter) {
+            int count = 0;
+            for (String peerId : peerIds) {
+                count += filter.test(peerId) ? 1 : 0;
+            }
+            return count;
+        }
+    }
+
+    /** The members first, unless this replica is leaving. */
+    private final List<PeerSet> peerSets = new ArrayList<>();
 
     private final long startNanos;
-    private final long[] watermarkSecondByPeer;
-    private int registeredPeers;
-    private int intactPeers;
-    private int mergedPeers;
-    private int mergedReadyPeers;
-    private int mergedSuspectPeers;
-    /**
-     * Whether this is the third replica of a group with W=2, and has lost no row that it acknowledged. Every other confirmed
-     * row is then on both peers, and each remembers any earlier incarnation. See journal/bugs/disk-lost-during-growth.md.
-     */
-    private boolean needsOnlyOnePeer;
-    /** Whether the disk has had an earlier incarnation. It may then be old without knowing it, so every peer must be merged. */
-    private final boolean hasRestarted;
+    private final Set<String> registeredPeerIds = new HashSet<>();
+    private final Set<String> intactPeerIds = new HashSet<>();
+    private final Set<String> mergedReadyPeerIds = new HashSet<>();
+    private final Set<String> mergedSuspectPeerIds = new HashSet<>();
+    private final Map<String, Long> watermarkSecondByMergedPeerId = new HashMap<>();
+    /** Whether the incarnation is durable, and was sent to the peers. */
+    boolean isAnnounced;
 
-    /** {@code isJoining} is true if the replica has the group's last index and {@link DurableState#isJoining} holds. */
-    Recovery(ReplicaGroup group, long startNanos, boolean isJoining, boolean hasRestarted) {
-        this.hasRestarted = hasRestarted;
-        this.needsOnlyOnePeer = isJoining && group.getReplicasCount() == 3 && group.getWriteQuorum() == 2;
-        this.peerCount = group.getReplicasCount() - 1;
-        this.intersectingPeerCount = group.getReplicasCount() - group.getWriteQuorum() + 1;
-        this.mergeQuorum = Math.min(peerCount, intersectingPeerCount);
-        this.registrationQuorum = Math.min(peerCount, Math.max(mergeQuorum, peerCount / 2 + 1));
+    Recovery(ReplicaGroup group, String ownId, long startNanos) {
         this.startNanos = startNanos;
-        this.watermarkSecondByPeer = new long[group.getReplicasCount()];
+        addPeerSet(group.getReplicasList(), ownId, group.getReplicasCount() - group.getWriteQuorum() + 1);
+        addPeerSet(group.getChange().getSourcesList(), ownId, group.getChange().getSourceQuorum());
     }
 
-    /** Applies the rules of any other replica from now on. */
-    void requireMergeQuorum() {
-        needsOnlyOnePeer = false;
+    private void addPeerSet(List<String> nodeIds, String ownId, int intersectingCount) {
+        if (nodeIds.contains(ownId)) {
+            peerSets.add(new PeerSet(nodeIds.stream().filter(id -> !id.equals(ownId)).toList(), intersectingCount));
+        }
     }
 
-    /** Returns whether the replica may choose its first incarnation. It acknowledges nothing until {@link #isRegistered}. */
-    boolean canStartIncarnation() {
-        return needsOnlyOnePeer ? knowsEarlierIncarnations() : isRegistered();
-    }
-
-    void recordRegistration(int peerIndex, boolean isSuspect) {
-        int peer = 1 << peerIndex;
-        registeredPeers |= peer;
-        intactPeers = isSuspect ? intactPeers & ~peer : intactPeers | peer;
+    void recordRegistration(String peerId, boolean isSuspect) {
+        registeredPeerIds.add(peerId);
+        setMembership(intactPeerIds, peerId, !isSuspect);
     }
 
     /** Returns whether the peers that last reported no damage would hold every row that this replica could lose. */
     boolean hasEnoughIntactPeers() {
-        return Integer.bitCount(intactPeers) >= intersectingPeerCount;
+        return peerSets.stream().allMatch(peers -> peers.countPeers(intactPeerIds::contains) >= peers.intersectingCount());
     }
 
     void recordMerge(Merge merge) {
-        int peer = 1 << merge.peerIndex;
-        mergedPeers |= peer;
-        watermarkSecondByPeer[merge.peerIndex] = merge.getPeerWatermarkSecond();
-        mergedReadyPeers |= merge.wasPeerReady() ? peer : 0;
-        mergedSuspectPeers = merge.wasPeerSuspect() ? mergedSuspectPeers | peer : mergedSuspectPeers & ~peer;
+        watermarkSecondByMergedPeerId.put(merge.peerId, merge.getPeerWatermarkSecond());
+        if (merge.wasPeerReady()) {
+            mergedReadyPeerIds.add(merge.peerId);
+        }
+        setMembership(mergedSuspectPeerIds, merge.peerId, merge.wasPeerSuspect());
     }
 
-    boolean isRegisteredWith(int peerIndex) {
-        return (registeredPeers & (1 << peerIndex)) != 0;
+    private static void setMembership(Set<String> peerIds, String peerId, boolean isIncluded) {
+        if (isIncluded) {
+            peerIds.add(peerId);
+        } else {
+            peerIds.remove(peerId);
+        }
+    }
+
+    boolean isRegisteredWith(String peerId) {
+        return registeredPeerIds.contains(peerId);
     }
 
     /** A replica that lost rows merges from a suspect peer again, until that peer has recovered. */
-    boolean needsMerge(int peerIndex, boolean lostRows) {
-        return isRegisteredWith(peerIndex) && (getTrustedPeers(lostRows) & (1 << peerIndex)) == 0;
+    boolean needsMerge(String peerId, boolean lostRows) {
+        return isRegisteredWith(peerId) && !isTrusted(peerId, lostRows);
     }
 
     /** Returns whether one of the peers that have answered would remember any incarnation that acknowledged a write. */
     boolean knowsEarlierIncarnations() {
-        return Integer.bitCount(registeredPeers) > peerCount - registrationQuorum || peerCount == 0;
+        PeerSet peers = peerSets.getFirst();
+        return peers.peerIds().isEmpty()
+                || peers.countPeers(this::isRegisteredWith) > peers.peerIds().size() - peers.getRegistrationQuorum();
     }
 
     /** Returns whether the bad disks, with this replica's, are enough to have been a write quorum. */
     boolean isWriteQuorumSuspect() {
-        return peerCount - Integer.bitCount(mergedSuspectPeers) < intersectingPeerCount;
+        return peerSets.stream()
+                .anyMatch(peers -> peers.countPeers(id -> !mergedSuspectPeerIds.contains(id)) < peers.intersectingCount());
     }
 
     long getElapsedNanos(long nowNanos) {
@@ -102,52 +120,60 @@ final class Recovery {
     }
 
     boolean isRegistered() {
-        return Integer.bitCount(registeredPeers) >= registrationQuorum;
+        return isRegisteredIn(peerSets.getFirst());
+    }
+
+    private boolean isRegisteredIn(PeerSet peers) {
+        return peers.countPeers(this::isRegisteredWith) >= peers.getRegistrationQuorum();
     }
 
     /**
      * Returns whether the replica holds every confirmed row that it ever acknowledged. With at most one bad disk, any
-     * {@code mergeQuorum} peers suffice: either this disk is intact, or theirs are. The preference for recovered peers
+     * merge quorum of peers suffices: either this disk is intact, or theirs are. The preference for recovered peers
      * extends that to two bad disks in most cases. Disks that are known to be bad never vouch for each other.
      *
      * @param lostRows whether this replica's disk is known to be bad
      */
     boolean isComplete(boolean lostRows, long nowNanos) {
-        return (needsOnlyOnePeer ? !hasRestarted || Integer.bitCount(mergedPeers) == peerCount : isRegistered())
-                && Integer.bitCount(getTrustedPeers(lostRows)) >= getRequiredPeerCount(lostRows)
-                && (Integer.bitCount(mergedPeers) == peerCount
-                        || Integer.bitCount(mergedReadyPeers) >= mergeQuorum
-                        || getElapsedNanos(nowNanos) >= GRACE_NANOS);
+        return peerSets.stream()
+                .allMatch(peers -> isRegisteredIn(peers)
+                        && peers.countPeers(id -> isTrusted(id, lostRows)) >= peers.getRequiredCount(lostRows)
+                        && (peers.countPeers(this::isMerged) == peers.peerIds().size()
+                                || peers.countPeers(mergedReadyPeerIds::contains) >= peers.getMergeQuorum()
+                                || getElapsedNanos(nowNanos) >= GRACE_NANOS));
     }
 
     /** Returns the lowest watermark above which enough of the merged peers had all their rows for {@link #isComplete}. */
     long getSupportedWatermarkSecond(boolean lostRows) {
-        return IntStream.range(0, watermarkSecondByPeer.length)
-                .filter(peerIndex -> (getTrustedPeers(lostRows) & (1 << peerIndex)) != 0)
-                .mapToLong(peerIndex -> watermarkSecondByPeer[peerIndex])
-                .sorted()
-                .limit(getRequiredPeerCount(lostRows))
+        return peerSets.stream()
+                .flatMapToLong(peers -> peers.peerIds().stream()
+                        .filter(id -> isTrusted(id, lostRows))
+                        .mapToLong(id -> watermarkSecondByMergedPeerId.getOrDefault(id, 0L))
+                        .sorted()
+                        .limit(peers.getRequiredCount(lostRows)))
                 .max()
                 .orElse(0);
     }
 
     boolean hasUnmergedPeer() {
-        return (registeredPeers & ~mergedPeers) != 0;
+        return !registeredPeerIds.stream().allMatch(this::isMerged);
     }
 
-    private int getRequiredPeerCount(boolean lostRows) {
-        if (needsOnlyOnePeer) {
-            return 1;
-        }
-        return lostRows ? intersectingPeerCount : mergeQuorum;
+    private boolean isMerged(String peerId) {
+        return watermarkSecondByMergedPeerId.containsKey(peerId);
     }
 
-    private int getTrustedPeers(boolean lostRows) {
-        return lostRows || needsOnlyOnePeer ? mergedPeers & ~mergedSuspectPeers : mergedPeers;
+    private boolean isTrusted(String peerId, boolean lostRows) {
+        return isMerged(peerId) && !(lostRows && mergedSuspectPeerIds.contains(peerId));
     }
 
     String describeProgress() {
+        PeerSet peers = peerSets.getLast();
         return "%d of %d peers have answered and %d are merged, of at least %d"
-                .formatted(Integer.bitCount(registeredPeers), peerCount, Integer.bitCount(mergedPeers), mergeQuorum);
+                .formatted(
+                        peers.countPeers(this::isRegisteredWith),
+                        peers.peerIds().size(),
+                        peers.countPeers(this::isMerged),
+                        peers.getMergeQuorum());
     }
 }

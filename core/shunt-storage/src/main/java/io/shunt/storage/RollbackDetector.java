@@ -128,7 +128,7 @@ final class RollbackDetector {
 
     /** Compares the disk with the replies so far. Called for each replica that has just been opened too. */
     void checkReplica(GroupReplica replica) {
-        if (!isChecked) {
+        if (!isChecked || !replica.getState().exchangesMessages()) {
             return;
         }
         replica.recordStartPosition();
@@ -193,7 +193,7 @@ final class RollbackDetector {
         if (isStarted
                 && !isChecked
                 && !hasAskedCoordinators
-                && replicas.stream().anyMatch(GroupReplica::hasState)) {
+                && replicas.stream().anyMatch(GroupReplica::hasEarlierIncarnation)) {
             askCoordinators();
         }
         isChecked |= isStarted && !waiters.isEmpty() && hasEnoughWitnessReplies() && awaitedCoordinatorIds.isEmpty();

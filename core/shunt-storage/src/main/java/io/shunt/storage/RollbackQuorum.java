@@ -1,21 +1,24 @@
 package io.shunt.storage;
 
+import io.shunt.protocol.wire.GroupChange;
 import io.shunt.protocol.wire.GroupState;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.RollbackState;
 import io.shunt.protocol.wire.UnverifiedStart;
-import io.shunt.storage.store.DurableState;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a replica that learns of its rollback only after it has recovered must count as lost. Its merges have restored
- * the rows, unless a whole write quorum was rolled back. The evidence is part of the {@link DurableState}, so a restart does not
+ * the rows, unless a whole write quorum was rolled back. The evidence is part of the durable state, so a restart does not
  * change the decision. See journal/bugs/coordinator-knows-lost-commit.md.
  */
 public final class RollbackQuorum {
@@ -24,20 +27,45 @@ public final class RollbackQuorum {
 
     private static final long UNKNOWN_POSITION = -1;
 
+    /** An {@link UnverifiedStart}, by node id. It omits the replicas that had no incarnation then. */
+    private static final class Start {
+        final Map<String, Integer> counterByNodeId = new TreeMap<>();
+        final Set<String> mergedPeerIds = new HashSet<>();
+        long logPosition = UNKNOWN_POSITION;
+        boolean hasInvalidatedMerges;
+
+        void addReplica(String nodeId, int counter, boolean isMerged) {
+            if (counter != 0) {
+                counterByNodeId.put(nodeId, counter);
+            }
+            if (isMerged) {
+                mergedPeerIds.add(nodeId);
+            }
+        }
+
+        boolean hasIncarnation(String nodeId, long incarnation) {
+            return incarnation != 0 && counterByNodeId.getOrDefault(nodeId, -1) == getCounter(incarnation);
+        }
+
+        Stream<String> streamNodeIds() {
+            return counterByNodeId.keySet().stream();
+        }
+    }
+
     private final IncarnationHistory history;
     private final Runnable onChange;
-    private final List<UnverifiedStart.Builder> starts = new ArrayList<>();
+    private final List<Start> starts = new ArrayList<>();
     /** The incarnation whose last commits each peer reports as lost. */
-    private final Map<Integer, Long> incarnationByPeerIndex = new TreeMap<>();
+    private final Map<String, Long> incarnationByPeerId = new HashMap<>();
+    /** The peers whose merged rows a full disk has kept in memory. */
+    private final Set<String> peerIdsMergedInMemory = new HashSet<>();
+    /** Empty until {@link #initialize}. */
+    private String ownId = "";
 
-    /** -1 until {@link #recordStart}. */
-    private int ownIndex = -1;
-
+    private int writeQuorum;
     private long lastRestoredIncarnation;
     private long ownIncarnation;
     private boolean hasUnresolvedRollback;
-    /** A bit mask of the peers whose merged rows a full disk has kept in memory. */
-    private int peersMergedInMemory;
 
     /** Calls {@code onChange} when the result of {@link #createState} must be saved. */
     public RollbackQuorum(IncarnationHistory history, Runnable onChange) {
@@ -56,47 +84,81 @@ public final class RollbackQuorum {
             ownIncarnation = state.getRolledBackIncarnation();
             hasUnresolvedRollback = state.getIsUnresolved();
             starts.clear();
-            state.getStartsList().stream()
-                    .filter(start -> start.getIncarnationCountersList().stream().anyMatch(counter -> counter != 0))
-                    .forEach(start -> starts.add(start.toBuilder()));
+            state.getStartsList().forEach(start -> starts.add(decodeStart(start, copy)));
+            starts.removeIf(start -> start.counterByNodeId.isEmpty());
         }
+    }
+
+    private static Start decodeStart(UnverifiedStart stored, GroupState state) {
+        var start = new Start();
+        start.logPosition = stored.getLogPosition();
+        start.hasInvalidatedMerges = stored.getHasInvalidatedMerges();
+        for (int index = 0; index < stored.getIncarnationCountersCount(); index++) {
+            start.addReplica(
+                    IncarnationHistory.getNodeId(state, index),
+                    stored.getIncarnationCounters(index),
+                    index < Integer.SIZE && (stored.getMergedPeers() & (1 << index)) != 0);
+        }
+        return start;
     }
 
     public RollbackState createState() {
-        UnverifiedStart padding = createStart(
-                        Collections.nCopies(history.getHighestIncarnations().size(), 0L))
-                .build();
-        RollbackState.Builder state = RollbackState.newBuilder()
+        return RollbackState.newBuilder()
                 .setRolledBackIncarnation(ownIncarnation)
                 .setIsUnresolved(hasUnresolvedRollback)
-                .addAllStarts(Collections.nCopies(MAX_START_COUNT - starts.size(), padding));
-        starts.forEach(state::addStarts);
-        return state.build();
+                .addAllStarts(Collections.nCopies(MAX_START_COUNT - starts.size(), encodeStart(new Start())))
+                .addAllStarts(starts.stream().map(this::encodeStart).toList())
+                .build();
     }
 
-    /** Precedes every message from a peer. Only the first call of a process adds a start. */
-    void recordStart(int newOwnIndex) {
-        List<Long> incarnations = history.getHighestIncarnations();
-        if (incarnations.get(newOwnIndex) == 0) {
+    private UnverifiedStart encodeStart(Start start) {
+        UnverifiedStart.Builder stored = UnverifiedStart.newBuilder()
+                .setLogPosition(start.logPosition)
+                .setHasInvalidatedMerges(start.hasInvalidatedMerges);
+        long mergedPeers = 0;
+        for (String nodeId : history.getNodeIds()) {
+            mergedPeers |= start.mergedPeerIds.contains(nodeId) ? 1L << stored.getIncarnationCountersCount() : 0;
+            stored.addIncarnationCounters(start.counterByNodeId.getOrDefault(nodeId, 0));
+        }
+        return stored.setMergedPeers((int) mergedPeers).build();
+    }
+
+    /** Follows each {@link IncarnationHistory#initialize}. Only the first call of a process adds a start. */
+    void initialize(ReplicaGroup group, String nodeId) {
+        GroupChange change = group.getChange();
+        writeQuorum = group.hasChange()
+                ? Math.clamp(change.getSourcesCount() - change.getSourceQuorum() + 1L, Math.min(2, group.getWriteQuorum()), group.getWriteQuorum())
+                : group.getWriteQuorum();
+        starts.forEach(start -> retainParticipants(start, group));
+        if (history.getHighestIncarnation(nodeId) == 0) {
             // The disk is empty, or its history was of another definition of the group.
             starts.clear();
-            incarnationByPeerIndex.clear();
+            incarnationByPeerId.clear();
             ownIncarnation = 0;
             hasUnresolvedRollback = false;
-        } else if (ownIndex < 0) {
+        } else if (ownId.isEmpty()) {
             if (starts.size() == MAX_START_COUNT) {
-                starts.remove(hasIncarnation(starts.getFirst(), newOwnIndex, ownIncarnation) ? 1 : 0);
+                starts.remove(starts.getFirst().hasIncarnation(nodeId, ownIncarnation) ? 1 : 0);
             }
-            starts.add(createStart(incarnations));
+            var start = new Start();
+            history.getNodeIds().forEach(id -> start.addReplica(id, getCounter(history.getHighestIncarnation(id)), /* isMerged= */ false));
+            starts.add(start);
         }
-        ownIndex = newOwnIndex;
+        ownId = nodeId;
+    }
+
+    private void retainParticipants(Start start, ReplicaGroup group) {
+        Map.copyOf(start.counterByNodeId)
+                .forEach((id, counter) -> start.addReplica(
+                        IncarnationHistory.resolvePlaceholder(id, group), counter, start.mergedPeerIds.contains(id)));
+        start.counterByNodeId.keySet().retainAll(history.getNodeIds());
     }
 
     /** Also applies to earlier starts that ended before their check, which share {@code logPosition}. */
     void recordStartPosition(long logPosition) {
-        for (UnverifiedStart.Builder start : starts) {
-            if (start.getLogPosition() == UNKNOWN_POSITION) {
-                start.setLogPosition(logPosition);
+        for (Start start : starts) {
+            if (start.logPosition == UNKNOWN_POSITION) {
+                start.logPosition = logPosition;
                 onChange.run();
             }
         }
@@ -112,8 +174,8 @@ public final class RollbackQuorum {
 
     /** Returns whether an unverified start followed {@code incarnation}, and found a log that ended before {@code logPosition}. */
     boolean wasCommitMissing(long incarnation, long logPosition) {
-        UnverifiedStart.Builder start = findStartAfter(incarnation);
-        return start != null && start.getLogPosition() != UNKNOWN_POSITION && start.getLogPosition() < logPosition;
+        Start start = findStartAfter(incarnation);
+        return start != null && start.logPosition != UNKNOWN_POSITION && start.logPosition < logPosition;
     }
 
     /** Returns 0 if this replica knows of no rollback of its disk. */
@@ -129,11 +191,11 @@ public final class RollbackQuorum {
     }
 
     /** An {@code incarnation} of 0 means that the peer knows of no rollback. */
-    void recordPeerRollback(int peerIndex, long incarnation) {
-        incarnationByPeerIndex.put(peerIndex, incarnation);
-        for (UnverifiedStart.Builder start : starts) {
-            if (isRolledBack(start, peerIndex)) {
-                setMergedPeers(start, start.getMergedPeers() & ~(1 << peerIndex));
+    void recordPeerRollback(String peerId, long incarnation) {
+        incarnationByPeerId.put(peerId, incarnation);
+        for (Start start : starts) {
+            if (isRolledBack(start, peerId) && start.mergedPeerIds.remove(peerId)) {
+                onChange.run();
             }
         }
     }
@@ -144,21 +206,23 @@ public final class RollbackQuorum {
     }
 
     /** Called at the end of {@code recovery}. A peer that has kept running since a start has had no rollback. */
-    void recordRecovery(ReplicaGroup group, Recovery recovery) {
-        if (starts.removeIf(
-                start -> group.getReplicasCount() - countRunningPeers(start, recovery) < group.getWriteQuorum())) {
+    void recordRecovery(Recovery recovery) {
+        if (starts.removeIf(start -> start.streamNodeIds()
+                        .filter(id -> !recovery.isRegisteredWith(id) || hasRestartedSince(start, id))
+                        .count()
+                < getWriteQuorum(start))) {
             onChange.run();
         }
     }
 
-    void recordMerge(int peerIndex, boolean isDurable) {
+    void recordMerge(String peerId, boolean isDurable) {
         if (!isDurable) {
-            peersMergedInMemory |= 1 << peerIndex;
+            peerIdsMergedInMemory.add(peerId);
             return;
         }
-        for (UnverifiedStart.Builder start : starts) {
-            if (!isRolledBack(start, peerIndex)) {
-                setMergedPeers(start, start.getMergedPeers() | (1 << peerIndex));
+        for (Start start : starts) {
+            if (!isRolledBack(start, peerId) && start.mergedPeerIds.add(peerId)) {
+                onChange.run();
             }
         }
     }
@@ -168,105 +232,70 @@ public final class RollbackQuorum {
      * coordinator's reply cannot report its own. A single rollback requires no such merge, so that one old disk refuses no read.
      */
     void invalidateEarlierMerges() {
-        UnverifiedStart.Builder start = findUnresolvedStart();
+        Start start = findUnresolvedStart();
         if (start == null
-                || start.getHasInvalidatedMerges()
-                || streamReplicaIndexes(start).noneMatch(index -> index != ownIndex && isRolledBack(start, index))) {
+                || start.hasInvalidatedMerges
+                || start.streamNodeIds().noneMatch(id -> !id.equals(ownId) && isRolledBack(start, id))) {
             return;
         }
-        int peersWithoutRestart = streamReplicaIndexes(start)
-                .filter(index -> hasIncarnation(
-                        start, index, history.getHighestIncarnations().get(index)))
-                .map(index -> 1 << index)
-                .sum();
-        start.setMergedPeers(start.getMergedPeers() & peersWithoutRestart).setHasInvalidatedMerges(true);
-        peersMergedInMemory &= peersWithoutRestart;
+        start.mergedPeerIds.removeIf(id -> hasRestartedSince(start, id));
+        peerIdsMergedInMemory.removeIf(id -> hasRestartedSince(start, id));
+        start.hasInvalidatedMerges = true;
         onChange.run();
     }
 
     /** Returns whether the rolled-back replicas and the peers that were not merged since the rollback are a write quorum. */
-    boolean mayHaveLostRows(ReplicaGroup group) {
-        UnverifiedStart.Builder start = findUnresolvedStart();
+    boolean mayHaveLostRows() {
+        Start start = findUnresolvedStart();
         return start != null
-                && streamReplicaIndexes(start)
-                                .filter(index -> isRolledBack(start, index)
-                                        || ((start.getMergedPeers() | peersMergedInMemory) & (1 << index)) == 0)
+                && start.streamNodeIds()
+                                .filter(id -> isRolledBack(start, id)
+                                        || !(start.mergedPeerIds.contains(id) || peerIdsMergedInMemory.contains(id)))
                                 .count()
-                        >= group.getWriteQuorum();
+                        >= getWriteQuorum(start);
     }
 
     /**
      * If a write quorum was rolled back, adds an incarnation for each that its disk never had. Every message carries the history,
      * so none of them can recover from another that has not heard of it.
      */
-    void markLostQuorum(ReplicaGroup group) {
-        UnverifiedStart.Builder start = findUnresolvedStart();
+    void markLostQuorum() {
+        Start start = findUnresolvedStart();
         if (start == null) {
             return;
         }
-        List<Integer> indexes = streamReplicaIndexes(start)
-                .filter(index -> isRolledBack(start, index))
-                .boxed()
-                .toList();
-        if (indexes.size() >= group.getWriteQuorum()) {
+        List<String> nodeIds = start.streamNodeIds().filter(id -> isRolledBack(start, id)).toList();
+        if (nodeIds.size() >= getWriteQuorum(start)) {
             hasUnresolvedRollback = false;
-            indexes.forEach(index -> history.addIncarnation(
-                    index, history.getHighestIncarnations().get(index) + 1));
+            nodeIds.forEach(id -> history.addIncarnation(id, history.getHighestIncarnation(id) + 1));
             onChange.run();
         }
     }
 
-    private long countRunningPeers(UnverifiedStart.Builder start, Recovery recovery) {
-        return streamReplicaIndexes(start)
-                .filter(index -> recovery.isRegisteredWith(index)
-                        && hasIncarnation(
-                                start, index, history.getHighestIncarnations().get(index)))
-                .count();
+    /** The group may have grown since {@code start}. */
+    private int getWriteQuorum(Start start) {
+        return Math.min(writeQuorum, start.counterByNodeId.size());
     }
 
-    private void setMergedPeers(UnverifiedStart.Builder start, int peers) {
-        if (peers != start.getMergedPeers()) {
-            start.setMergedPeers(peers);
-            onChange.run();
-        }
+    private boolean hasRestartedSince(Start start, String nodeId) {
+        return !start.hasIncarnation(nodeId, history.getHighestIncarnation(nodeId));
     }
 
-    private UnverifiedStart.@Nullable Builder findUnresolvedStart() {
+    private @Nullable Start findUnresolvedStart() {
         return hasUnresolvedRollback ? findStartAfter(ownIncarnation) : null;
     }
 
-    private UnverifiedStart.@Nullable Builder findStartAfter(long incarnation) {
+    private @Nullable Start findStartAfter(long incarnation) {
         return starts.stream()
-                .filter(start -> ownIndex >= 0 && hasIncarnation(start, ownIndex, incarnation))
+                .filter(start -> start.hasIncarnation(ownId, incarnation))
                 .findFirst()
                 .orElse(null);
     }
 
     /** The rollback of another incarnation is a separate fault. */
-    private boolean isRolledBack(UnverifiedStart.Builder start, int replicaIndex) {
-        return hasIncarnation(
-                start,
-                replicaIndex,
-                replicaIndex == ownIndex ? ownIncarnation : incarnationByPeerIndex.getOrDefault(replicaIndex, 0L));
-    }
-
-    private static boolean hasIncarnation(UnverifiedStart.Builder start, int replicaIndex, long incarnation) {
-        return incarnation != 0
-                && replicaIndex < start.getIncarnationCountersCount()
-                && start.getIncarnationCounters(replicaIndex) == getCounter(incarnation);
-    }
-
-    private static IntStream streamReplicaIndexes(UnverifiedStart.Builder start) {
-        return IntStream.range(0, start.getIncarnationCountersCount());
-    }
-
-    private static UnverifiedStart.Builder createStart(List<Long> incarnations) {
-        return UnverifiedStart.newBuilder()
-                .addAllIncarnationCounters(
-                        incarnations.stream().map(RollbackQuorum::getCounter).toList())
-                .setLogPosition(UNKNOWN_POSITION)
-                .setMergedPeers(0)
-                .setHasInvalidatedMerges(false);
+    private boolean isRolledBack(Start start, String nodeId) {
+        return start.hasIncarnation(
+                nodeId, nodeId.equals(ownId) ? ownIncarnation : incarnationByPeerId.getOrDefault(nodeId, 0L));
     }
 
     private static int getCounter(long incarnation) {

@@ -1,5 +1,12 @@
 package io.shunt.storage;
 
+import io.shunt.protocol.wire.WriteBatch;
+import io.shunt.protocol.wire.GroupCopyProgress;
+import io.shunt.protocol.TopologyPinner;
+import io.shunt.protocol.GroupChanges;
+import java.util.LinkedHashMap;
+import java.util.HashSet;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -54,6 +61,8 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     private static final Logger LOG = LoggerFactory.getLogger(ScanReplica.class);
 
     private final NodeContext context;
+    private final TopologyPinner pinner;
+    private final EpochGate epochGate;
     private final ScanStore store;
     private final PageReader reader;
     private final Scrubber scrubber;
@@ -61,7 +70,12 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     private final StationCheck stationCheck;
     private final WriteHandler writeHandler;
     private final Map<Integer, GroupReplica> replicaByGroupId = new TreeMap<>();
+    /** Every group of {@link #topology}. */
+    private final Map<Integer, ReplicaGroup> groupById = new LinkedHashMap<>();
+
     private @Nullable String address;
+    /** The latest topology, until the first pin of this process. */
+    private @Nullable Topology unpinnedTopology;
     /** Empty until the node has a topology from the catalog. */
     private Topology topology = new Topology(ClusterState.getDefaultInstance());
 
@@ -73,14 +87,16 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
      * @param readExecutor separate from {@code writeExecutor}, so that a slow sync delays no read
      */
     public ScanReplica(
-            NodeContext context, Disk baseDisk, BackgroundExecutor writeExecutor, BackgroundExecutor readExecutor) {
+            NodeContext context, TopologyPinner pinner, Disk baseDisk, BackgroundExecutor writeExecutor, BackgroundExecutor readExecutor) {
         this.context = context;
+        this.pinner = pinner;
+        this.epochGate = new EpochGate(pinner);
         var disk = new OverlayDisk(baseDisk);
         this.store = new ScanStore(context, disk, writeExecutor, readExecutor, new ScanStore.Listener() {
             @Override
             public void onOpened() {
-                replicaByGroupId.values().forEach(ScanReplica.this::openReplica);
-                stationCheck.checkStore(topology);
+                replicaByGroupId.values().forEach(replica -> openReplica(replica, /* wasAbsent= */ false));
+                checkStoredGroups();
             }
 
             @Override
@@ -97,7 +113,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             public void onCommit() {
                 rollbackDetector.reportProgress();
                 for (GroupReplica replica : replicaByGroupId.values()) {
-                    if (replica.hasUnwrittenRepair()) {
+                    if (replica.getState() == ReplicaState.SERVING_FROM_MEMORY) {
                         replica.advance();
                     }
                 }
@@ -132,6 +148,8 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 metrics);
         metrics.registerGauge(
                 "storage_recovering_groups", () -> streamRecoveringReplicas().count());
+        metrics.registerGauge("storage_copying_groups", () -> listCopies().stream().filter(copy -> !copy.getIsComplete()).count());
+        metrics.registerGauge("storage_copy_remaining_rows", () -> listCopies().stream().mapToLong(GroupCopyProgress::getRemainingRowCount).sum());
     }
 
     @Override
@@ -147,21 +165,38 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         String newAddress = member == null ? "" : member.getAddress();
         if (address != null && !address.equals(newAddress)) {
             LOG.warn("The topology moved this node from address={} to address={}", address, newAddress);
-            replicaByGroupId.values().forEach(GroupReplica::restartRecovery);
+            replicaByGroupId.values().forEach(GroupReplica::onAddressChanged);
         }
         address = newAddress;
         if (newTopology.getEpoch() == 0) {
             return;
         }
-        ClusterState previous = topology.getState();
+        if (topology.getEpoch() > 0) {
+            applyTopology(newTopology);
+            return;
+        }
+        // An earlier process may have known a later epoch of a group, which an old or empty disk has forgotten.
+        boolean isFirst = unpinnedTopology == null;
+        unpinnedTopology = newTopology;
+        if (isFirst) {
+            pinner.pinTopology(() -> {
+                applyTopology(requireNonNull(unpinnedTopology));
+                unpinnedTopology = null;
+            });
+        }
+    }
+
+    private void applyTopology(Topology newTopology) {
+        Topology previous = topology;
         topology = newTopology;
         store.window.update(topology);
-        if (!topology.getState().getGroupsList().equals(previous.getGroupsList())) {
-            updateReplicas(topology.getState().getGroupsList());
+        if (!topology.getState().getGroupsList().equals(previous.getState().getGroupsList())) {
+            updateReplicas(previous);
             store.setOnlyReplica(
                     replicaByGroupId.values().stream().anyMatch(replica -> replica.group.getReplicasCount() == 1));
-            stationCheck.checkStore(topology);
+            checkStoredGroups();
         }
+        stationCheck.updateReplicas(topology);
         rollbackDetector.setCoordinatorIds(topology.getLoops().stream()
                 .filter(loop -> loop.getRole() == NodeRole.COORDINATOR)
                 .map(Member::getId)
@@ -173,31 +208,53 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         }
     }
 
-    private void updateReplicas(List<ReplicaGroup> groups) {
+    private void updateReplicas(Topology previous) {
+        groupById.clear();
+        topology.getState().getGroupsList().forEach(group -> groupById.put(group.getId(), group));
         for (GroupReplica replica : List.copyOf(replicaByGroupId.values())) {
-            groups.stream()
-                    .filter(group -> replica.isReady() && Topology.isGrownGroup(group, replica.group))
-                    .findFirst()
-                    .ifPresent(replica::growGroup);
-            if (!groups.contains(replica.group)) {
+            ReplicaGroup group = groupById.get(replica.group.getId());
+            if (group == null || !replica.tryReconfigure(group)) {
                 replicaByGroupId.remove(replica.group.getId());
-                replica.close();
+                replica.retire();
             }
         }
-        for (ReplicaGroup group : groups) {
-            if (group.getReplicasList().contains(context.nodeId()) && !replicaByGroupId.containsKey(group.getId())) {
-                var replica = new GroupReplica(context, store, reader, group, this::onReplicaReady);
+        for (ReplicaGroup group : groupById.values()) {
+            if (!replicaByGroupId.containsKey(group.getId())
+                    && GroupChanges.listParticipants(group).contains(context.nodeId())) {
+                var replica = new GroupReplica(context, store, reader, pinner, group, this::onReplicaReady);
                 replicaByGroupId.put(group.getId(), replica);
                 if (store.isOpen()) {
-                    openReplica(replica);
+                    ReplicaGroup earlier = previous.findGroup(group.getStations(0));
+                    openReplica(replica, earlier != null && !earlier.getReplicasList().contains(context.nodeId()));
                 }
             }
         }
     }
 
-    private void openReplica(GroupReplica replica) {
-        replica.open(topology.isGroupStarted(replica.group.getId()), topology.isGroupEmpty(replica.group.getId()));
+    /** {@code wasAbsent} is true if this process knew the group without this node, so that no earlier one has joined. */
+    private void openReplica(GroupReplica replica, boolean wasAbsent) {
+        boolean isStarted = topology.isGroupStarted(replica.group.getId());
+        replica.open(
+                isStarted,
+                (wasAbsent && GroupChanges.isJoining(replica.group, context.nodeId()))
+                        || (!isStarted && topology.isGroupEmpty(replica.group.getId())));
         rollbackDetector.checkReplica(replica);
+    }
+
+    /** The rows of a group that this node has left are safe elsewhere once no change of that group is pending. */
+    private void checkStoredGroups() {
+        Set<Integer> deletableGroupIds = new HashSet<>();
+        for (int groupId : store.isOpen() ? store.state.getGroupIds() : Set.<Integer>of()) {
+            ReplicaGroup group = groupById.get(groupId);
+            if (group != null && stationCheck.hasLeftGroup(group)) {
+                store.state.setEpoch(groupId, group.getEpoch());
+                if (!group.hasChange()) {
+                    deletableGroupIds.add(groupId);
+                }
+            }
+        }
+        stationCheck.checkStore(topology);
+        store.retiredSegments.setGroupIds(stationCheck.getFailure() == null ? deletableGroupIds : Set.of());
     }
 
     @Override
@@ -210,6 +267,27 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                     envelope.getCatalog().getAnnouncement().getPosition().getActiveVersion() > 0;
         }
         StorageMessage message = envelope.getStorage();
+        if (!hasLaterEpoch(message) || !epochGate.tryDefer(message.getSerializedSize(), () -> handleMessage(sender, message))) {
+            handleMessage(sender, message);
+        }
+    }
+
+    private boolean hasLaterEpoch(StorageMessage message) {
+        for (WriteBatch batch : message.getWriteRequest().getBatchesList()) {
+            if (isLaterEpoch(batch.getGroupId(), batch.getGroupEpoch())) {
+                return true;
+            }
+        }
+        return isLaterEpoch(message.getRepairRequest().getGroupId(), message.getRepairRequest().getGroupEpoch());
+    }
+
+    private boolean isLaterEpoch(int groupId, long groupEpoch) {
+        return groupEpoch > 0
+                && topology.getEpoch() > 0
+                && groupEpoch > groupById.getOrDefault(groupId, ReplicaGroup.getDefaultInstance()).getEpoch();
+    }
+
+    private void handleMessage(Peer sender, StorageMessage message) {
         if (message.hasWriteRequest()) {
             writeHandler.write(sender, message.getWriteRequest());
         } else if (message.hasRepairRequest()) {
@@ -222,6 +300,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             GroupReplica replica = replicaByGroupId.get(message.getRepairReply().getGroupId());
             if (replica != null) {
                 replica.onReply(sender.getId(), message.getRepairReply());
+                writeHandler.sendHeldAcks();
             }
         } else if (message.hasProgressReply()) {
             rollbackDetector.onReply(sender.getId(), message.getProgressReply());
@@ -238,7 +317,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     @Override
     public @Nullable String getUnreadyReason() {
         if (topology.getEpoch() == 0 && store.isOpen()) {
-            return "waiting for the topology from a catalog replica";
+            return unpinnedTopology == null ? "waiting for the topology from a catalog replica" : "waiting for a majority of the catalog replicas";
         }
         return Stream.of(
                         rollbackDetector.getUnreadyReason(),
@@ -247,7 +326,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                                 .findFirst()
                                 .map(GroupReplica::describeRecovery)
                                 .orElse(null),
-                        replicaByGroupId.values().stream().anyMatch(GroupReplica::hasUnwrittenRepair)
+                        replicaByGroupId.values().stream().anyMatch(replica -> replica.getState() == ReplicaState.SERVING_FROM_MEMORY)
                                 ? "writing the scans that were copied from peers"
                                 : null,
                         replicaByGroupId.values().stream().anyMatch(GroupReplica::mayHaveLostRows)
@@ -269,9 +348,30 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     /** Without a {@code visitor}, the page has the rows. */
     @Override
     public void readPage(ScanSlice slice, @Nullable RowVisitor visitor, Consumer<ScanPage> onPage) {
-        GroupReplica replica = replicaByGroupId.get(slice.getRange().getGroupId());
-        RowQuery.Builder query =
-                replica == null || !replica.canAnswerReads() ? null : createQuery(slice.getRange(), replica);
+        if (needsLaterEpoch(slice.getRange()) && epochGate.tryDefer(slice.getSerializedSize(), () -> readPageNow(slice, visitor, onPage))) {
+            return;
+        }
+        readPageNow(slice, visitor, onPage);
+    }
+
+    /** In the epochs that this node has missed, it may have left the group and been added again. */
+    private boolean needsLaterEpoch(ScanRange range) {
+        return isLaterEpoch(range.getGroupId(), range.getGroupEpoch())
+                && !(range.hasPreviousGroupEpoch()
+                        && replicaByGroupId.get(range.getGroupId()) instanceof GroupReplica replica
+                        && replica.group.getEpoch() == range.getPreviousGroupEpoch());
+    }
+
+    private @Nullable GroupReplica findReadableReplica(ScanRange range) {
+        GroupReplica replica = replicaByGroupId.get(range.getGroupId());
+        return replica != null && !needsLaterEpoch(range) && replica.canAnswerReads(range.getFrom().getEpochSecond())
+                ? replica
+                : null;
+    }
+
+    private void readPageNow(ScanSlice slice, @Nullable RowVisitor visitor, Consumer<ScanPage> onPage) {
+        GroupReplica replica = findReadableReplica(slice.getRange());
+        RowQuery.Builder query = replica == null ? null : createQuery(slice.getRange(), replica);
         if (replica == null || query == null || store.window.isOutdatedFor(slice)) {
             onPage.accept(createEmptyPage(ScanPage.Status.UNAVAILABLE));
             return;
@@ -292,13 +392,13 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 .setPartitionIndex(slice.getPartitionIndex())
                 .getRangeBuilder()
                 .setFromNanos(fromNanos);
-        replica.readPage(query.build(), visitor, page -> {
+        replica.readPage(query.build(), visitor, PageReader.Priority.QUERY, page -> {
             ScanPage.Status refusal = store.purgePolicy.checkRange(requestedRange, slice.getSkipsExpiredRows());
             if (refusal != null) {
                 onPage.accept(createEmptyPage(refusal));
             } else if (Rows.toEpochSecond(fromNanos) < store.state.getWatermarkSecond()) {
                 onPage.accept(createEmptyPage(ScanPage.Status.OUTSIDE_RETENTION));
-            } else if (page == null || !replica.canAnswerReads()) {
+            } else if (page == null || findReadableReplica(slice.getRange()) == null) {
                 onPage.accept(createEmptyPage(
                         replica.isBusy(query.build()) ? ScanPage.Status.BUSY : ScanPage.Status.UNAVAILABLE));
             } else {
@@ -314,9 +414,8 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     @Override
     public @Nullable ScanDigest findDigest(ScanSlice slice) {
         ScanRange range = slice.getRange();
-        GroupReplica replica = replicaByGroupId.get(range.getGroupId());
+        GroupReplica replica = findReadableReplica(range);
         if (replica == null
-                || !replica.canAnswerReads()
                 || store.purgePolicy.checkRange(toTimeRange(range), /* skipsExpiredRows= */ false) != null
                 || store.writer.hasUnwrittenRowsToRead()
                 || slice.getPartitionMask() != 0
@@ -352,12 +451,20 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     /** Returns whether this node's replica of a group both answers reads and acknowledges writes. */
     public boolean isGroupReady(int groupId) {
         GroupReplica replica = replicaByGroupId.get(groupId);
-        return replica != null && replica.isReady() && replica.canAcknowledge() && !replica.hasUnwrittenRepair();
+        return replica != null && store.isLoaded() && replica.getState() == ReplicaState.SERVING && replica.canAcknowledge();
+    }
+
+    /** Returns this node's progress in each pending change of a group of which it is a member. */
+    public List<GroupCopyProgress> listCopies() {
+        return replicaByGroupId.values().stream()
+                .map(GroupReplica::describeCopy)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private boolean isGroupRecovered(int groupId) {
         GroupReplica replica = replicaByGroupId.get(groupId);
-        return replica != null && replica.isReady();
+        return replica != null && (replica.isServing() || replica.isNewMember());
     }
 
     private void onReplicaReady() {
@@ -366,10 +473,10 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         }
     }
 
-    /** Omits the empty groups of other stations, which no sweep needs and which may be waiting for those to start. */
+    /** Omits new members, and the empty groups of other stations, which may be waiting for those to start. No sweep needs either. */
     private Stream<GroupReplica> streamRecoveringReplicas() {
         return replicaByGroupId.values().stream()
-                .filter(replica -> !replica.isReady()
+                .filter(replica -> !isGroupRecovered(replica.group.getId())
                         && (!topology.isGroupEmpty(replica.group.getId())
                                 || replica.group.getStationsList().contains(context.nodeId())));
     }

@@ -1,5 +1,6 @@
 package io.shunt.storage;
 
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.storage.store.ScanStore;
@@ -53,13 +54,24 @@ final class StationCheck {
                             .formatted(misplaced.name(), misplaced.groupId(), ScanStore.ACCEPT_LOSS_FILE_NAME);
             LOG.error("Refusing reads, because {}", failure);
         }
-        int totalReplicaCount = topology.getState().getGroupsList().stream()
-                .mapToInt(ReplicaGroup::getReplicasCount)
-                .sum();
-        replicas.forEach(replica -> replica.setMisplacedRows(misplaced != null, totalReplicaCount));
+        updateReplicas(topology);
+    }
+
+    void updateReplicas(Topology topology) {
+        replicas.forEach(replica -> replica.setMisplacedRows(failure != null, topology.getEpoch()));
+    }
+
+    /** Returns whether a change of members, and not a loss of the catalog's state, has removed this node from {@code group}. */
+    boolean hasLeftGroup(ReplicaGroup group) {
+        return group.getEpoch() >= Math.max(1, store.state.getEpoch(group.getId()))
+                && !GroupChanges.listParticipants(group).contains(nodeId);
     }
 
     private boolean isMisplaced(StoredStation station, Topology topology) {
-        return topology.getEpoch() > 0 && !station.matches(topology, nodeId);
+        ReplicaGroup group = topology.findGroup(station.name());
+        return topology.getEpoch() > 0
+                && (group == null
+                        || !station.belongsTo(group)
+                        || !(GroupChanges.listParticipants(group).contains(nodeId) || hasLeftGroup(group)));
     }
 }

@@ -23,8 +23,10 @@ import java.util.function.LongSupplier;
 
 /** Appends the batches of coordinators to the store, and acknowledges them once they are durable. */
 final class WriteHandler {
-    /** A batch whose rows are appended, and the incarnation that appended them. */
-    private record PendingAck(GroupReplica replica, long incarnation, WriteAck.Builder ack) {}
+    private static final int MAX_HELD_ACK_COUNT = 1_024;
+
+    /** A batch whose rows are appended, and the incarnation and epoch in which they were. */
+    private record PendingAck(Peer writer, GroupReplica replica, long incarnation, long groupEpoch, WriteAck.Builder ack) {}
 
     private final ScanStore store;
     private final Map<Integer, GroupReplica> replicaByGroupId;
@@ -33,6 +35,9 @@ final class WriteHandler {
     private final RowBuffer incomingRows = new RowBuffer();
     /** The acknowledgements of the commit that has just ended. */
     private final Map<Peer, WriteReply.Builder> replyByWriter = new LinkedHashMap<>();
+
+    /** Durable batches whose replica is registering in a new epoch. Their writers would retry only after a timeout. */
+    private final List<PendingAck> heldAcks = new ArrayList<>();
 
     private final LongAdder writtenRowCounter;
     private final LongAdder droppedBatchCounter;
@@ -60,8 +65,13 @@ final class WriteHandler {
         boolean yieldsToMerges = store.writer.getFailure() != null && isRecovering.getAsBoolean();
         for (WriteBatch batch : request.getBatchesList()) {
             GroupReplica replica = replicaByGroupId.get(batch.getGroupId());
+            if (replica != null && batch.getGroupEpoch() < replica.group.getEpoch()) {
+                getReply(sender).addOutdatedBatchIds(batch.getBatchId());
+                continue;
+            }
             RowBuffer rows = incomingRows.load(batch.getRows());
             if (replica == null
+                    || batch.getGroupEpoch() > replica.group.getEpoch()
                     || yieldsToMerges
                     || !store.writer.hasCapacity()
                     || !Rows.isWellFormed(rows, batch.getGroupId())) {
@@ -89,12 +99,13 @@ final class WriteHandler {
                 return accepted;
             }));
             byteCount += rows.getSize();
-            pendingAcks.add(new PendingAck(replica, replica.getIncarnation(), ack));
+            pendingAcks.add(new PendingAck(sender, replica, replica.getIncarnation(), batch.getGroupEpoch(), ack));
         }
         if (!pendingAcks.isEmpty()) {
             // A duplicate waits too, because its first copy may not be durable yet.
-            store.writer.runAfterWrite(pendingAcks.size(), byteCount, () -> addAcks(sender, pendingAcks));
+            store.writer.runAfterWrite(pendingAcks.size(), byteCount, () -> pendingAcks.forEach(this::addAck));
         }
+        sendReplies();
     }
 
     /** This node's clock and a scan are both before the watermark. If the peers' clocks are too, the site's time was corrected. */
@@ -106,17 +117,32 @@ final class WriteHandler {
         }
     }
 
-    private void addAcks(Peer writer, List<PendingAck> pendingAcks) {
-        for (PendingAck pending : pendingAcks) {
-            GroupReplica replica = pending.replica();
-            if (replica.canAcknowledge() && replica.getIncarnation() == pending.incarnation()) {
-                replyByWriter
-                        .computeIfAbsent(writer, _ -> WriteReply.newBuilder())
-                        .addAcks(pending.ack()
-                                .addAllIncarnations(replica.getIncarnations())
-                                .setLogPosition(getReportablePosition.getAsLong()));
-            }
+    /** An acknowledgement in an earlier epoch could confirm a row that a copy from this replica has missed. */
+    private void addAck(PendingAck pending) {
+        GroupReplica replica = pending.replica();
+        if (replica.getIncarnation() != pending.incarnation() || replica.getState() == ReplicaState.RETIRED) {
+            return;
         }
+        if (replica.group.getEpoch() != pending.groupEpoch()) {
+            getReply(pending.writer()).addOutdatedBatchIds(pending.ack().getBatchId());
+        } else if (replica.canAcknowledge()) {
+            replica.addIncarnations(pending.ack());
+            getReply(pending.writer()).addAcks(pending.ack().setLogPosition(getReportablePosition.getAsLong()));
+        } else if (replica.group.hasChange() && heldAcks.size() < MAX_HELD_ACK_COUNT) {
+            heldAcks.add(pending);
+        }
+    }
+
+    /** Called when a replica may have registered. */
+    void sendHeldAcks() {
+        List<PendingAck> pendingAcks = List.copyOf(heldAcks);
+        heldAcks.clear();
+        pendingAcks.forEach(this::addAck);
+        sendReplies();
+    }
+
+    private WriteReply.Builder getReply(Peer writer) {
+        return replyByWriter.computeIfAbsent(writer, _ -> WriteReply.newBuilder());
     }
 
     void sendReplies() {

@@ -39,16 +39,15 @@ class GroupGrowthTest {
         startCluster(seed);
         for (int index = 1; index < 4; index++) {
             addStation(index);
-            Topology grown = cluster.growFirstGroup(index);
-            cluster.topology = grown;
+            cluster.growFirstGroup(index);
             long maxDelayNanos = MILLISECONDS.toNanos(300);
             cluster.coordinator
                     .getLoop()
-                    .schedule(random.nextLong(maxDelayNanos), () -> cluster.writer.onTopology(grown));
+                    .schedule(random.nextLong(maxDelayNanos), () -> cluster.writer.onTopology(cluster.topology));
             cluster.getIntakes()
                     .forEach(intake -> intake.node
                             .getLoop()
-                            .schedule(random.nextLong(maxDelayNanos), () -> intake.replica.onTopology(grown)));
+                            .schedule(random.nextLong(maxDelayNanos), () -> intake.replica.onTopology(cluster.topology)));
             List<Write> writes = new ArrayList<>();
             for (int count = 0; count < 100; count++) {
                 List<EncodedScan> scans = cluster.createScans(1);

@@ -152,7 +152,7 @@ class MergeLimitsTest {
         List<Long> differingSeconds = new ArrayList<>();
 
         for (long fromSecond = 0; fromSecond != Long.MAX_VALUE; ) {
-            DigestQuery query = Digests.createQuery(localBuckets, fromSecond, false);
+            DigestQuery query = Digests.createQuery(localBuckets, fromSecond, Long.MAX_VALUE, false);
             DigestPage page = Digests.answerQuery(peerBuckets, query, 0);
             assertThat(query.getSerializedSize()).isLessThan(4 << 10);
             page.getSecondDigestsList().stream()

@@ -1,5 +1,9 @@
 package io.shunt.storage;
 
+import java.util.stream.Stream;
+import java.util.Collections;
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.GroupChanges;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,12 +38,13 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RandomFaultTest {
     private static final int[][] QUORUMS = {{4, 3}, {4, 3}, {3, 2}, {5, 3}};
+    private static final int[][] CHANGED_QUORUMS = {{4, 3}, {4, 3}, {6, 4}, {3, 2}, {5, 3}, {2, 2}};
     private static final Duration STEP = Duration.ofMillis(50);
     private static final int STEP_COUNT = 4_000;
 
     private record PendingWrite(Write write, List<EncodedScan> scans) {}
 
-    private record Sweep(Set<RowKey> expectedKeys, List<Listing> listings, Instant startTime) {}
+    private record Sweep(Set<RowKey> expectedKeys, List<Listing> listings, int readQuorum, Instant startTime) {}
 
     private final List<EncodedScan> confirmedScans = new ArrayList<>();
     private final List<PendingWrite> pendingWrites = new ArrayList<>();
@@ -49,8 +54,8 @@ class RandomFaultTest {
     private final List<Cancellable> transientFaults = new ArrayList<>();
     private SplittableRandom random;
     private TestCluster cluster;
-    private int replicaCount;
-    private int readQuorum;
+    private int stationCount;
+    private int nodeCount;
     /** The node whose disk lost rows and that has not recovered since, or -1. */
     private int badDiskIndex = -1;
 
@@ -63,11 +68,23 @@ class RandomFaultTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void everyReadQuorumHoldsEveryConfirmedScan(int seed) {
+        runFaults(seed, /* changesMembers= */ false);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void everyReadQuorumHoldsEveryConfirmedScanWhileTheMembersChange(int seed) {
+        runFaults(seed, /* changesMembers= */ true);
+        assertThat(cluster.getGroup().getEpoch()).isPositive();
+    }
+
+    private void runFaults(int seed, boolean changesMembers) {
         random = new SplittableRandom(seed);
         int[] quorum = QUORUMS[seed % QUORUMS.length];
-        replicaCount = quorum[0];
-        readQuorum = quorum[0] - quorum[1] + 1;
+        stationCount = quorum[0];
+        nodeCount = changesMembers ? 7 : stationCount;
         cluster = new TestCluster(seed, quorum[0], quorum[1]);
+        IntStream.range(stationCount, nodeCount).forEach(cluster::addSpareNode);
         cluster.network.setLossProbability(random.nextDouble(0.2));
         cluster.network.setDuplicationProbability(random.nextDouble(0.1));
         cluster.network.setReordering(random.nextDouble(0.2), Duration.ofMillis(random.nextInt(1, 3_000)));
@@ -79,6 +96,9 @@ class RandomFaultTest {
             }
             if (random.nextInt(10) == 0) {
                 startSweep(Duration.ofMillis(random.nextLong(random.nextBoolean() ? 5_000 : 100_000)));
+            }
+            if (changesMembers && random.nextInt(30) == 0) {
+                changeMembers();
             }
             cluster.runFor(STEP);
             collectOutcomes();
@@ -100,7 +120,8 @@ class RandomFaultTest {
         cluster.runFor(Duration.ofSeconds(60));
         ScanRange range = cluster.createRetainedRange();
         Set<RowKey> expectedKeys = getConfirmedKeys(ScanCodec.decodeTime(range.getFrom()));
-        for (int index = 0; index < replicaCount; index++) {
+        assertThat(cluster.getGroup().hasChange()).as("a pending change").isFalse();
+        for (int index : streamMemberIndexes().toArray()) {
             assertThat(new HashSet<>(cluster.readKeys(index, range)))
                     .as("intake-%d after repair", index)
                     .containsAll(expectedKeys);
@@ -112,7 +133,7 @@ class RandomFaultTest {
         for (int count = random.nextInt(1, 4); count > 0; count--) {
             long ageMillis = random.nextInt(10) == 0 ? random.nextLong(-10_000, 90_000) : 0;
             scans.add(cluster.createScan(
-                    random.nextInt(replicaCount), cluster.getTime().minusMillis(ageMillis)));
+                    random.nextInt(stationCount), cluster.getTime().minusMillis(ageMillis)));
         }
         if (!pendingWrites.isEmpty() && random.nextInt(10) == 0) {
             scans = pendingWrites.get(random.nextInt(pendingWrites.size())).scans();
@@ -123,12 +144,12 @@ class RandomFaultTest {
     private void startSweep(Duration window) {
         Instant from = cluster.getTime().minus(window);
         ScanRange range = cluster.createRange(0, from, cluster.getTime().plusSeconds(60));
-        List<Listing> listings = cluster.getIntakes().stream()
+        List<Listing> listings = streamMemberIndexes().mapToObj(cluster::get)
                 .filter(intake -> !intake.node.getLoop().isStopped()
                         && !intake.node.getLoop().isPaused())
                 .map(intake -> cluster.startRead(intake, range, STEP))
                 .toList();
-        sweeps.add(new Sweep(getConfirmedKeys(from), listings, cluster.getTime()));
+        sweeps.add(new Sweep(getConfirmedKeys(from), listings, cluster.getGroup().getReadQuorum(), cluster.getTime()));
     }
 
     private Set<RowKey> getConfirmedKeys(Instant from) {
@@ -160,26 +181,58 @@ class RandomFaultTest {
                 .filter(listing -> listing.status == ScanPage.Status.COMPLETE)
                 .map(listing -> new HashSet<>(listing.keys))
                 .toList();
-        if (lists.size() >= readQuorum) {
+        if (lists.size() >= sweep.readQuorum()) {
             checkedSweepCount++;
             assertThat(sweep.expectedKeys().stream()
                             .filter(key -> lists.stream()
                                             .filter(list -> !list.contains(key))
                                             .count()
-                                    >= readQuorum))
+                                    >= sweep.readQuorum()))
                     .as("confirmed keys that a read quorum lacks at %s", sweep.startTime())
                     .isEmpty();
         }
     }
 
+    private IntStream streamMemberIndexes() {
+        return IntStream.range(0, nodeCount)
+                .filter(index -> cluster.getGroup().getReplicasList().contains(TestCluster.getId(index)));
+    }
+
+    /** Replaces up to two members, draws new quorums, and cuts one node off from the catalog. */
+    private void changeMembers() {
+        ReplicaGroup group = cluster.getGroup();
+        int[] quorum = CHANGED_QUORUMS[random.nextInt(CHANGED_QUORUMS.length)];
+        List<String> sourceIds = GroupChanges.listCompleteMembers(group);
+        int minKeptCount = Math.max(group.getReadQuorum(), quorum[0] - quorum[1] + 1);
+        // Superseding a change without a spare source counts as the loss of a disk.
+        if (minKeptCount > Math.min(quorum[0], sourceIds.size())
+                || (group.hasChange() && (sourceIds.size() == group.getReadQuorum() || random.nextInt(8) != 0))) {
+            return;
+        }
+        List<Integer> indexes = IntStream.range(0, nodeCount).boxed().collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(indexes, random);
+        Stream<Integer> keptIndexes = indexes.stream()
+                .filter(index -> sourceIds.contains(TestCluster.getId(index)))
+                .limit(Math.max(minKeptCount, quorum[0] - random.nextInt(3)));
+        cluster.startChange(
+                quorum[1], Stream.concat(keptIndexes, indexes.stream()).distinct().limit(quorum[0]).mapToInt(Integer::intValue).toArray());
+        String staleId = random.nextInt(8) == 0 ? TestCluster.COORDINATOR_ID : TestCluster.getId(random.nextInt(nodeCount));
+        cluster.nodeIdsWithoutCatalog.add(staleId);
+        cluster.announceTopology();
+        transientFaults.add(() -> {
+            cluster.nodeIdsWithoutCatalog.remove(staleId);
+            cluster.announceTopology();
+        });
+    }
+
     private void injectFault() {
-        int index = random.nextInt(replicaCount);
+        int index = random.nextInt(nodeCount);
         Intake intake = cluster.get(index);
         String id = TestCluster.getId(index);
         switch (random.nextInt(20)) {
             case 0 -> stopNode(index);
             case 1 -> {
-                IntStream.range(0, replicaCount).forEach(this::stopNode);
+                IntStream.range(0, nodeCount).forEach(this::stopNode);
                 stoppedDisks.values().forEach(disk -> disk.losePower(random));
                 startStoppedNodes();
             }
@@ -189,7 +242,7 @@ class RandomFaultTest {
                 transientFaults.add(cluster.network.partition(List.of(id), List.of(TestCluster.COORDINATOR_ID)));
             case 8 ->
                 transientFaults.add(cluster.network.partition(
-                        List.of(id), List.of(TestCluster.getId(random.nextInt(replicaCount)))));
+                        List.of(id), List.of(TestCluster.getId(random.nextInt(nodeCount)))));
             case 9 -> transientFaults.add(cluster.network.hold((sender, _, _) -> sender.equals(id)));
             case 10 -> {
                 intake.node.getLoop().pause();

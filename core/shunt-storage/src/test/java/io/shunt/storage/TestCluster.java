@@ -1,5 +1,9 @@
 package io.shunt.storage;
 
+import io.shunt.protocol.wire.GroupConfiguration;
+import io.shunt.protocol.wire.ReconfigureGroup;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.GroupChanges;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,7 +51,7 @@ final class TestCluster {
     static final String COORDINATOR_ID = "coordinator-0";
 
     /** One intake process. */
-    static final class Intake {
+    final class Intake {
         final SimulatedNode node;
         final MemoryDisk disk;
         final ScanReplica replica;
@@ -55,6 +59,7 @@ final class TestCluster {
         long readNanos = MILLISECONDS.toNanos(1);
         long readBytes;
         int submittedReadCount;
+        int pinCount;
         /** Makes every sync fail, which leaves unsynced writes on the disk. */
         boolean syncFails;
 
@@ -70,9 +75,19 @@ final class TestCluster {
             this.disk = disk;
             this.replica = new ScanReplica(
                     node.getContext(),
+                    this::pinTopology,
                     new ObservedDisk(),
                     new SimulatedBackgroundExecutor(node.getLoop(), () -> syncNanos),
                     new ObservedReadExecutor());
+        }
+
+        /** The pin at the start takes no time if the node reaches the catalog. */
+        private void pinTopology(Runnable onPinned) {
+            if (pinCount++ == 0 && !nodeIdsWithoutCatalog.contains(node.getContext().nodeId())) {
+                onPinned.run();
+            } else {
+                TestCluster.this.pinTopology(node, replica, onPinned);
+            }
         }
 
         boolean isReady() {
@@ -125,7 +140,12 @@ final class TestCluster {
             }
 
             @Override
-            public int getLength(String name) throws IOException {
+public long getUsableBytes() {
+return disk.getUsableBytes();
+}
+
+@Override
+public int getLength(String name) throws IOException {
                 return disk.getLength(name);
             }
 
@@ -172,6 +192,10 @@ final class TestCluster {
     Topology topology;
     /** The error of the wall clock of the nodes that start from now on. */
     long clockOffsetMillis;
+    /** The nodes that cannot reach the catalog: their pins wait, and they learn of no change of group 0. */
+    final Set<String> nodeIdsWithoutCatalog = new HashSet<>();
+
+    boolean completesChanges = true;
 
     private final Map<Integer, Intake> intakeByIndex = new TreeMap<>();
     private final List<MemoryDisk> witnessDisks = new ArrayList<>();
@@ -270,7 +294,7 @@ final class TestCluster {
 
     private void startCoordinator() {
         coordinator = network.addNode(COORDINATOR_ID);
-        writer = new QuorumWriter(coordinator.getContext());
+        writer = new QuorumWriter(coordinator.getContext(), onPinned -> pinTopology(coordinator, writer, onPinned));
         coordinator.start(topology, writer);
     }
 
@@ -318,14 +342,81 @@ final class TestCluster {
         recordStartWhenReady(state.getGroupsCount());
     }
 
+    /** Starts a node that is in no group. */
+    void addSpareNode(int index) {
+        publishTopology(topology.getState().toBuilder().addMembers(createMember(getId(index))));
+        start(index, new MemoryDisk());
+    }
+
+    ReplicaGroup getGroup() {
+        return topology.getState().getGroups(0);
+    }
+
     /** Adds a node to group 0, as the catalog does. Returns the new topology, of which no node has learned. */
     Topology growFirstGroup(int index) {
+        return startChange((index + 1) / 2 + 1, IntStream.rangeClosed(0, index).toArray());
+    }
+
+    /** Commits a change of group 0. The nodes learn of it only through their pins, or {@link #announceTopology}. */
+    Topology startChange(int writeQuorum, int... indexes) {
         ClusterState.Builder state = topology.getState().toBuilder().setEpoch(topology.getEpoch() + 1);
-        ReplicaGroup group = state.getGroups(0);
-        List<String> ids = Stream.concat(group.getReplicasList().stream(), Stream.of(getId(index)))
-                .toList();
-        return new Topology(state.setGroups(0, createGroup(0, ids, group.getStationsList(), ids.size() / 2 + 1))
-                .build());
+        GroupChanges.startChange(
+                state,
+                ReconfigureGroup.newBuilder()
+                        .setBaseGroupEpoch(getGroup().getEpoch())
+                        .setConfiguration(GroupConfiguration.newBuilder()
+                                .addAllReplicas(IntStream.of(indexes).mapToObj(TestCluster::getId).toList())
+                                .setWriteQuorum(writeQuorum)
+                                .setReadQuorum(indexes.length - writeQuorum + 1))
+                        .build());
+        topology = new Topology(state.build());
+        completeChangeWhenCopied(getGroup(), new HashSet<>());
+        return topology;
+    }
+
+    /** As in the catalog, a report still counts after its sender has stopped or lost its disk. */
+    private void completeChangeWhenCopied(ReplicaGroup group, Set<String> reportedIds) {
+        if (!group.equals(getGroup())) {
+            return;
+        }
+        if (completesChanges && GroupChanges.canCompleteChange(group, reportedIds::contains)) {
+            topology = new Topology(topology.getState().toBuilder()
+                    .setEpoch(topology.getEpoch() + 1)
+                    .setGroups(0, GroupChanges.completeChange(group))
+                    .build());
+            announceTopology();
+            return;
+        }
+        intakeByIndex.forEach((index, intake) -> {
+            if (intake.replica.listCopies().stream()
+                    .anyMatch(copy -> copy.getGroupEpoch() == group.getEpoch() && copy.getIsComplete())) {
+                reportedIds.add(getId(index));
+            }
+        });
+        coordinator.getLoop().schedule(MILLISECONDS.toNanos(10), () -> completeChangeWhenCopied(group, reportedIds));
+    }
+
+    /** Passes the topology to the running nodes that reach the catalog. */
+    void announceTopology() {
+        if (!nodeIdsWithoutCatalog.contains(COORDINATOR_ID)) {
+            writer.onTopology(topology);
+        }
+        intakeByIndex.forEach((index, intake) -> {
+            if (!nodeIdsWithoutCatalog.contains(getId(index))) {
+                intake.node.getLoop().execute(() -> intake.replica.onTopology(topology));
+            }
+        });
+    }
+
+    private void pinTopology(SimulatedNode node, Component component, Runnable onPinned) {
+        node.getLoop().schedule(MILLISECONDS.toNanos(2), () -> {
+            if (nodeIdsWithoutCatalog.contains(node.getContext().nodeId())) {
+                pinTopology(node, component, onPinned);
+            } else {
+                component.onTopology(topology);
+                onPinned.run();
+            }
+        });
     }
 
     void publishTopology(ClusterState.Builder state) {
@@ -383,8 +474,7 @@ final class TestCluster {
     }
 
     ScanRange createRange(int groupId, Instant from, Instant to) {
-        return ScanRange.newBuilder()
-                .setGroupId(groupId)
+        return GroupChanges.createRange(topology.getState().getGroups(groupId)).setGroupId(groupId)
                 .addAllStations(topology.getState().getGroups(groupId).getStationsList())
                 .setFrom(ScanCodec.encodeTime(from))
                 .setTo(ScanCodec.encodeTime(to))
@@ -449,7 +539,7 @@ final class TestCluster {
     }
 
     void waitUntilAllReady() {
-        waitUntil(() -> !hasUnstartedGroup && getIntakes().stream().allMatch(Intake::isReady));
+        waitUntil(() -> !hasUnstartedGroup && !getGroup().hasChange() && getIntakes().stream().allMatch(Intake::isReady));
     }
 
     private void readPage(Intake intake, ScanRange range, Duration pageInterval, Listing listing) {

@@ -1,5 +1,6 @@
 package io.shunt.node;
 
+import io.shunt.catalog.pin.IntakePinner;
 import io.shunt.api.Scorer;
 import io.shunt.catalog.CatalogClient;
 import io.shunt.catalog.CatalogReplica;
@@ -134,7 +135,7 @@ public final class NodeAssembly implements Component {
 
     private void assembleCoordinator() throws IOException {
         var catalog = add(new CatalogClient(context, this::onTopology));
-        var writer = add(new QuorumWriter(context));
+        var writer = add(new QuorumWriter(context, onPinned -> catalog.requestPin(_ -> onPinned.run())));
         var admin = add(new CoordinatorAdmin(
                 context, this::getUnreadyReason, resources.createExecutor("admin"), shared.admins()));
         List<QueryObserver> observers = new ArrayList<>(List.of(admin));
@@ -153,9 +154,10 @@ public final class NodeAssembly implements Component {
 
     private void assembleIntake(MemberConfig member) throws IOException {
         Disk disk = resources.openDisk();
+        var pinner = add(new IntakePinner(context, this::onTopology));
         var replica = add(new ScanReplica(
-                context, disk, resources.createExecutor("scan-write"), resources.createExecutor("scan-read")));
-        add(new GroupRegistration(context, replica::isGroupReady));
+                context, pinner, disk, resources.createExecutor("scan-write"), resources.createExecutor("scan-read")));
+        add(new GroupRegistration(context, replica::isGroupReady, replica::listCopies));
         Worker worker = assembleWorker(
                 member,
                 new FilteredScanSource(

@@ -1,5 +1,6 @@
 package io.shunt.catalog.backup;
 
+import io.shunt.protocol.GroupChanges;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.CatalogState;
@@ -284,11 +285,11 @@ public final class Backups {
                 .toList();
         boolean hasSameNodes = missingNodes.isEmpty() || !Collections.disjoint(intakeNodes, topology.getMembersList());
         boolean awaitsRestore = topology.getLineage().getAwaitsRestore();
-        // A group never loses replicas. On new disks, it gains them again one at a time.
+        // Surviving disks need the later configuration of a group. New disks keep the one that they have started.
         List<ReplicaGroup> groups = backup.getGroupsList().stream()
                 .map(stored -> topology.getGroupsList().stream()
-                        .filter(group -> Topology.isGrownGroup(group, stored)
-                                || (!awaitsRestore && Topology.isGrownGroup(stored, group)))
+                        .filter(group -> GroupChanges.isLaterConfiguration(group, stored)
+                                || (!awaitsRestore && GroupChanges.isLaterConfiguration(stored, group)))
                         .findFirst()
                         .orElse(stored))
                 .toList();

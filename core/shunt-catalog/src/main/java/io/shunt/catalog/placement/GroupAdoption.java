@@ -1,5 +1,7 @@
 package io.shunt.catalog.placement;
 
+import io.shunt.protocol.wire.GroupReport;
+import io.shunt.protocol.GroupChanges;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.catalog.CatalogMessages;
@@ -21,7 +23,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * On the leader, records that a replica group has started once a read quorum of it is ready. An empty disk cannot tell a
- * new group from a lost one without this record. See journal/bugs/empty-disks-vouch.md. It also adds replicas to undersized groups.
+ * new group from a lost one without this record. See journal/bugs/empty-disks-vouch.md.
+ * It also completes each change of a group once its members have copied the rows, and adds replicas to undersized groups.
  */
 public final class GroupAdoption implements Component {
     /** Lets the groups of a new cluster share a few epochs, because every node fetches and stores each topology. */
@@ -33,7 +36,7 @@ public final class GroupAdoption implements Component {
     private final NodeContext context;
     private final ReplicatedLog log;
     private final BooleanSupplier canPropose;
-    private final Map<String, List<Integer>> readyGroupIdsByNodeId = new HashMap<>();
+    private final Map<String, GroupReport> reportByNodeId = new HashMap<>();
     private final Map<String, Long> reportNanosByNodeId = new HashMap<>();
     private Topology topology = Positions.EMPTY.topology();
     private boolean isAppending;
@@ -55,7 +58,7 @@ public final class GroupAdoption implements Component {
         if (!message.hasGroupReport()) {
             return;
         }
-        readyGroupIdsByNodeId.put(sender.getId(), message.getGroupReport().getReadyGroupIdsList());
+        reportByNodeId.put(sender.getId(), message.getGroupReport());
         reportNanosByNodeId.put(sender.getId(), context.loop().nanoTime());
         if (canPropose.getAsBoolean() && topology.getEpoch() > 0 && !isAppending) {
             updateGroups();
@@ -69,20 +72,20 @@ public final class GroupAdoption implements Component {
                 .toList();
         List<ReplicaGroup> undersizedGroups =
                 ReplicaPlacement.listUndersizedGroups(topology.getState().getGroupsList());
-        List<ReplicaGroup> groups = topology.getState().getGroupsList().stream()
-                .map(group -> undersizedGroups.contains(group) && canGrow(group)
-                        ? ReplicaPlacement.addReplica(topology, group, this::hasRecentReport)
-                        : group)
-                .toList();
-        if (groupIds.isEmpty() && groups.equals(topology.getState().getGroupsList())) {
+        ClusterState.Builder next = topology.getState().toBuilder().setEpoch(topology.getEpoch() + 1);
+        for (int index = 0; index < next.getGroupsCount(); index++) {
+            ReplicaGroup group = next.getGroups(index);
+            if (GroupChanges.canCompleteChange(group, nodeId -> hasCopied(nodeId, group))) {
+                next.setGroups(index, GroupChanges.completeChange(group));
+            } else if (undersizedGroups.contains(group) && canGrow(group)) {
+                ReplicaPlacement.planGrowth(topology, group, this::hasRecentReport)
+                        .ifPresent(request -> GroupChanges.startChange(next, request));
+            }
+        }
+        if (groupIds.isEmpty() && next.getGroupsList().equals(topology.getState().getGroupsList())) {
             return;
         }
-        ClusterState.Builder next = topology.getState().toBuilder()
-                .setEpoch(topology.getEpoch() + 1)
-                .clearGroups()
-                .addAllGroups(groups)
-                .addAllStartedGroupIds(groupIds)
-                .clearEmptyGroupIds();
+        next.addAllStartedGroupIds(groupIds).clearEmptyGroupIds();
         topology.getState().getEmptyGroupIdsList().stream()
                 .filter(groupId -> !groupIds.contains(groupId))
                 .forEach(next::addEmptyGroupIds);
@@ -97,9 +100,9 @@ public final class GroupAdoption implements Component {
                 _ -> context.loop().schedule(MIN_APPEND_INTERVAL_NANOS, () -> isAppending = false));
     }
 
-    /** The new replica counts as a lost disk until it has recovered, so no other may be missing. */
+    /** The larger quorums leave no spare replica during the copy, so none may be missing. */
     private boolean canGrow(ReplicaGroup group) {
-        return topology.isGroupStarted(group.getId())
+        return topology.isGroupStarted(group.getId()) && !group.hasChange()
                 && group.getReplicasList().stream()
                         .allMatch(nodeId -> hasRecentReport(nodeId) && isReady(nodeId, group));
     }
@@ -111,7 +114,16 @@ public final class GroupAdoption implements Component {
     }
 
     private boolean isReady(String nodeId, ReplicaGroup group) {
-        return readyGroupIdsByNodeId.getOrDefault(nodeId, List.of()).contains(group.getId());
+        return getReport(nodeId).getReadyGroupIdsList().contains(group.getId());
+    }
+
+    private boolean hasCopied(String nodeId, ReplicaGroup group) {
+        return getReport(nodeId).getCopiesList().stream()
+                .anyMatch(copy -> copy.getGroupId() == group.getId() && copy.getGroupEpoch() == group.getEpoch() && copy.getIsComplete());
+    }
+
+    private GroupReport getReport(String nodeId) {
+        return reportByNodeId.getOrDefault(nodeId, GroupReport.getDefaultInstance());
     }
 
     private boolean hasReadQuorum(ReplicaGroup group) {

@@ -1,5 +1,7 @@
 package io.shunt.catalog.placement;
 
+import io.shunt.protocol.wire.GroupCopyProgress;
+import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.catalog.CatalogMessages;
@@ -15,18 +17,20 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Tells the catalog which replicas of an intake node are ready, until {@link GroupAdoption} has started and grown their groups. */
+/** Tells the catalog which replicas of an intake node are ready, and how far its copies are, while {@link GroupAdoption} needs that. */
 public final class GroupRegistration implements Component {
     private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
     private final NodeContext context;
     private final IntPredicate isGroupReady;
+    private final Supplier<List<GroupCopyProgress>> listCopies;
     private Topology topology = Positions.EMPTY.topology();
     private List<Integer> pendingGroupIds = List.of();
     private List<ReplicaGroup> undersizedGroups = List.of();
     private Cancellable timer = () -> {};
 
-    public GroupRegistration(NodeContext context, IntPredicate isGroupReady) {
+    public GroupRegistration(NodeContext context, IntPredicate isGroupReady, Supplier<List<GroupCopyProgress>> listCopies) {
+        this.listCopies = listCopies;
         this.context = context;
         this.isGroupReady = isGroupReady;
     }
@@ -39,7 +43,7 @@ public final class GroupRegistration implements Component {
         pendingGroupIds = groups.stream()
                 .filter(group -> group.getReplicasList().contains(context.nodeId()))
                 .filter(group -> !topology.isGroupStarted(group.getId())
-                        || undersizedGroups.contains(group)
+                        || group.hasChange() || undersizedGroups.contains(group)
                         || (!undersizedGroups.isEmpty() && group.equals(groups.getLast())))
                 .map(ReplicaGroup::getId)
                 .toList();
@@ -59,8 +63,8 @@ public final class GroupRegistration implements Component {
             return "waiting for the catalog to record the start of group " + ownGroup.getId();
         }
         // When the addition of a second station ends, no scan has only one copy.
-        return undersizedGroups.stream()
-                .filter(group -> group.getReplicasCount() == 1
+        return topology.getState().getGroupsList().stream()
+                .filter(group -> (group.hasChange() ? group.getChange().getSourcesCount() == 1 : group.getReplicasCount() == 1 && undersizedGroups.contains(group))
                         && ownGroup.equals(topology.getState().getGroupsList().getLast()))
                 .findFirst()
                 .map(group -> "waiting for a second replica of group %d, which needs %s to be ready"
@@ -69,9 +73,9 @@ public final class GroupRegistration implements Component {
     }
 
     private void sendReport() {
-        GroupReport.Builder report = GroupReport.newBuilder();
+        GroupReport.Builder report = GroupReport.newBuilder().addAllCopies(listCopies.get());
         pendingGroupIds.stream().filter(isGroupReady::test).forEach(report::addReadyGroupIds);
-        if (report.getReadyGroupIdsCount() > 0) {
+        if (report.getReadyGroupIdsCount() + report.getCopiesCount() > 0) {
             for (String replicaId : CatalogMessages.getReplicaIds(topology)) {
                 CatalogMessages.send(
                         context.network().getPeer(replicaId),

@@ -1,5 +1,8 @@
 package io.shunt.catalog.placement;
 
+import io.shunt.protocol.wire.GroupConfiguration;
+import io.shunt.protocol.wire.ReconfigureGroup;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.ShuntException;
@@ -68,30 +71,28 @@ public final class ReplicaPlacement {
                 .filter(group -> group.getReplicasCount()
                         < Math.min(
                                 Quorums.DEFAULT_REPLICA_COUNT, groups.getLast().getReplicasCount()))
-                .filter(group -> group.equals(withDefaultQuorums(group.toBuilder())))
+                .filter(group -> new Quorums(group.getReplicasCount(), group.getWriteQuorum(), group.getReadQuorum()).equals(Quorums.getDefault(group.getReplicasCount())))
                 .toList();
     }
 
-    /**
-     * Returns an undersized group with one more replica, or unchanged if no replica of the last group is eligible. Only a step of
-     * one is safe, because the new replica recovers from a read quorum of the others. See journal/bugs/undersized-groups.md.
-     */
-    static ReplicaGroup addReplica(Topology topology, ReplicaGroup group, Predicate<String> isEligible) {
+    /** Returns the change that adds a replica of the last group to an undersized group, if one is eligible. */
+    static Optional<ReconfigureGroup> planGrowth(Topology topology, ReplicaGroup group, Predicate<String> isEligible) {
+        Quorums quorums = Quorums.getDefault(group.getReplicasCount() + 1);
         Function<String, Integer> getRack =
                 id -> requireNonNull(topology.findMember(id)).getRack();
         List<Integer> racks = group.getReplicasList().stream().map(getRack).toList();
         return topology.getState().getGroupsList().getLast().getReplicasList().stream()
                 .filter(id -> !group.getReplicasList().contains(id) && isEligible.test(id))
                 .min(Comparator.comparingInt(id -> Collections.frequency(racks, getRack.apply(id))))
-                .map(id -> withDefaultQuorums(group.toBuilder().addReplicas(id)))
-                .orElse(group);
-    }
-
-    private static ReplicaGroup withDefaultQuorums(ReplicaGroup.Builder group) {
-        Quorums quorums = Quorums.getDefault(group.getReplicasCount());
-        return group.setWriteQuorum(quorums.writeQuorum())
-                .setReadQuorum(quorums.readQuorum())
-                .build();
+                .map(id -> ReconfigureGroup.newBuilder()
+                        .setGroupId(group.getId())
+                        .setBaseGroupEpoch(group.getEpoch())
+                        .setConfiguration(GroupConfiguration.newBuilder()
+                                .addAllReplicas(group.getReplicasList())
+                                .addReplicas(id)
+                                .setWriteQuorum(quorums.writeQuorum())
+                                .setReadQuorum(quorums.readQuorum()))
+                        .build());
     }
 
     private List<ReplicaGroup> assignStations(Quorums quorums) {

@@ -1,5 +1,6 @@
 package io.shunt.catalog.recovery;
 
+import io.shunt.protocol.GroupChanges;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.TopologyChanges;
@@ -137,7 +138,7 @@ public final class TopologyMerger {
                 missed.addGroups(group);
             }
             for (int index = 0; index < missed.getGroupsCount(); index++) {
-                if (Topology.isGrownGroup(group, missed.getGroups(index))) {
+                if (GroupChanges.isLaterConfiguration(group, missed.getGroups(index))) {
                     missed.setGroups(index, group);
                 }
             }

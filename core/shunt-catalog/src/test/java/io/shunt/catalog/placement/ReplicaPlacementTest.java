@@ -1,5 +1,6 @@
 package io.shunt.catalog.placement;
 
+import io.shunt.protocol.GroupChanges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -87,7 +88,9 @@ class ReplicaPlacementTest {
                     .addAllGroups(groups)
                     .build());
             for (ReplicaGroup group : ReplicaPlacement.listUndersizedGroups(groups)) {
-                groups.set(group.getId(), ReplicaPlacement.addReplica(topology, group, _ -> true));
+                ClusterState.Builder next = topology.getState().toBuilder();
+                GroupChanges.startChange(next, ReplicaPlacement.planGrowth(topology, group, _ -> true).orElseThrow());
+                groups.set(group.getId(), GroupChanges.completeChange(next.getGroups(group.getId())));
             }
         }
 

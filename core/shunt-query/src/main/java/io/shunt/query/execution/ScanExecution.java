@@ -1,5 +1,6 @@
 package io.shunt.query.execution;
 
+import io.shunt.protocol.GroupChanges;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RowKey;
@@ -70,7 +71,7 @@ final class ScanExecution implements PartInput {
         reads.forEach(read -> read.restart(nowNanos));
     }
 
-    /** Returns the replicas in random order, except that the unhealthy ones are last. */
+    /** Returns the replicas in random order, except that the unhealthy and joining ones are last. */
     private List<NodeModel> rankReplicas(ReplicaGroup group, long nowNanos) {
         List<NodeModel> nodes = new ArrayList<>(group.getReplicasCount());
         for (String nodeId : group.getReplicasList()) {
@@ -82,7 +83,7 @@ final class ScanExecution implements PartInput {
                 }
             }
         }
-        nodes.sort(Comparator.comparingInt(node -> computePenalty(node, nowNanos)));
+        nodes.sort(Comparator.comparingInt(node -> Math.max(computePenalty(node, nowNanos), GroupChanges.isJoining(group, node.getId()) ? 2 : 0)));
         return nodes;
     }
 

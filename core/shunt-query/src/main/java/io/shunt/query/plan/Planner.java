@@ -1,5 +1,6 @@
 package io.shunt.query.plan;
 
+import io.shunt.protocol.GroupChanges;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ConditionsRecord;
@@ -40,8 +41,7 @@ public final class Planner {
     public static Plan planPart(SweepQuery query, Snapshot snapshot, Topology topology) {
         List<ScanRange> ranges = new ArrayList<>();
         groupStations(query, topology)
-                .forEach((groupId, stations) -> ranges.add(ScanRange.newBuilder()
-                        .setGroupId(groupId)
+                .forEach((_, stations) -> ranges.add(GroupChanges.createRange(topology.requireGroup(stations.getFirst()))
                         .addAllStations(stations)
                         .setFrom(query.getFrom())
                         .setTo(query.getTo())

@@ -11,6 +11,9 @@ public interface Disk {
     /** Returns the file names in ascending order. */
     List<String> listFiles() throws IOException;
 
+    /** Returns the free space that this process may use. */
+    long getUsableBytes() throws IOException;
+
     int getLength(String name) throws IOException;
 
     /** Reads {@code length} bytes, or fewer at the end of the file. */

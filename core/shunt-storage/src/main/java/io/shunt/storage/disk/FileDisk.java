@@ -105,7 +105,12 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public int getLength(String name) throws IOException {
+public long getUsableBytes() throws IOException {
+return directory.toFile().getUsableSpace();
+}
+
+@Override
+public int getLength(String name) throws IOException {
         return Math.toIntExact(Files.size(directory.resolve(name)));
     }
 

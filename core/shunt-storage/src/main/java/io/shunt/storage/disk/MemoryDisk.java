@@ -46,7 +46,12 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
-    public int getLength(String name) throws IOException {
+public long getUsableBytes() {
+return capacityBytes - getUsedBytes();
+}
+
+@Override
+public int getLength(String name) throws IOException {
         return getFile(name).length;
     }
 

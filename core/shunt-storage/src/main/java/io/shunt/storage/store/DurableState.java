@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The purge watermark, the manifest of the segments and the incarnations of each group. Each change is saved at once. */
+/** The purge watermark, the manifest of the segments and the epoch and incarnations of each group. Each change is saved at once. */
 public final class DurableState {
     private static final Logger LOG = LoggerFactory.getLogger(DurableState.class);
 
@@ -33,8 +33,7 @@ public final class DurableState {
     private final Map<Integer, IncarnationHistory> historyByGroupId = new TreeMap<>();
     private final Map<Integer, RollbackQuorum> rollbacksByGroupId = new TreeMap<>();
     private final Set<Integer> groupIdsWithLostRows = new HashSet<>();
-    /** A subset of {@link #groupIdsWithLostRows}. */
-    private final Set<Integer> joiningGroupIds = new HashSet<>();
+    private final Map<Integer, Long> epochByGroupId = new TreeMap<>();
     /** The end of the log at the earliest start that has not been compared with the witnesses' reports, or -1. */
     private long uncheckedStartPosition = -1;
 
@@ -60,9 +59,8 @@ public final class DurableState {
             for (GroupState group : copy.getGroupsList()) {
                 getHistory(group.getGroupId()).merge(group);
                 getRollbacks(group.getGroupId()).merge(group);
-                if (group.getIsJoining()) {
-                    setJoining(group.getGroupId());
-                } else if (group.getLostRows()) {
+                epochByGroupId.merge(group.getGroupId(), group.getEpoch(), Math::max);
+                if (group.getLostRows()) {
                     setLostRows(group.getGroupId(), true);
                 }
             }
@@ -102,7 +100,7 @@ public final class DurableState {
     }
 
     /** Returns the groups of which this disk has been a replica, whether or not the topology has them. */
-    Set<Integer> getGroupIds() {
+    public Set<Integer> getGroupIds() {
         return historyByGroupId.keySet();
     }
 
@@ -111,21 +109,18 @@ public final class DurableState {
     }
 
     public void setLostRows(int groupId, boolean lostRows) {
-        boolean wasJoining = joiningGroupIds.remove(groupId);
-        if ((lostRows ? groupIdsWithLostRows.add(groupId) : groupIdsWithLostRows.remove(groupId)) || wasJoining) {
+        if (lostRows ? groupIdsWithLostRows.add(groupId) : groupIdsWithLostRows.remove(groupId)) {
             markDirty();
         }
     }
 
-    /** Returns whether the lack of state is the only evidence of {@link #hasLostRows}. */
-    public boolean isJoining(int groupId) {
-        return joiningGroupIds.contains(groupId);
+    public long getEpoch(int groupId) {
+        return epochByGroupId.getOrDefault(groupId, 0L);
     }
 
-    /** Records that this disk has no state of a started group, because it is either empty or new to the group. */
-    public void setJoining(int groupId) {
-        if (groupIdsWithLostRows.add(groupId)) {
-            joiningGroupIds.add(groupId);
+    public void setEpoch(int groupId, long epoch) {
+        if (epoch != getEpoch(groupId)) {
+            epochByGroupId.put(groupId, epoch);
             markDirty();
         }
     }
@@ -166,7 +161,7 @@ public final class DurableState {
                 .setGroupId(groupId)
                 .setLostRows(hasLostRows(groupId))
                 .setRollback(getRollbacks(groupId).createState())
-                .setIsJoining(isJoining(groupId))));
+                .setEpoch(getEpoch(groupId))));
         watermark.writeTo(builder);
         manifest.writeTo(builder);
         if (uncheckedStartPosition >= 0) {

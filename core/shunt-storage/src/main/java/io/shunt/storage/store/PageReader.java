@@ -34,12 +34,22 @@ public final class PageReader {
     private static final int TARGET_VISITED_BYTES = 3 * TARGET_PAGE_BYTES;
 
     private static final int MAX_READS_PER_PAGE = 8;
+    private static final int MAX_QUEUED_COPY_PAGE_COUNT = 16;
     /** What a read costs even if it has no blocks. */
     private static final int READ_OVERHEAD_BYTES = 4 << 10;
     /** Bounds the heap: a page takes memory from the start of its read until the event loop has handled it. */
     private static final int MAX_RUNNING_BYTES = 1 << 20;
     /** Bounds the wait for the disk. Further pages are refused, and first pages from half of it, so that started lists finish. */
     private static final int MAX_QUEUED_BYTES = 64 << 20;
+
+    /** In descending order. */
+    public enum Priority {
+        /** A recovery has one page in flight, and a higher limit, so that queries cannot starve it. */
+        MERGE,
+        QUERY,
+        /** For a joining member. Its page starts only when no other is waiting. */
+        COPY
+    }
 
     private record SegmentRange(Segment segment, int startOffset, int endOffset) {}
 
@@ -71,6 +81,7 @@ public final class PageReader {
     private final RowBuffer cachePage = new RowBuffer();
 
     private final Deque<DiskRead> queuedReads = new ArrayDeque<>();
+    private final Deque<DiskRead> queuedCopyReads = new ArrayDeque<>();
 
     /** Only the executor's thread uses it. */
     private byte[] readBuffer = {};
@@ -92,21 +103,12 @@ public final class PageReader {
      * With a {@code visitor}, the rows are passed to it on the executor's thread, and the page need not have them.
      */
     public void read(
-            int groupId, RowQuery query, SliceSource.@Nullable RowVisitor visitor, Consumer<@Nullable RowPage> onPage) {
-        readPage(groupId, query, visitor, /* isForMerge= */ false, onPage);
-    }
-
-    /** A merge has one page in flight. It precedes those of queries and has a higher limit, so that they cannot starve it. */
-    public void readForMerge(int groupId, RowQuery query, Consumer<@Nullable RowPage> onPage) {
-        readPage(groupId, query, null, /* isForMerge= */ true, onPage);
-    }
-
-    private void readPage(
             int groupId,
             RowQuery query,
             SliceSource.@Nullable RowVisitor visitor,
-            boolean isForMerge,
+            Priority priority,
             Consumer<@Nullable RowPage> onPage) {
+        boolean isForMerge = priority != Priority.QUERY;
         RowCursor cursor = query.getCursor();
         long firstSecond =
                 Math.max(cursor.getSecond(), Rows.toEpochSecond(query.getRange().getFromNanos()));
@@ -130,7 +132,7 @@ public final class PageReader {
                         _ -> onPage.accept(cachedPage),
                         _ -> onPage.accept(null));
             }
-        } else if (isForMerge ? queuedBytes < 2 * MAX_QUEUED_BYTES : !isBusy(query)) {
+        } else if (hasCapacity(priority, query)) {
             diskPageCounter.increment();
             long position = cursor.hasLogPosition() || query.getTailBytes() == 0
                     ? cursor.getLogPosition()
@@ -138,15 +140,25 @@ public final class PageReader {
             DiskRead read = planDiskRead(filter, firstSecond, position, visitor, onPage);
             if (isForMerge) {
                 endAtPosition(read.page(), cursor.hasLogPosition() ? cursor.getEndLogPosition() : getEndPosition());
-                queuedReads.addFirst(read);
-            } else {
-                queuedReads.addLast(read);
+            }
+            switch (priority) {
+                case MERGE -> queuedReads.addFirst(read);
+                case QUERY -> queuedReads.addLast(read);
+                case COPY -> queuedCopyReads.addLast(read);
             }
             queuedBytes += read.byteCount();
             startReads();
         } else {
             onPage.accept(null);
         }
+    }
+
+    private boolean hasCapacity(Priority priority, RowQuery query) {
+        return switch (priority) {
+            case MERGE -> queuedBytes < 2 * MAX_QUEUED_BYTES;
+            case QUERY -> !isBusy(query);
+            case COPY -> queuedCopyReads.size() < MAX_QUEUED_COPY_PAGE_COUNT;
+        };
     }
 
     private long getEndPosition() {
@@ -268,8 +280,8 @@ public final class PageReader {
     }
 
     private void startReads() {
-        while (runningBytes < MAX_RUNNING_BYTES && !queuedReads.isEmpty()) {
-            DiskRead read = queuedReads.remove();
+        while (runningBytes < MAX_RUNNING_BYTES && !(queuedReads.isEmpty() && queuedCopyReads.isEmpty())) {
+            DiskRead read = queuedReads.isEmpty() ? queuedCopyReads.remove() : queuedReads.remove();
             queuedBytes -= read.byteCount();
             runningBytes += read.byteCount();
             executor.submit(

@@ -28,8 +28,8 @@ public final class ScanIndex {
     private final Map<Integer, NavigableMap<Long, Bucket>> bucketsByGroup = new TreeMap<>();
     private final NavigableMap<Bucket.Id, Bucket> cachedBuckets =
             new TreeMap<>(Comparator.comparingLong(Bucket.Id::epochSecond).thenComparingInt(Bucket.Id::groupId));
+    private final Map<Integer, Long> rowCountByGroupId = new TreeMap<>();
     private long cacheBytes;
-    private long rowCount;
 
     /** Only keeps {@link #prefetch} from being optimized away. */
     @SuppressWarnings("UnusedVariable")
@@ -55,7 +55,11 @@ public final class ScanIndex {
     }
 
     long getRowCount() {
-        return rowCount;
+        return rowCountByGroupId.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    public long getRowCount(int groupId) {
+        return rowCountByGroupId.getOrDefault(groupId, 0L);
     }
 
     public long getCacheBytes() {
@@ -117,10 +121,23 @@ public final class ScanIndex {
                 getBuckets(id.groupId())
                         .computeIfAbsent(id.epochSecond(), _ -> new Bucket())
                         .merge(deltaBucket);
-                rowCount += deltaBucket.rowCount;
+                rowCountByGroupId.merge(id.groupId(), deltaBucket.rowCount, Long::sum);
                 if (loaded) {
                     evict(id);
                 }
+            }
+        });
+    }
+
+    /** Forgets the rows of a deleted segment. Their buckets stay, so that none is cached again without its other rows. */
+    void subtract(IndexDelta delta) {
+        delta.buckets().forEach((id, deltaBucket) -> {
+            Bucket bucket = getBuckets(id.groupId()).get(id.epochSecond());
+            if (bucket != null) {
+                evict(id);
+                bucket.rowCount -= deltaBucket.rowCount;
+                bucket.keySum -= deltaBucket.keySum;
+                rowCountByGroupId.merge(id.groupId(), -deltaBucket.rowCount, Long::sum);
             }
         });
     }
@@ -139,7 +156,7 @@ public final class ScanIndex {
         bucketsByGroup.forEach((groupId, buckets) -> {
             while (!buckets.isEmpty() && buckets.firstKey() < epochSecond) {
                 Map.Entry<Long, Bucket> entry = buckets.pollFirstEntry();
-                rowCount -= entry.getValue().rowCount;
+                rowCountByGroupId.merge(groupId, -entry.getValue().rowCount, Long::sum);
                 evict(new Bucket.Id(entry.getKey(), groupId));
             }
         });

@@ -90,6 +90,8 @@ public final class ScanStore implements SegmentWriter.Owner {
     public final PeerClocks clocks;
     public final PurgePolicy purgePolicy;
     public final MergePermits mergePermits;
+    public final FreeSpace freeSpace;
+    public final RetiredSegments retiredSegments;
 
     private final EventLoop loop;
     private final Disk disk;
@@ -142,6 +144,8 @@ public final class ScanStore implements SegmentWriter.Owner {
         Metrics metrics = context.metrics();
         this.damage = new SegmentDamage(state, metrics);
         this.mergePermits = new MergePermits(loop);
+        this.freeSpace = new FreeSpace(disk, readExecutor);
+        this.retiredSegments = new RetiredSegments(this, disk, readExecutor);
         metrics.registerGauge("storage_rows", index::getRowCount);
         metrics.registerGauge("storage_cache_bytes", index::getCacheBytes);
         metrics.registerGauge("storage_watermark_seconds", state::getWatermarkSecond);
@@ -502,26 +506,35 @@ public final class ScanStore implements SegmentWriter.Owner {
         index.evictIdleBuckets();
         if (phase == Phase.LOADED && window.isFromCatalog()) {
             expireSegments();
+            retiredSegments.deleteSegments(/* afterId= */ 0);
             retryUnreadableSegment();
         }
     }
 
     private void expireSegments() {
         var now = new Blocks.Timestamp(getTimestamp().uptimeMillis(), loop.wallTimeMillis());
-        for (Iterator<Segment> iterator = segments.values().iterator(); iterator.hasNext(); ) {
-            Segment segment = iterator.next();
-            if (purgePolicy.isExpired(segment, now)
-                    && !damage.contains(segment.id)
-                    && writer.closeSegment(segment.id)) {
+        List<Segment> expiredSegments = segments.values().stream()
+                .filter(segment -> purgePolicy.isExpired(segment, now))
+                .toList();
+        for (Segment segment : expiredSegments) {
+            if (tryRemoveSegment(segment)) {
                 raiseWatermark(segment.maxEpochSecond + 1);
-                state.manifest.markRemoved(segment.id);
-                state.markDirty();
-                expiredSegmentIds.add(segment.id);
-                iterator.remove();
-                listener.onStationsChanged(segment.stations);
             }
         }
         index.removeBefore(state.getWatermarkSecond());
+    }
+
+    /** Deletes the file once the state is durable. Returns false if the segment is damaged, or is being written. */
+    boolean tryRemoveSegment(Segment segment) {
+        if (damage.contains(segment.id) || !writer.closeSegment(segment.id)) {
+            return false;
+        }
+        state.manifest.markRemoved(segment.id);
+        state.markDirty();
+        expiredSegmentIds.add(segment.id);
+        segments.remove(segment.id);
+        listener.onStationsChanged(segment.stations);
+        return true;
     }
 
     private void deleteExpiredSegments() {

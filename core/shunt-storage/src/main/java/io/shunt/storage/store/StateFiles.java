@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * needs no free space, so a node with a full disk can still raise its watermark and then purge.
  */
 public final class StateFiles {
-    public static final int FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = 3;
 
     private static final Logger LOG = LoggerFactory.getLogger(StateFiles.class);
     private static final List<String> FILE_NAMES = List.of("state-0", "state-1");

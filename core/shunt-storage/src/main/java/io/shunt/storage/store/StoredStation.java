@@ -16,12 +16,8 @@ public record StoredStation(String name, int groupId, int stationIndex) {
                 Rows.getStationIndex(rows, offset));
     }
 
-    /** Returns whether {@code topology} makes sweeps look for the station's rows where node {@code nodeId} has them. */
-    public boolean matches(Topology topology, String nodeId) {
-        ReplicaGroup group = topology.findGroup(name);
-        return group != null
-                && group.getId() == groupId
-                && group.getStationsList().indexOf(name) == stationIndex
-                && group.getReplicasList().contains(nodeId);
+    /** Returns whether {@code group} makes sweeps look for the station's rows under this group id and index. */
+    public boolean belongsTo(ReplicaGroup group) {
+        return group.getId() == groupId && group.getStationsList().indexOf(name) == stationIndex;
     }
 }

@@ -15,8 +15,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rows of one replica group that are sent and acknowledged together. Sets of replicas are bit masks of their indexes in
- * the group.
+ * Rows of one replica group that are sent and acknowledged together, in one epoch. Sets of replicas are bit masks of their
+ * indexes among the members of that epoch.
  */
 final class Batch {
     /** The rows of one write in this batch. */
@@ -40,23 +40,27 @@ final class Batch {
     }
 
     final long id;
-    ReplicaGroup group;
+    final ReplicaGroup group;
     /** When the batch was last sent to each replica. */
-    long[] sendNanos;
+    final long[] sendNanos;
     /** The replicas whose queue holds the batch. */
     int queuedReplicas;
 
     int retryCount;
 
-    private int writeQuorum;
+    private final int writeQuorum;
     private final RowBuffer rows;
     private final List<Part> parts = new ArrayList<>();
-    private long[] highestIncarnations;
+    private final long[] highestIncarnations;
     private int acknowledgingReplicas;
     private @Nullable WriteBatch message;
 
     Batch(long id, ReplicaGroup group, int expectedBytes) {
-        this.rows = new RowBuffer(expectedBytes + expectedBytes / 4);
+        this(id, group, new RowBuffer(expectedBytes + expectedBytes / 4));
+    }
+
+    private Batch(long id, ReplicaGroup group, RowBuffer rows) {
+        this.rows = rows;
         this.id = id;
         this.group = group;
         // Earlier releases accepted write_quorum=1 for several replicas, with which one lost disk loses confirmed
@@ -66,14 +70,15 @@ final class Batch {
         this.highestIncarnations = new long[group.getReplicasCount()];
     }
 
-    /** Continues under the quorum of {@code grownGroup}, whose replicas no longer acknowledge under the earlier one. */
-    void growGroup(ReplicaGroup grownGroup) {
-        int previousCount = group.getReplicasCount();
-        group = grownGroup;
-        writeQuorum = group.getWriteQuorum();
-        highestIncarnations = Arrays.copyOf(highestIncarnations, group.getReplicasCount());
-        sendNanos = Arrays.copyOf(sendNanos, group.getReplicasCount());
-        Arrays.fill(sendNanos, previousCount, sendNanos.length, sendNanos[0]);
+    /** Returns a batch that takes over the rows and writes, for another epoch. No acknowledgement carries over. */
+    Batch moveToEpoch(long newId, ReplicaGroup newGroup) {
+        var moved = new Batch(newId, newGroup, rows);
+        // A replica may have stored the first copy.
+        moved.retryCount = 1;
+        parts.forEach(part -> part.refusingReplicas = 0);
+        moved.parts.addAll(parts);
+        parts.clear();
+        return moved;
     }
 
     int getSize() {
@@ -107,7 +112,7 @@ final class Batch {
         if (message == null) {
             message = WriteBatch.newBuilder()
                     .setBatchId(id)
-                    .setGroupId(group.getId())
+                    .setGroupId(group.getId()).setGroupEpoch(group.getEpoch())
                     .setRows(rows.asByteString())
                     .build();
         }

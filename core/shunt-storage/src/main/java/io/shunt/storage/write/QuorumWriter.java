@@ -1,5 +1,7 @@
 package io.shunt.storage.write;
 
+import io.shunt.protocol.TopologyPinner;
+import io.shunt.protocol.GroupChanges;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -70,6 +72,7 @@ public final class QuorumWriter implements Component, ScanWriter {
 
     private final EventLoop loop;
     private final Network network;
+    private final TopologyPinner pinner;
     private final RetentionWindow window;
     private final ProgressReporter progressReporter;
     private final Map<String, Station> stationByName = new HashMap<>();
@@ -89,8 +92,11 @@ public final class QuorumWriter implements Component, ScanWriter {
 
     private long pendingBytes;
     private boolean timerScheduled;
+    private boolean isPinning;
 
-    public QuorumWriter(NodeContext context) {
+    /** The writer must get only pinned topologies. It calls {@code pinner} when a replica knows a later one. */
+    public QuorumWriter(NodeContext context, TopologyPinner pinner) {
+        this.pinner = pinner;
         this.loop = context.loop();
         this.network = context.network();
         this.window = new RetentionWindow(loop);
@@ -122,17 +128,24 @@ public final class QuorumWriter implements Component, ScanWriter {
                 stationByName.put(group.getStations(index), new Station(route, index));
             }
         }
-        unsentBatches.replaceAll(this::followGrownGroup);
-        sentBatchById.replaceAll((_, routed) -> followGrownGroup(routed));
+        unsentBatches.replaceAll(this::followEpoch);
+        for (RoutedBatch routed : List.copyOf(sentBatchById.values())) {
+            RoutedBatch moved = followEpoch(routed);
+            if (!moved.equals(routed)) {
+                sentBatchById.remove(routed.batch().id);
+                sendBatch(moved);
+            }
+        }
+        flushLinks();
     }
 
-    private RoutedBatch followGrownGroup(RoutedBatch routed) {
-        Station station = stationByName.get(routed.route().group.getStations(0));
-        if (station == null || !Topology.isGrownGroup(station.route().group, routed.route().group)) {
+    private RoutedBatch followEpoch(RoutedBatch routed) {
+        ReplicaGroup group = routed.route().group;
+        Station station = stationByName.get(group.getStations(0));
+        if (station == null || !GroupChanges.isLaterConfiguration(station.route().group, group)) {
             return routed;
         }
-        routed.batch().growGroup(station.route().group);
-        return new RoutedBatch(routed.batch(), station.route());
+        return new RoutedBatch(routed.batch().moveToEpoch(nextBatchId++, station.route().group), station.route());
     }
 
     @Override
@@ -192,14 +205,18 @@ public final class QuorumWriter implements Component, ScanWriter {
                 routed.route().openBatch = null;
                 routed.route().firstBatchBytes = routed.batch().getSize();
             }
-            sentBatchById.put(routed.batch().id, routed);
-            unconfirmedSinceNanosByGroupId.putIfAbsent(routed.route().group.getId(), loop.nanoTime());
-            for (int replicaIndex = 0; replicaIndex < routed.route().links.size(); replicaIndex++) {
-                enqueue(routed, replicaIndex);
-            }
+            sendBatch(routed);
         }
         unsentBatches.clear();
         flushLinks();
+    }
+
+    private void sendBatch(RoutedBatch routed) {
+        sentBatchById.put(routed.batch().id, routed);
+        unconfirmedSinceNanosByGroupId.putIfAbsent(routed.route().group.getId(), loop.nanoTime());
+        for (int replicaIndex = 0; replicaIndex < routed.route().links.size(); replicaIndex++) {
+            enqueue(routed, replicaIndex);
+        }
     }
 
     @Override
@@ -240,6 +257,12 @@ public final class QuorumWriter implements Component, ScanWriter {
             }
         }
         link.flush(nowNanos, loop.wallTimeMillis());
+        for (long batchId : envelope.getStorage().getWriteReply().getOutdatedBatchIdsList()) {
+            if (!isPinning && sentBatchById.containsKey(batchId)) {
+                isPinning = true;
+                pinner.pinTopology(() -> isPinning = false);
+            }
+        }
     }
 
     @Override

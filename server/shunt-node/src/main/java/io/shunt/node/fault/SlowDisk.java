@@ -33,7 +33,12 @@ public record SlowDisk(Disk delegate, Runnable delay) implements Disk {
     }
 
     @Override
-    public int getLength(String name) throws IOException {
+public long getUsableBytes() throws IOException {
+return delegate.getUsableBytes();
+}
+
+@Override
+public int getLength(String name) throws IOException {
         return delegate.getLength(name);
     }
 

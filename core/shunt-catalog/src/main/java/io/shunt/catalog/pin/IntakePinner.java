@@ -1,0 +1,88 @@
+package io.shunt.catalog.pin;
+
+import io.shunt.catalog.CatalogMessages;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.TopologyPinner;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.Envelope;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pins the topology for an intake node, which needs that only at its start and when one of its groups changes. Each round
+ * starts from the node's latest topology, so that the replies need not repeat it.
+ */
+public final class IntakePinner implements Component, TopologyPinner {
+    private final NodeContext context;
+    private final Consumer<Topology> onNewTopology;
+    private final List<Runnable> roundActions = new ArrayList<>();
+    private final List<Runnable> waitingActions = new ArrayList<>();
+    private Topology topology = Positions.EMPTY.topology();
+    private @Nullable QuorumPinner pinner;
+    private Cancellable round = () -> {};
+
+    public IntakePinner(NodeContext context, Consumer<Topology> onNewTopology) {
+        this.context = context;
+        this.onNewTopology = onNewTopology;
+    }
+
+    @Override
+    public void onTopology(Topology newTopology) {
+        boolean hasOtherReplicas = !CatalogMessages.getReplicaIds(newTopology).equals(CatalogMessages.getReplicaIds(topology));
+        topology = newTopology;
+        if (pinner != null && hasOtherReplicas) {
+            startRound();
+        }
+    }
+
+    @Override
+    public void pinTopology(Runnable onPinned) {
+        waitingActions.add(onPinned);
+        if (roundActions.isEmpty()) {
+            startRound();
+        }
+    }
+
+    private void startRound() {
+        roundActions.addAll(waitingActions);
+        waitingActions.clear();
+        round.cancel();
+        pinner = new QuorumPinner(context, topology, _ -> {});
+        round = pinner.startRound(pin -> finishRound(pin.topology()));
+    }
+
+    private void finishRound(Topology pinnedTopology) {
+        pinner = null;
+        if (pinnedTopology.getEpoch() > topology.getEpoch()) {
+            onNewTopology.accept(pinnedTopology);
+        }
+        roundActions.forEach(Runnable::run);
+        roundActions.clear();
+        if (!waitingActions.isEmpty()) {
+            startRound();
+        }
+    }
+
+    @Override
+    public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
+        if (pinner != null) {
+            CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
+            if (message.hasPinReply()) {
+                pinner.onReply(sender, message.getPinReply());
+            }
+        }
+    }
+
+    @Override
+    public void onDisconnect(Peer peer) {
+        if (pinner != null) {
+            pinner.onDisconnect(peer);
+        }
+    }
+}
