@@ -1,5 +1,6 @@
 package io.shunt.client;
 
+import io.shunt.protocol.GroupChanges;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.ErrorCode;
@@ -36,7 +37,7 @@ public final class ReplacementCheck {
                 .thenCompose(response -> {
                     ClusterState topology = response.getTopology();
                     List<ReplicaGroup> groups = topology.getGroupsList().stream()
-                            .filter(group -> group.getReplicasList().contains(nodeId))
+                            .filter(group -> GroupChanges.listParticipants(group).contains(nodeId))
                             .toList();
                     CompletableFuture<Void> check = groups.isEmpty()
                             ? CompletableFuture.allOf()
@@ -69,10 +70,10 @@ public final class ReplacementCheck {
     private static void checkGroup(ReplicaGroup group, FleetStatus status, String nodeId, String overrideName) {
         long readyCount = status.getNodesList().stream()
                 .filter(node ->
-                        !node.getId().equals(nodeId) && group.getReplicasList().contains(node.getId()))
+                        !node.getId().equals(nodeId) && GroupChanges.listCompleteMembers(group).contains(node.getId()))
                 .filter(ReplacementCheck::isReady)
                 .count();
-        int neededCount = group.getReplicasCount() - group.getWriteQuorum() + 1;
+        int neededCount = GroupChanges.getSourceQuorum(group);
         if (readyCount < neededCount) {
             throw new ShuntException(
                     ErrorCode.CONFIRMATION_REQUIRED,

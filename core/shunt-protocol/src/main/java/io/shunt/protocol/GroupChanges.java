@@ -75,9 +75,7 @@ public final class GroupChanges {
                 .setReadQuorum(readQuorum)
                 .setChange(GroupChange.newBuilder()
                         .addAllSources(sources)
-                        .setSourceQuorum(Math.max(
-                                group.getChange().getSourceQuorum(),
-                                group.getReplicasCount() - group.getWriteQuorum() + 1))
+                        .setSourceQuorum(getSourceQuorum(group))
                         .setFinalReadQuorum(target.getReadQuorum())
                         .setPreviousEpoch(group.getEpoch()))
                 .build();
@@ -125,6 +123,11 @@ public final class GroupChanges {
         return group.getReplicasList().stream()
                 .filter(nodeId -> !isJoining(group, nodeId))
                 .toList();
+    }
+
+    /** Returns how many of the {@linkplain #listCompleteMembers complete members} together hold every confirmed row. */
+    public static int getSourceQuorum(ReplicaGroup group) {
+        return Math.max(group.getChange().getSourceQuorum(), group.getReplicasCount() - group.getWriteQuorum() + 1);
     }
 
     /** Returns the nodes whose disks the group relies on: its members, and then the leaving sources. */

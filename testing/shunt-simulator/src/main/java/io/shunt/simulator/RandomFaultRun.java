@@ -1,5 +1,7 @@
 package io.shunt.simulator;
 
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.ClusterState;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.client.WireClient;
@@ -47,12 +49,16 @@ public record RandomFaultRun(
             RandomGenerator random = scenario.workload().createRandom("membership", 0);
             Cancellable churn =
                     random.nextInt(3) == 0 ? MembershipChurn.start(simulation.getCluster(), random) : () -> {};
+            Cancellable placementChurn = seed >= RandomWorkload.FIRST_PLACEMENT_SEED
+                    ? PlacementChurn.start(simulation.getCluster(), scenario.workload().createRandom("placement", 0))
+                    : () -> {};
             RecallDriver recalls = seed >= RandomWorkload.FIRST_RECALL_SEED
                     ? RecallDriver.start(simulation, scenario.workload().createRandom("recalls", 0))
                     : null;
             List<FaultMark> faults = simulation.runFaults(cluster, SECONDS.toNanos(RandomWorkload.FAULT_PHASE_SECONDS));
             cluster.repairNetwork();
             churn.cancel();
+            placementChurn.cancel();
             JoinLedger ledger = new JoinLedger(
                     () -> simulation.getScheduler().nanoTime() - simulation.getOriginNanos(),
                     scenario.workload(),
@@ -71,7 +77,11 @@ public record RandomFaultRun(
             LivenessVerdict verdict = LivenessVerdict.judgeReport(report, ledger);
             failures.addAll(verdict.failures());
             failures.addAll(findBusyNodes(simulation, cluster.getIdleTimeout(ControlDriver.AUDIT_DEADLINE), "audit"));
-            failures.addAll(findUnrestoredMembers(simulation));
+            ClusterState topology = readTopology(simulation);
+            failures.addAll(findUnrestoredMembers(simulation, topology.getMembersList()));
+            topology.getGroupsList().stream()
+                    .filter(ReplicaGroup::hasChange)
+                    .forEach(group -> failures.add("liveness: the change of group %d has not ended".formatted(group.getId())));
             failures.addAll(findSuspectingCoordinators(simulation));
             return new RandomFaultRun(seed, scenario, failures, verdict.excusedMisses(), report);
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
@@ -94,15 +104,16 @@ public record RandomFaultRun(
         return new Scenario(workload, policy, tuning, /* checksInvariants= */ true);
     }
 
-    /** Without this check, the liveness phase could pass on the other members after {@link MembershipChurn} lost one. */
-    private static List<String> findUnrestoredMembers(Simulation simulation) {
+    private static ClusterState readTopology(Simulation simulation) {
         CatalogRequest request =
                 CatalogRequest.newBuilder().setGetTopology(true).build();
-        List<Member> members = simulation
-                .await(WireClient.of(simulation.getCluster().startClient().api())
-                        .callCatalog(request, Duration.ofSeconds(5)))
-                .getTopology()
-                .getMembersList();
+        return simulation
+                .await(WireClient.of(simulation.getCluster().startClient().api()).callCatalog(request, Duration.ofSeconds(5)))
+                .getTopology();
+    }
+
+    /** Without this check, the liveness phase could pass on the other members after {@link MembershipChurn} lost one. */
+    private static List<String> findUnrestoredMembers(Simulation simulation, List<Member> members) {
         return simulation.getCluster().getInitialTopology().getState().getMembersList().stream()
                 .filter(member -> !members.contains(member))
                 .map(member -> "liveness: " + member.getId() + " is removed or draining after the faults ended")

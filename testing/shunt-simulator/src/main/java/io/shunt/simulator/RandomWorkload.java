@@ -25,6 +25,9 @@ final class RandomWorkload {
     /** From this seed on, each coordinator has three event loops. */
     static final long FIRST_MULTI_LOOP_SEED = 5_000_001;
 
+    /** From this seed on, the replica groups change their members and quorums during the faults. */
+    static final long FIRST_PLACEMENT_SEED = 10_000_001;
+
     private static final int RECOVERY_SECONDS = 6;
     private static final int LIVENESS_SECONDS = 2;
     private static final String ALL_ROLES = "[\"intake\", \"rule\", \"mixed\", \"coordinator\", \"catalog\"]";
