@@ -142,7 +142,8 @@ public final class PeerNode {
 
     private Component assembleIntake() throws IOException {
         var replica = new ScanReplica(
-                context, Runnable::run,
+                context,
+                Runnable::run,
                 new FileDisk(options.dataDirectory().resolve("scans")),
                 new BackgroundThread("scan-write", loop),
                 new BackgroundThread("scan-read", loop));

@@ -1,10 +1,10 @@
 package io.shunt.client;
 
-import io.shunt.protocol.GroupChanges;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
@@ -37,7 +37,8 @@ public final class ReplacementCheck {
                 .thenCompose(response -> {
                     ClusterState topology = response.getTopology();
                     List<ReplicaGroup> groups = topology.getGroupsList().stream()
-                            .filter(group -> GroupChanges.listParticipants(group).contains(nodeId))
+                            .filter(group ->
+                                    GroupChanges.listParticipants(group).contains(nodeId))
                             .toList();
                     CompletableFuture<Void> check = groups.isEmpty()
                             ? CompletableFuture.allOf()
@@ -69,8 +70,8 @@ public final class ReplacementCheck {
 
     private static void checkGroup(ReplicaGroup group, FleetStatus status, String nodeId, String overrideName) {
         long readyCount = status.getNodesList().stream()
-                .filter(node ->
-                        !node.getId().equals(nodeId) && GroupChanges.listCompleteMembers(group).contains(node.getId()))
+                .filter(node -> !node.getId().equals(nodeId)
+                        && GroupChanges.listCompleteMembers(group).contains(node.getId()))
                 .filter(ReplacementCheck::isReady)
                 .count();
         int neededCount = GroupChanges.getSourceQuorum(group);

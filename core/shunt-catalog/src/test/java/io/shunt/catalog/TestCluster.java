@@ -1,6 +1,5 @@
 package io.shunt.catalog;
 
-import io.shunt.protocol.wire.GroupCopyProgress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -32,6 +31,7 @@ import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.GetRules;
+import io.shunt.protocol.wire.GroupCopyProgress;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.TokenGrant;
@@ -231,8 +231,15 @@ public final class TestCluster {
                     groupId ->
                             readyGroupIdsByNodeId.getOrDefault(nodeId, Set.of()).contains(groupId),
                     () -> topologyById.get(nodeId).getState().getGroupsList().stream()
-                            .filter(group -> group.hasChange() && readyGroupIdsByNodeId.getOrDefault(nodeId, Set.of()).contains(group.getId()))
-                            .map(group -> GroupCopyProgress.newBuilder().setGroupId(group.getId()).setGroupEpoch(group.getEpoch()).setIsComplete(true).build())
+                            .filter(group -> group.hasChange()
+                                    && readyGroupIdsByNodeId
+                                            .getOrDefault(nodeId, Set.of())
+                                            .contains(group.getId()))
+                            .map(group -> GroupCopyProgress.newBuilder()
+                                    .setGroupId(group.getId())
+                                    .setGroupEpoch(group.getEpoch())
+                                    .setIsComplete(true)
+                                    .build())
                             .toList()));
         }
         if (role == NodeRole.RULE) {

@@ -1,7 +1,5 @@
 package io.shunt.protocol;
 
-import io.shunt.protocol.wire.ScanRange;
-import java.util.Collections;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.ClusterState;
@@ -10,6 +8,8 @@ import io.shunt.protocol.wire.GroupConfiguration;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReconfigureGroup;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.ScanRange;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -114,7 +114,8 @@ public final class GroupChanges {
 
     /** Returns a range that names {@code group}, and the epochs in which a member may answer for it. */
     public static ScanRange.Builder createRange(ReplicaGroup group) {
-        ScanRange.Builder range = ScanRange.newBuilder().setGroupId(group.getId()).setGroupEpoch(group.getEpoch());
+        ScanRange.Builder range =
+                ScanRange.newBuilder().setGroupId(group.getId()).setGroupEpoch(group.getEpoch());
         return group.hasChange() ? range.setPreviousGroupEpoch(group.getChange().getPreviousEpoch()) : range;
     }
 

@@ -9,7 +9,6 @@ import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.TokenGrant;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -20,7 +20,8 @@ final class Digests {
 
     private Digests() {}
 
-    static DigestQuery createQuery(NavigableMap<Long, Bucket> allBuckets, long fromSecond, long toSecond, boolean settledOnly) {
+    static DigestQuery createQuery(
+            NavigableMap<Long, Bucket> allBuckets, long fromSecond, long toSecond, boolean settledOnly) {
         NavigableMap<Long, Bucket> buckets = allBuckets.headMap(toSecond, false);
         DigestQuery.Builder query =
                 DigestQuery.newBuilder().setFromSecond(fromSecond).setSettledOnly(settledOnly);

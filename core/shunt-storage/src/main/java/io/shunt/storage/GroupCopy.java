@@ -61,7 +61,9 @@ final class GroupCopy {
     }
 
     Merge.Scope getScope() {
-        return isJoining ? new Merge.Scope(Merge.Purpose.COPY, windowFromSecond, copiedFromSecond) : Merge.Scope.RECOVERY;
+        return isJoining
+                ? new Merge.Scope(Merge.Purpose.COPY, windowFromSecond, copiedFromSecond)
+                : Merge.Scope.RECOVERY;
     }
 
     /** The peer of {@code merge} was serving, and its rows are durable here. Returns whether the merge counts. */
@@ -92,8 +94,8 @@ final class GroupCopy {
         copiedFromSecond = windowFromSecond;
         long retentionSeconds = store.window.getRetentionMillis() / 1_000;
         long copiedSeconds = startSecond - copiedFromSecond;
-        long windowSeconds =
-                Math.min(3 * copiedSeconds, Math.max(MIN_WINDOW_LIMIT_SECONDS, retentionSeconds / WINDOWS_PER_RETENTION));
+        long windowSeconds = Math.min(
+                3 * copiedSeconds, Math.max(MIN_WINDOW_LIMIT_SECONDS, retentionSeconds / WINDOWS_PER_RETENTION));
         windowFromSecond = copiedSeconds >= retentionSeconds ? 0 : Math.max(0, copiedFromSecond - windowSeconds);
     }
 

@@ -92,7 +92,12 @@ final class GroupReplica implements Merge.Owner {
     private Cancellable timer = () -> {};
 
     GroupReplica(
-            NodeContext context, ScanStore store, PageReader reader, TopologyPinner pinner, ReplicaGroup group, Runnable onReady) {
+            NodeContext context,
+            ScanStore store,
+            PageReader reader,
+            TopologyPinner pinner,
+            ReplicaGroup group,
+            Runnable onReady) {
         this.context = context;
         this.loop = context.loop();
         this.ownId = context.nodeId();
@@ -117,7 +122,8 @@ final class GroupReplica implements Merge.Owner {
      */
     void open(boolean isStarted, boolean isAdded) {
         if (!store.acceptsLoss()
-                && (!followsEpoch(group, store.state.getEpoch(group.getId())) || history.hasServedLargerGroup(group, ownId))) {
+                && (!followsEpoch(group, store.state.getEpoch(group.getId()))
+                        || history.hasServedLargerGroup(group, ownId))) {
             state = ReplicaState.OUTDATED;
             return;
         }
@@ -348,7 +354,8 @@ final class GroupReplica implements Merge.Owner {
 
     /** Returns whether the replica counts towards a read quorum for the rows from {@code fromSecond} on. */
     boolean canAnswerReads(long fromSecond) {
-        boolean hasRows = state.isServing() || (isNewMember() && copy != null && fromSecond >= copy.getCopiedFromSecond());
+        boolean hasRows =
+                state.isServing() || (isNewMember() && copy != null && fromSecond >= copy.getCopiedFromSecond());
         return hasRows && store.isLoaded() && isMember() && nodeIdsWithMisplacedRows.isEmpty() && !mayHaveLostRows();
     }
 
@@ -412,7 +419,8 @@ final class GroupReplica implements Merge.Owner {
             onPage.accept(null);
             return;
         }
-        RowQuery namedQuery = query.toBuilder().addAllStationNames(group.getStationsList()).build();
+        RowQuery namedQuery =
+                query.toBuilder().addAllStationNames(group.getStationsList()).build();
         reader.read(group.getId(), namedQuery, visitor, priority, page -> {
             if (page == null || !store.isLoaded() || incarnation != readIncarnation || state == ReplicaState.RETIRED) {
                 onPage.accept(null);
@@ -490,7 +498,8 @@ final class GroupReplica implements Merge.Owner {
             finishRecovery();
         } else if (!merges.isRunning()) {
             boolean lostRows = hasLostRows() && !isLossAccepted();
-            if (origin == Origin.ADDED || (recovery.isComplete(lostRows, loop.nanoTime()) && tryInheritWatermark(lostRows))) {
+            if (origin == Origin.ADDED
+                    || (recovery.isComplete(lostRows, loop.nanoTime()) && tryInheritWatermark(lostRows))) {
                 finishRecovery();
             } else {
                 startMerge(peerId -> recovery.needsMerge(peerId, lostRows), Merge.Scope.RECOVERY);
@@ -519,7 +528,9 @@ final class GroupReplica implements Merge.Owner {
     private void continueCopy() {
         GroupCopy runningCopy = copy;
         if (runningCopy != null) {
-            startMerge(peerId -> recovery.isRegisteredWith(peerId) && runningCopy.needsMerge(peerId), runningCopy.getScope());
+            startMerge(
+                    peerId -> recovery.isRegisteredWith(peerId) && runningCopy.needsMerge(peerId),
+                    runningCopy.getScope());
         }
     }
 
@@ -658,7 +669,8 @@ final class GroupReplica implements Merge.Owner {
         if (isFromServingPeer && handoff.recordMerge(merge.peerId, merge.getPeerWatermarkSecond())) {
             exchangeStatus();
         }
-        boolean isProgress = !merge.wasPeerSuspect() && (state == ReplicaState.RECOVERING ? isUsable : isFromServingPeer);
+        boolean isProgress =
+                !merge.wasPeerSuspect() && (state == ReplicaState.RECOVERING ? isUsable : isFromServingPeer);
         if (isProgress && copy != null && isCopying() && state != ReplicaState.RECOVERING) {
             isProgress = copy.recordMerge(merge);
         }
@@ -775,7 +787,9 @@ final class GroupReplica implements Merge.Owner {
 
     /** Sends replies to the topology's address too, so that a replaced node that is still running cannot register. */
     private void send(String peerId, StorageMessage.Builder message) {
-        context.network().getPeer(peerId).send(Envelope.newBuilder().setStorage(message).build());
+        context.network()
+                .getPeer(peerId)
+                .send(Envelope.newBuilder().setStorage(message).build());
     }
 
     private void scheduleTimer() {

@@ -62,11 +62,16 @@ final class Handoff {
     boolean needsMerge(String peerId) {
         return requestByPeerId.values().stream()
                 .anyMatch(request -> lacksMerge(request, peerId)
-                        && statusByPeerId.getOrDefault(request.requesterId, HandoffStatus.getDefaultInstance()).getRequestedIncarnation() != 0);
+                        && statusByPeerId
+                                        .getOrDefault(request.requesterId, HandoffStatus.getDefaultInstance())
+                                        .getRequestedIncarnation()
+                                != 0);
     }
 
     private boolean lacksMerge(Request request, String peerId) {
-        return !request.requesterId.equals(peerId) && !hasMergedEnough(request) && !request.mergedPeerIds.contains(peerId);
+        return !request.requesterId.equals(peerId)
+                && !hasMergedEnough(request)
+                && !request.mergedPeerIds.contains(peerId);
     }
 
     /** Only a merge that includes the seconds that are being written counts for a request. */

@@ -63,14 +63,17 @@ public final class IncarnationHistory {
     }
 
     public void writeTo(GroupState.Builder state) {
-        incarnationsByNodeId.forEach((nodeId, incarnations) ->
-                state.addNodeIds(nodeId).addIncarnations(incarnations.getLast()).addAllRecentIncarnations(incarnations));
+        incarnationsByNodeId.forEach((nodeId, incarnations) -> state.addNodeIds(nodeId)
+                .addIncarnations(incarnations.getLast())
+                .addAllRecentIncarnations(incarnations));
         state.addAllOwnIncarnations(ownIncarnations);
     }
 
     /** Returns whether this disk has served epoch 0 with more replicas. Release 0.3.0 added them without an epoch. */
     boolean hasServedLargerGroup(ReplicaGroup group, String ownId) {
-        return group.getEpoch() == 0 && incarnationsByNodeId.size() > group.getReplicasCount() && hasOwnEntry(group, ownId);
+        return group.getEpoch() == 0
+                && incarnationsByNodeId.size() > group.getReplicasCount()
+                && hasOwnEntry(group, ownId);
     }
 
     /** Returns false if the history is of another definition of the group, in which this node had another index. */
@@ -84,9 +87,12 @@ public final class IncarnationHistory {
     /** Keeps the entries of the group's present participants. It precedes every call below. */
     void initialize(ReplicaGroup group, String ownId) {
         Map<String, List<Long>> stored = new LinkedHashMap<>();
-        if (group.getEpoch() > 0 || incarnationsByNodeId.size() == group.getReplicasCount() || hasOwnEntry(group, ownId)) {
-            incarnationsByNodeId.forEach((id, incarnations) ->
-                    stored.computeIfAbsent(resolvePlaceholder(id, group), _ -> new ArrayList<>()).addAll(incarnations));
+        if (group.getEpoch() > 0
+                || incarnationsByNodeId.size() == group.getReplicasCount()
+                || hasOwnEntry(group, ownId)) {
+            incarnationsByNodeId.forEach(
+                    (id, incarnations) -> stored.computeIfAbsent(resolvePlaceholder(id, group), _ -> new ArrayList<>())
+                            .addAll(incarnations));
         } else {
             ownIncarnations.clear();
         }
@@ -105,7 +111,8 @@ public final class IncarnationHistory {
      * of its earlier membership for a loss of rows.
      */
     void forgetPeers(String ownId) {
-        incarnationsByNodeId.replaceAll((nodeId, incarnations) -> nodeId.equals(ownId) ? incarnations : new ArrayList<>(NO_INCARNATIONS));
+        incarnationsByNodeId.replaceAll(
+                (nodeId, incarnations) -> nodeId.equals(ownId) ? incarnations : new ArrayList<>(NO_INCARNATIONS));
     }
 
     /** Returns the ids in the order of {@link #writeTo}. */
@@ -131,7 +138,8 @@ public final class IncarnationHistory {
 
     void addToStatus(ReplicaStatus.Builder status) {
         incarnationsByNodeId.forEach((nodeId, incarnations) -> status.putIncarnationsByNodeId(
-                nodeId, RecentIncarnations.newBuilder().addAllValues(incarnations).build()));
+                nodeId,
+                RecentIncarnations.newBuilder().addAllValues(incarnations).build()));
     }
 
     /** Merges a peer's history, and returns whether any incarnation was new. */

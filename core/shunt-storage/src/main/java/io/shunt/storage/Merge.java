@@ -257,7 +257,11 @@ final class Merge {
                     .build());
         } else if (nextFromSecond < scope.toSecond()) {
             store.mergePermits.release(this);
-            DigestQuery digestQuery = Digests.createQuery(store.index.getBuckets(groupId), nextFromSecond, scope.toSecond(), scope.purpose() == Purpose.REPAIR);
+            DigestQuery digestQuery = Digests.createQuery(
+                    store.index.getBuckets(groupId),
+                    nextFromSecond,
+                    scope.toSecond(),
+                    scope.purpose() == Purpose.REPAIR);
             sendRequest(RepairRequest.newBuilder().setDigestQuery(digestQuery));
         } else {
             end(true);

@@ -66,7 +66,14 @@ final class PeerMerges {
     void startMerge(String peerId, Merge.Scope scope) {
         rotatePast(peerId);
         merge = new Merge(
-                loop, store, reader, owner, groupId, peerId, scope, mergedDigestsByPeerId.computeIfAbsent(peerId, _ -> new TreeMap<>()));
+                loop,
+                store,
+                reader,
+                owner,
+                groupId,
+                peerId,
+                scope,
+                mergedDigestsByPeerId.computeIfAbsent(peerId, _ -> new TreeMap<>()));
         merge.start();
     }
 

@@ -63,7 +63,8 @@ final class Recovery {
 
     private void addPeerSet(List<String> nodeIds, String ownId, int intersectingCount) {
         if (nodeIds.contains(ownId)) {
-            peerSets.add(new PeerSet(nodeIds.stream().filter(id -> !id.equals(ownId)).toList(), intersectingCount));
+            peerSets.add(
+                    new PeerSet(nodeIds.stream().filter(id -> !id.equals(ownId)).toList(), intersectingCount));
         }
     }
 
@@ -74,7 +75,8 @@ final class Recovery {
 
     /** Returns whether the peers that last reported no damage would hold every row that this replica could lose. */
     boolean hasEnoughIntactPeers() {
-        return peerSets.stream().allMatch(peers -> peers.countPeers(intactPeerIds::contains) >= peers.intersectingCount());
+        return peerSets.stream()
+                .allMatch(peers -> peers.countPeers(intactPeerIds::contains) >= peers.intersectingCount());
     }
 
     void recordMerge(Merge merge) {
@@ -112,7 +114,8 @@ final class Recovery {
     /** Returns whether the bad disks, with this replica's, are enough to have been a write quorum. */
     boolean isWriteQuorumSuspect() {
         return peerSets.stream()
-                .anyMatch(peers -> peers.countPeers(id -> !mergedSuspectPeerIds.contains(id)) < peers.intersectingCount());
+                .anyMatch(peers ->
+                        peers.countPeers(id -> !mergedSuspectPeerIds.contains(id)) < peers.intersectingCount());
     }
 
     long getElapsedNanos(long nowNanos) {

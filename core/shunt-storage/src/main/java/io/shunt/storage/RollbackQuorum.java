@@ -127,7 +127,10 @@ public final class RollbackQuorum {
     void initialize(ReplicaGroup group, String nodeId) {
         GroupChange change = group.getChange();
         writeQuorum = group.hasChange()
-                ? Math.clamp(change.getSourcesCount() - change.getSourceQuorum() + 1L, Math.min(2, group.getWriteQuorum()), group.getWriteQuorum())
+                ? Math.clamp(
+                        change.getSourcesCount() - change.getSourceQuorum() + 1L,
+                        Math.min(2, group.getWriteQuorum()),
+                        group.getWriteQuorum())
                 : group.getWriteQuorum();
         starts.forEach(start -> retainParticipants(start, group));
         if (history.getHighestIncarnation(nodeId) == 0) {
@@ -141,7 +144,9 @@ public final class RollbackQuorum {
                 starts.remove(starts.getFirst().hasIncarnation(nodeId, ownIncarnation) ? 1 : 0);
             }
             var start = new Start();
-            history.getNodeIds().forEach(id -> start.addReplica(id, getCounter(history.getHighestIncarnation(id)), /* isMerged= */ false));
+            history.getNodeIds()
+                    .forEach(id ->
+                            start.addReplica(id, getCounter(history.getHighestIncarnation(id)), /* isMerged= */ false));
             starts.add(start);
         }
         ownId = nodeId;
@@ -264,7 +269,8 @@ public final class RollbackQuorum {
         if (start == null) {
             return;
         }
-        List<String> nodeIds = start.streamNodeIds().filter(id -> isRolledBack(start, id)).toList();
+        List<String> nodeIds =
+                start.streamNodeIds().filter(id -> isRolledBack(start, id)).toList();
         if (nodeIds.size() >= getWriteQuorum(start)) {
             hasUnresolvedRollback = false;
             nodeIds.forEach(id -> history.addIncarnation(id, history.getHighestIncarnation(id) + 1));

@@ -1,20 +1,16 @@
 package io.shunt.storage;
 
-import io.shunt.protocol.wire.WriteBatch;
-import io.shunt.protocol.wire.GroupCopyProgress;
-import io.shunt.protocol.TopologyPinner;
-import io.shunt.protocol.GroupChanges;
-import java.util.LinkedHashMap;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.SliceSource;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.TopologyPinner;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.runtime.BackgroundExecutor;
@@ -23,6 +19,7 @@ import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.GroupCopyProgress;
 import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
@@ -36,6 +33,7 @@ import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.StorageMessage;
 import io.shunt.protocol.wire.TimeRange;
+import io.shunt.protocol.wire.WriteBatch;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.OverlayDisk;
 import io.shunt.storage.row.Rows;
@@ -45,6 +43,8 @@ import io.shunt.storage.store.ScanStore;
 import io.shunt.storage.store.Scrubber;
 import io.shunt.storage.store.SliceSplitter;
 import io.shunt.storage.store.StoredStation;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -87,7 +87,11 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
      * @param readExecutor separate from {@code writeExecutor}, so that a slow sync delays no read
      */
     public ScanReplica(
-            NodeContext context, TopologyPinner pinner, Disk baseDisk, BackgroundExecutor writeExecutor, BackgroundExecutor readExecutor) {
+            NodeContext context,
+            TopologyPinner pinner,
+            Disk baseDisk,
+            BackgroundExecutor writeExecutor,
+            BackgroundExecutor readExecutor) {
         this.context = context;
         this.pinner = pinner;
         this.epochGate = new EpochGate(pinner);
@@ -148,8 +152,16 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 metrics);
         metrics.registerGauge(
                 "storage_recovering_groups", () -> streamRecoveringReplicas().count());
-        metrics.registerGauge("storage_copying_groups", () -> listCopies().stream().filter(copy -> !copy.getIsComplete()).count());
-        metrics.registerGauge("storage_copy_remaining_rows", () -> listCopies().stream().mapToLong(GroupCopyProgress::getRemainingRowCount).sum());
+        metrics.registerGauge(
+                "storage_copying_groups",
+                () -> listCopies().stream()
+                        .filter(copy -> !copy.getIsComplete())
+                        .count());
+        metrics.registerGauge(
+                "storage_copy_remaining_rows",
+                () -> listCopies().stream()
+                        .mapToLong(GroupCopyProgress::getRemainingRowCount)
+                        .sum());
     }
 
     @Override
@@ -225,7 +237,9 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 replicaByGroupId.put(group.getId(), replica);
                 if (store.isOpen()) {
                     ReplicaGroup earlier = previous.findGroup(group.getStations(0));
-                    openReplica(replica, earlier != null && !earlier.getReplicasList().contains(context.nodeId()));
+                    openReplica(
+                            replica,
+                            earlier != null && !earlier.getReplicasList().contains(context.nodeId()));
                 }
             }
         }
@@ -267,7 +281,8 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                     envelope.getCatalog().getAnnouncement().getPosition().getActiveVersion() > 0;
         }
         StorageMessage message = envelope.getStorage();
-        if (!hasLaterEpoch(message) || !epochGate.tryDefer(message.getSerializedSize(), () -> handleMessage(sender, message))) {
+        if (!hasLaterEpoch(message)
+                || !epochGate.tryDefer(message.getSerializedSize(), () -> handleMessage(sender, message))) {
             handleMessage(sender, message);
         }
     }
@@ -278,13 +293,18 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 return true;
             }
         }
-        return isLaterEpoch(message.getRepairRequest().getGroupId(), message.getRepairRequest().getGroupEpoch());
+        return isLaterEpoch(
+                message.getRepairRequest().getGroupId(),
+                message.getRepairRequest().getGroupEpoch());
     }
 
     private boolean isLaterEpoch(int groupId, long groupEpoch) {
         return groupEpoch > 0
                 && topology.getEpoch() > 0
-                && groupEpoch > groupById.getOrDefault(groupId, ReplicaGroup.getDefaultInstance()).getEpoch();
+                && groupEpoch
+                        > groupById
+                                .getOrDefault(groupId, ReplicaGroup.getDefaultInstance())
+                                .getEpoch();
     }
 
     private void handleMessage(Peer sender, StorageMessage message) {
@@ -317,7 +337,9 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     @Override
     public @Nullable String getUnreadyReason() {
         if (topology.getEpoch() == 0 && store.isOpen()) {
-            return unpinnedTopology == null ? "waiting for the topology from a catalog replica" : "waiting for a majority of the catalog replicas";
+            return unpinnedTopology == null
+                    ? "waiting for the topology from a catalog replica"
+                    : "waiting for a majority of the catalog replicas";
         }
         return Stream.of(
                         rollbackDetector.getUnreadyReason(),
@@ -326,7 +348,8 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                                 .findFirst()
                                 .map(GroupReplica::describeRecovery)
                                 .orElse(null),
-                        replicaByGroupId.values().stream().anyMatch(replica -> replica.getState() == ReplicaState.SERVING_FROM_MEMORY)
+                        replicaByGroupId.values().stream()
+                                        .anyMatch(replica -> replica.getState() == ReplicaState.SERVING_FROM_MEMORY)
                                 ? "writing the scans that were copied from peers"
                                 : null,
                         replicaByGroupId.values().stream().anyMatch(GroupReplica::mayHaveLostRows)
@@ -348,7 +371,8 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     /** Without a {@code visitor}, the page has the rows. */
     @Override
     public void readPage(ScanSlice slice, @Nullable RowVisitor visitor, Consumer<ScanPage> onPage) {
-        if (needsLaterEpoch(slice.getRange()) && epochGate.tryDefer(slice.getSerializedSize(), () -> readPageNow(slice, visitor, onPage))) {
+        if (needsLaterEpoch(slice.getRange())
+                && epochGate.tryDefer(slice.getSerializedSize(), () -> readPageNow(slice, visitor, onPage))) {
             return;
         }
         readPageNow(slice, visitor, onPage);
@@ -364,7 +388,9 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
 
     private @Nullable GroupReplica findReadableReplica(ScanRange range) {
         GroupReplica replica = replicaByGroupId.get(range.getGroupId());
-        return replica != null && !needsLaterEpoch(range) && replica.canAnswerReads(range.getFrom().getEpochSecond())
+        return replica != null
+                        && !needsLaterEpoch(range)
+                        && replica.canAnswerReads(range.getFrom().getEpochSecond())
                 ? replica
                 : null;
     }
@@ -451,7 +477,10 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     /** Returns whether this node's replica of a group both answers reads and acknowledges writes. */
     public boolean isGroupReady(int groupId) {
         GroupReplica replica = replicaByGroupId.get(groupId);
-        return replica != null && store.isLoaded() && replica.getState() == ReplicaState.SERVING && replica.canAcknowledge();
+        return replica != null
+                && store.isLoaded()
+                && replica.getState() == ReplicaState.SERVING
+                && replica.canAcknowledge();
     }
 
     /** Returns this node's progress in each pending change of a group of which it is a member. */

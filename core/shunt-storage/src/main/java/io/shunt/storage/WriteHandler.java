@@ -26,7 +26,8 @@ final class WriteHandler {
     private static final int MAX_HELD_ACK_COUNT = 1_024;
 
     /** A batch whose rows are appended, and the incarnation and epoch in which they were. */
-    private record PendingAck(Peer writer, GroupReplica replica, long incarnation, long groupEpoch, WriteAck.Builder ack) {}
+    private record PendingAck(
+            Peer writer, GroupReplica replica, long incarnation, long groupEpoch, WriteAck.Builder ack) {}
 
     private final ScanStore store;
     private final Map<Integer, GroupReplica> replicaByGroupId;

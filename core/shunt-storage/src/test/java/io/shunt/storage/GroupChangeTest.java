@@ -7,9 +7,9 @@ import static io.shunt.storage.TestCluster.getId;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.api.RowKey;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.GroupCopyProgress;
 import io.shunt.protocol.wire.ScanRange;
@@ -52,7 +52,9 @@ class GroupChangeTest {
         announceChange(3, A, B, C, E);
 
         assertThat(cluster.readStatus(E)).isEqualTo(UNAVAILABLE);
-        assertThat(cluster.get(E).isReady()).as("the node serves its other groups").isTrue();
+        assertThat(cluster.get(E).isReady())
+                .as("the node serves its other groups")
+                .isTrue();
         assertEveryReadQuorumIsComplete();
         heldCopy.cancel();
         finishChange();
@@ -267,7 +269,8 @@ class GroupChangeTest {
     /** Only the coordinator, or only one member, is told of the change. No write waits for a retry, which takes 100 ms. */
     @ParameterizedTest
     @CsvSource({"3, 0124, true", "3, 0124, false", "4, 012345, true", "4, 012345, false", "2, 012, true"})
-    void confirmsEveryWritePromptlyDuringAChangeWhileOneMemberIsDead(int writeQuorum, String indexes, boolean tellsCoordinator) {
+    void confirmsEveryWritePromptlyDuringAChangeWhileOneMemberIsDead(
+            int writeQuorum, String indexes, boolean tellsCoordinator) {
         cluster.get(D).node.crash();
         List<Write> writes = new ArrayList<>();
         for (int step = 0; step < 100; step++) {
@@ -275,7 +278,9 @@ class GroupChangeTest {
             keys.addAll(TestCluster.getKeys(scans));
             writes.add(cluster.startWrite(scans, Duration.ofMillis(70)));
             if (step == 20) {
-                Topology topology = cluster.startChange(writeQuorum, indexes.chars().map(Character::getNumericValue).toArray());
+                Topology topology = cluster.startChange(
+                        writeQuorum,
+                        indexes.chars().map(Character::getNumericValue).toArray());
                 (tellsCoordinator ? cluster.writer : cluster.get(A).replica).onTopology(topology);
             }
             cluster.runFor(Duration.ofMillis(2));
@@ -297,7 +302,8 @@ class GroupChangeTest {
         cluster.announceTopology();
         cluster.runFor(Duration.ofMillis(400));
 
-        assertThat(Set.copyOf(cluster.readKeys(E, newestRange)).equals(newestKeys)).isTrue();
+        assertThat(Set.copyOf(cluster.readKeys(E, newestRange)).equals(newestKeys))
+                .isTrue();
         assertThat(cluster.readStatus(E)).isEqualTo(UNAVAILABLE);
         GroupCopyProgress progress = cluster.get(E).replica.listCopies().getFirst();
         assertThat(progress.getRemainingRowCount()).isPositive().isEqualTo(keys.size() - progress.getRowCount());
@@ -328,7 +334,8 @@ class GroupChangeTest {
         cluster.runFor(Duration.ofSeconds(5));
 
         assertThat(disk.getUsedBytes()).isLessThan(2 << 20);
-        assertThat(cluster.get(E).replica.listCopies().getFirst().getLacksSpace()).isTrue();
+        assertThat(cluster.get(E).replica.listCopies().getFirst().getLacksSpace())
+                .isTrue();
         storeWithout(A);
         disk.setCapacity(Long.MAX_VALUE);
         finishChange();
@@ -359,7 +366,8 @@ class GroupChangeTest {
     void keepsTheRowsOfAnotherGroupThatShareASegment() {
         cluster.addStation(6, D, E);
         cluster.waitUntilAllReady();
-        ScanRange otherRange = cluster.createRange(1, cluster.getTime(), cluster.getTime().plusSeconds(1));
+        ScanRange otherRange =
+                cluster.createRange(1, cluster.getTime(), cluster.getTime().plusSeconds(1));
         List<RowKey> otherKeys = cluster.store(List.of(cluster.createScan(6, cluster.getTime())));
         storeWithout(A);
         cluster.runFor(Duration.ofSeconds(10));
@@ -395,14 +403,16 @@ class GroupChangeTest {
         Instant now = cluster.getTime();
         for (int ageSeconds = 80; ageSeconds > 0; ageSeconds--) {
             Instant scannedAt = now.minusSeconds(ageSeconds);
-            keys.addAll(cluster.store(Stream.generate(() -> cluster.createScan(0, scannedAt)).limit(1_000).toList()));
+            keys.addAll(cluster.store(Stream.generate(() -> cluster.createScan(0, scannedAt))
+                    .limit(1_000)
+                    .toList()));
         }
         cluster.restartAll();
     }
 
     private Cancellable holdRowPagesTo(int... indexes) {
-        return cluster.network.hold((_, receiver, envelope) ->
-                listIds(indexes).contains(receiver) && envelope.getStorage().getRepairReply().hasRowPage());
+        return cluster.network.hold((_, receiver, envelope) -> listIds(indexes).contains(receiver)
+                && envelope.getStorage().getRepairReply().hasRowPage());
     }
 
     private void announceChange(int writeQuorum, int... indexes) {
@@ -430,11 +440,15 @@ class GroupChangeTest {
                 .<Set<RowKey>>map(listing -> new HashSet<>(listing.keys))
                 .toList();
         assertThat(lists.size()).as("complete lists").isGreaterThanOrEqualTo(readQuorum);
-        assertThat(keys).allMatch(key -> lists.stream().filter(list -> !list.contains(key)).count() < readQuorum);
+        assertThat(keys)
+                .allMatch(key ->
+                        lists.stream().filter(list -> !list.contains(key)).count() < readQuorum);
     }
 
     private List<String> listSegments(int index) {
-        return cluster.get(index).disk.listFiles().stream().filter(name -> name.endsWith(".segment")).toList();
+        return cluster.get(index).disk.listFiles().stream()
+                .filter(name -> name.endsWith(".segment"))
+                .toList();
     }
 
     private static List<String> listIds(int... indexes) {

@@ -47,7 +47,8 @@ class GroupGrowthTest {
             cluster.getIntakes()
                     .forEach(intake -> intake.node
                             .getLoop()
-                            .schedule(random.nextLong(maxDelayNanos), () -> intake.replica.onTopology(cluster.topology)));
+                            .schedule(
+                                    random.nextLong(maxDelayNanos), () -> intake.replica.onTopology(cluster.topology)));
             List<Write> writes = new ArrayList<>();
             for (int count = 0; count < 100; count++) {
                 List<EncodedScan> scans = cluster.createScans(1);

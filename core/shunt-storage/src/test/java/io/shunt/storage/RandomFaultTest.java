@@ -1,16 +1,14 @@
 package io.shunt.storage;
 
-import java.util.stream.Stream;
-import java.util.Collections;
-import io.shunt.protocol.wire.ReplicaGroup;
-import io.shunt.protocol.GroupChanges;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.storage.TestCluster.Intake;
@@ -20,6 +18,7 @@ import io.shunt.storage.disk.MemoryDisk;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -144,12 +144,14 @@ class RandomFaultTest {
     private void startSweep(Duration window) {
         Instant from = cluster.getTime().minus(window);
         ScanRange range = cluster.createRange(0, from, cluster.getTime().plusSeconds(60));
-        List<Listing> listings = streamMemberIndexes().mapToObj(cluster::get)
+        List<Listing> listings = streamMemberIndexes()
+                .mapToObj(cluster::get)
                 .filter(intake -> !intake.node.getLoop().isStopped()
                         && !intake.node.getLoop().isPaused())
                 .map(intake -> cluster.startRead(intake, range, STEP))
                 .toList();
-        sweeps.add(new Sweep(getConfirmedKeys(from), listings, cluster.getGroup().getReadQuorum(), cluster.getTime()));
+        sweeps.add(
+                new Sweep(getConfirmedKeys(from), listings, cluster.getGroup().getReadQuorum(), cluster.getTime()));
     }
 
     private Set<RowKey> getConfirmedKeys(Instant from) {
@@ -215,8 +217,14 @@ class RandomFaultTest {
                 .filter(index -> sourceIds.contains(TestCluster.getId(index)))
                 .limit(Math.max(minKeptCount, quorum[0] - random.nextInt(3)));
         cluster.startChange(
-                quorum[1], Stream.concat(keptIndexes, indexes.stream()).distinct().limit(quorum[0]).mapToInt(Integer::intValue).toArray());
-        String staleId = random.nextInt(8) == 0 ? TestCluster.COORDINATOR_ID : TestCluster.getId(random.nextInt(nodeCount));
+                quorum[1],
+                Stream.concat(keptIndexes, indexes.stream())
+                        .distinct()
+                        .limit(quorum[0])
+                        .mapToInt(Integer::intValue)
+                        .toArray());
+        String staleId =
+                random.nextInt(8) == 0 ? TestCluster.COORDINATOR_ID : TestCluster.getId(random.nextInt(nodeCount));
         cluster.nodeIdsWithoutCatalog.add(staleId);
         cluster.announceTopology();
         transientFaults.add(() -> {
@@ -241,8 +249,8 @@ class RandomFaultTest {
             case 6, 7 ->
                 transientFaults.add(cluster.network.partition(List.of(id), List.of(TestCluster.COORDINATOR_ID)));
             case 8 ->
-                transientFaults.add(cluster.network.partition(
-                        List.of(id), List.of(TestCluster.getId(random.nextInt(nodeCount)))));
+                transientFaults.add(
+                        cluster.network.partition(List.of(id), List.of(TestCluster.getId(random.nextInt(nodeCount)))));
             case 9 -> transientFaults.add(cluster.network.hold((sender, _, _) -> sender.equals(id)));
             case 10 -> {
                 intake.node.getLoop().pause();

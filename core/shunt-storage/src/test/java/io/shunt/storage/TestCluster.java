@@ -1,22 +1,22 @@
 package io.shunt.storage;
 
-import io.shunt.protocol.wire.GroupConfiguration;
-import io.shunt.protocol.wire.ReconfigureGroup;
-import io.shunt.protocol.runtime.Component;
-import io.shunt.protocol.GroupChanges;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
 import io.shunt.api.Scan;
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.GroupConfiguration;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.ReconfigureGroup;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.RetentionIncrease;
 import io.shunt.protocol.wire.ScanPage;
@@ -83,7 +83,8 @@ final class TestCluster {
 
         /** The pin at the start takes no time if the node reaches the catalog. */
         private void pinTopology(Runnable onPinned) {
-            if (pinCount++ == 0 && !nodeIdsWithoutCatalog.contains(node.getContext().nodeId())) {
+            if (pinCount++ == 0
+                    && !nodeIdsWithoutCatalog.contains(node.getContext().nodeId())) {
                 onPinned.run();
             } else {
                 TestCluster.this.pinTopology(node, replica, onPinned);
@@ -140,12 +141,12 @@ final class TestCluster {
             }
 
             @Override
-public long getUsableBytes() {
-return disk.getUsableBytes();
-}
+            public long getUsableBytes() {
+                return disk.getUsableBytes();
+            }
 
-@Override
-public int getLength(String name) throws IOException {
+            @Override
+            public int getLength(String name) throws IOException {
                 return disk.getLength(name);
             }
 
@@ -365,7 +366,9 @@ public int getLength(String name) throws IOException {
                 ReconfigureGroup.newBuilder()
                         .setBaseGroupEpoch(getGroup().getEpoch())
                         .setConfiguration(GroupConfiguration.newBuilder()
-                                .addAllReplicas(IntStream.of(indexes).mapToObj(TestCluster::getId).toList())
+                                .addAllReplicas(IntStream.of(indexes)
+                                        .mapToObj(TestCluster::getId)
+                                        .toList())
                                 .setWriteQuorum(writeQuorum)
                                 .setReadQuorum(indexes.length - writeQuorum + 1))
                         .build());
@@ -474,7 +477,8 @@ public int getLength(String name) throws IOException {
     }
 
     ScanRange createRange(int groupId, Instant from, Instant to) {
-        return GroupChanges.createRange(topology.getState().getGroups(groupId)).setGroupId(groupId)
+        return GroupChanges.createRange(topology.getState().getGroups(groupId))
+                .setGroupId(groupId)
                 .addAllStations(topology.getState().getGroups(groupId).getStationsList())
                 .setFrom(ScanCodec.encodeTime(from))
                 .setTo(ScanCodec.encodeTime(to))
@@ -539,7 +543,9 @@ public int getLength(String name) throws IOException {
     }
 
     void waitUntilAllReady() {
-        waitUntil(() -> !hasUnstartedGroup && !getGroup().hasChange() && getIntakes().stream().allMatch(Intake::isReady));
+        waitUntil(() -> !hasUnstartedGroup
+                && !getGroup().hasChange()
+                && getIntakes().stream().allMatch(Intake::isReady));
     }
 
     private void readPage(Intake intake, ScanRange range, Duration pageInterval, Listing listing) {

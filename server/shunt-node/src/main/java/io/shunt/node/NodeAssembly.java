@@ -1,12 +1,12 @@
 package io.shunt.node;
 
-import io.shunt.catalog.pin.IntakePinner;
 import io.shunt.api.Scorer;
 import io.shunt.catalog.CatalogClient;
 import io.shunt.catalog.CatalogReplica;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.distribution.RuleSubscription;
 import io.shunt.catalog.distribution.TopologySubscription;
+import io.shunt.catalog.pin.IntakePinner;
 import io.shunt.catalog.placement.GroupAdoption;
 import io.shunt.catalog.placement.GroupRegistration;
 import io.shunt.catalog.scorer.ScorerAdoption;

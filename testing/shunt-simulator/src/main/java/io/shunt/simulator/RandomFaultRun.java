@@ -1,13 +1,13 @@
 package io.shunt.simulator;
 
-import io.shunt.protocol.wire.ReplicaGroup;
-import io.shunt.protocol.wire.ClusterState;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.client.WireClient;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.workload.Workload;
 import io.shunt.workload.WorkloadParser;
 import io.shunt.workload.fault.FaultMark;
@@ -50,7 +50,8 @@ public record RandomFaultRun(
             Cancellable churn =
                     random.nextInt(3) == 0 ? MembershipChurn.start(simulation.getCluster(), random) : () -> {};
             Cancellable placementChurn = seed >= RandomWorkload.FIRST_PLACEMENT_SEED
-                    ? PlacementChurn.start(simulation.getCluster(), scenario.workload().createRandom("placement", 0))
+                    ? PlacementChurn.start(
+                            simulation.getCluster(), scenario.workload().createRandom("placement", 0))
                     : () -> {};
             RecallDriver recalls = seed >= RandomWorkload.FIRST_RECALL_SEED
                     ? RecallDriver.start(simulation, scenario.workload().createRandom("recalls", 0))
@@ -81,7 +82,8 @@ public record RandomFaultRun(
             failures.addAll(findUnrestoredMembers(simulation, topology.getMembersList()));
             topology.getGroupsList().stream()
                     .filter(ReplicaGroup::hasChange)
-                    .forEach(group -> failures.add("liveness: the change of group %d has not ended".formatted(group.getId())));
+                    .forEach(group ->
+                            failures.add("liveness: the change of group %d has not ended".formatted(group.getId())));
             failures.addAll(findSuspectingCoordinators(simulation));
             return new RandomFaultRun(seed, scenario, failures, verdict.excusedMisses(), report);
         } catch (RuntimeException | AssertionError | StackOverflowError e) {

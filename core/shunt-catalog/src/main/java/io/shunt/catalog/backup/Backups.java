@@ -1,6 +1,5 @@
 package io.shunt.catalog.backup;
 
-import io.shunt.protocol.GroupChanges;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.CatalogState;
@@ -11,6 +10,7 @@ import io.shunt.catalog.history.MatcherUpgrade;
 import io.shunt.catalog.recovery.Lineages;
 import io.shunt.catalog.recovery.RevokedTokens;
 import io.shunt.catalog.scorer.ScorerUsage;
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.Sha256;

@@ -34,7 +34,8 @@ public final class IntakePinner implements Component, TopologyPinner {
 
     @Override
     public void onTopology(Topology newTopology) {
-        boolean hasOtherReplicas = !CatalogMessages.getReplicaIds(newTopology).equals(CatalogMessages.getReplicaIds(topology));
+        boolean hasOtherReplicas =
+                !CatalogMessages.getReplicaIds(newTopology).equals(CatalogMessages.getReplicaIds(topology));
         topology = newTopology;
         if (pinner != null && hasOtherReplicas) {
             startRound();

@@ -1,13 +1,12 @@
 package io.shunt.catalog.placement;
 
-import io.shunt.protocol.wire.GroupReport;
-import io.shunt.protocol.GroupChanges;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.catalog.CatalogMessages;
 import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.pin.Positions;
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.NodeContext;
@@ -15,6 +14,7 @@ import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.GroupReport;
 import io.shunt.protocol.wire.ReplicaGroup;
 import java.util.HashMap;
 import java.util.List;
@@ -82,7 +82,8 @@ public final class GroupAdoption implements Component {
                         .ifPresent(request -> GroupChanges.startChange(next, request));
             }
         }
-        if (groupIds.isEmpty() && next.getGroupsList().equals(topology.getState().getGroupsList())) {
+        if (groupIds.isEmpty()
+                && next.getGroupsList().equals(topology.getState().getGroupsList())) {
             return;
         }
         next.addAllStartedGroupIds(groupIds).clearEmptyGroupIds();
@@ -102,7 +103,8 @@ public final class GroupAdoption implements Component {
 
     /** The larger quorums leave no spare replica during the copy, so none may be missing. */
     private boolean canGrow(ReplicaGroup group) {
-        return topology.isGroupStarted(group.getId()) && !group.hasChange()
+        return topology.isGroupStarted(group.getId())
+                && !group.hasChange()
                 && group.getReplicasList().stream()
                         .allMatch(nodeId -> hasRecentReport(nodeId) && isReady(nodeId, group));
     }
@@ -119,7 +121,9 @@ public final class GroupAdoption implements Component {
 
     private boolean hasCopied(String nodeId, ReplicaGroup group) {
         return getReport(nodeId).getCopiesList().stream()
-                .anyMatch(copy -> copy.getGroupId() == group.getId() && copy.getGroupEpoch() == group.getEpoch() && copy.getIsComplete());
+                .anyMatch(copy -> copy.getGroupId() == group.getId()
+                        && copy.getGroupEpoch() == group.getEpoch()
+                        && copy.getIsComplete());
     }
 
     private GroupReport getReport(String nodeId) {

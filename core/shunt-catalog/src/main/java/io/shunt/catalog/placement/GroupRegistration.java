@@ -1,7 +1,5 @@
 package io.shunt.catalog.placement;
 
-import io.shunt.protocol.wire.GroupCopyProgress;
-import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.catalog.CatalogMessages;
@@ -11,10 +9,12 @@ import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.GroupCopyProgress;
 import io.shunt.protocol.wire.GroupReport;
 import io.shunt.protocol.wire.ReplicaGroup;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the catalog which replicas of an intake node are ready, and how far its copies are, while {@link GroupAdoption} needs that. */
@@ -29,7 +29,8 @@ public final class GroupRegistration implements Component {
     private List<ReplicaGroup> undersizedGroups = List.of();
     private Cancellable timer = () -> {};
 
-    public GroupRegistration(NodeContext context, IntPredicate isGroupReady, Supplier<List<GroupCopyProgress>> listCopies) {
+    public GroupRegistration(
+            NodeContext context, IntPredicate isGroupReady, Supplier<List<GroupCopyProgress>> listCopies) {
         this.listCopies = listCopies;
         this.context = context;
         this.isGroupReady = isGroupReady;
@@ -43,7 +44,8 @@ public final class GroupRegistration implements Component {
         pendingGroupIds = groups.stream()
                 .filter(group -> group.getReplicasList().contains(context.nodeId()))
                 .filter(group -> !topology.isGroupStarted(group.getId())
-                        || group.hasChange() || undersizedGroups.contains(group)
+                        || group.hasChange()
+                        || undersizedGroups.contains(group)
                         || (!undersizedGroups.isEmpty() && group.equals(groups.getLast())))
                 .map(ReplicaGroup::getId)
                 .toList();
@@ -64,7 +66,9 @@ public final class GroupRegistration implements Component {
         }
         // When the addition of a second station ends, no scan has only one copy.
         return topology.getState().getGroupsList().stream()
-                .filter(group -> (group.hasChange() ? group.getChange().getSourcesCount() == 1 : group.getReplicasCount() == 1 && undersizedGroups.contains(group))
+                .filter(group -> (group.hasChange()
+                                ? group.getChange().getSourcesCount() == 1
+                                : group.getReplicasCount() == 1 && undersizedGroups.contains(group))
                         && ownGroup.equals(topology.getState().getGroupsList().getLast()))
                 .findFirst()
                 .map(group -> "waiting for a second replica of group %d, which needs %s to be ready"

@@ -1,15 +1,14 @@
 package io.shunt.catalog.placement;
 
-import io.shunt.protocol.wire.GroupConfiguration;
-import io.shunt.protocol.wire.ReconfigureGroup;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.Quorums;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.GroupConfiguration;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.ReconfigureGroup;
 import io.shunt.protocol.wire.ReplicaGroup;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -71,7 +71,8 @@ public final class ReplicaPlacement {
                 .filter(group -> group.getReplicasCount()
                         < Math.min(
                                 Quorums.DEFAULT_REPLICA_COUNT, groups.getLast().getReplicasCount()))
-                .filter(group -> new Quorums(group.getReplicasCount(), group.getWriteQuorum(), group.getReadQuorum()).equals(Quorums.getDefault(group.getReplicasCount())))
+                .filter(group -> new Quorums(group.getReplicasCount(), group.getWriteQuorum(), group.getReadQuorum())
+                        .equals(Quorums.getDefault(group.getReplicasCount())))
                 .toList();
     }
 

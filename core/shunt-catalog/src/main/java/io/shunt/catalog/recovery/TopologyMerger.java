@@ -1,11 +1,10 @@
 package io.shunt.catalog.recovery;
 
-import io.shunt.protocol.GroupChanges;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.TopologyChanges;
 import io.shunt.catalog.scorer.ScorerUsage;
-import io.shunt.protocol.Topology;
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;

@@ -1,10 +1,10 @@
 package io.shunt.catalog.placement;
 
-import io.shunt.protocol.GroupChanges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.catalog.TestCluster;
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.Quorums;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
@@ -89,7 +89,9 @@ class ReplicaPlacementTest {
                     .build());
             for (ReplicaGroup group : ReplicaPlacement.listUndersizedGroups(groups)) {
                 ClusterState.Builder next = topology.getState().toBuilder();
-                GroupChanges.startChange(next, ReplicaPlacement.planGrowth(topology, group, _ -> true).orElseThrow());
+                GroupChanges.startChange(
+                        next,
+                        ReplicaPlacement.planGrowth(topology, group, _ -> true).orElseThrow());
                 groups.set(group.getId(), GroupChanges.completeChange(next.getGroups(group.getId())));
             }
         }

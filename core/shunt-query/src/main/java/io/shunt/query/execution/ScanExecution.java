@@ -1,10 +1,10 @@
 package io.shunt.query.execution;
 
-import io.shunt.protocol.GroupChanges;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RowKey;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.ReplicaGroup;
@@ -83,7 +83,8 @@ final class ScanExecution implements PartInput {
                 }
             }
         }
-        nodes.sort(Comparator.comparingInt(node -> Math.max(computePenalty(node, nowNanos), GroupChanges.isJoining(group, node.getId()) ? 2 : 0)));
+        nodes.sort(Comparator.comparingInt(
+                node -> Math.max(computePenalty(node, nowNanos), GroupChanges.isJoining(group, node.getId()) ? 2 : 0)));
         return nodes;
     }
 

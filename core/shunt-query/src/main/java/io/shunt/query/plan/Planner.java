@@ -1,7 +1,7 @@
 package io.shunt.query.plan;
 
-import io.shunt.protocol.GroupChanges;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.ScanRange;
@@ -41,11 +41,12 @@ public final class Planner {
     public static Plan planPart(SweepQuery query, Snapshot snapshot, Topology topology) {
         List<ScanRange> ranges = new ArrayList<>();
         groupStations(query, topology)
-                .forEach((_, stations) -> ranges.add(GroupChanges.createRange(topology.requireGroup(stations.getFirst()))
-                        .addAllStations(stations)
-                        .setFrom(query.getFrom())
-                        .setTo(query.getTo())
-                        .build()));
+                .forEach(
+                        (_, stations) -> ranges.add(GroupChanges.createRange(topology.requireGroup(stations.getFirst()))
+                                .addAllStations(stations)
+                                .setFrom(query.getFrom())
+                                .setTo(query.getTo())
+                                .build()));
         PlanNode scan = new PlanNode.QuorumScan(ranges);
         if (query.hasRecall()) {
             scan = new PlanNode.DeltaFilter(scan, query.getRecall().getSinceVersion());

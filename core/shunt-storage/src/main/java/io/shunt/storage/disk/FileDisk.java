@@ -105,12 +105,12 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-public long getUsableBytes() throws IOException {
-return directory.toFile().getUsableSpace();
-}
+    public long getUsableBytes() throws IOException {
+        return directory.toFile().getUsableSpace();
+    }
 
-@Override
-public int getLength(String name) throws IOException {
+    @Override
+    public int getLength(String name) throws IOException {
         return Math.toIntExact(Files.size(directory.resolve(name)));
     }
 

@@ -46,12 +46,12 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
-public long getUsableBytes() {
-return capacityBytes - getUsedBytes();
-}
+    public long getUsableBytes() {
+        return capacityBytes - getUsedBytes();
+    }
 
-@Override
-public int getLength(String name) throws IOException {
+    @Override
+    public int getLength(String name) throws IOException {
         return getFile(name).length;
     }
 

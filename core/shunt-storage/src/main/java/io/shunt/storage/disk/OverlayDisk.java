@@ -44,12 +44,12 @@ public final class OverlayDisk implements Disk {
     }
 
     @Override
-public long getUsableBytes() throws IOException {
-return disk.getUsableBytes();
-}
+    public long getUsableBytes() throws IOException {
+        return disk.getUsableBytes();
+    }
 
-@Override
-public int getLength(String name) throws IOException {
+    @Override
+    public int getLength(String name) throws IOException {
         byte[] content = findContent(name);
         return content == null ? disk.getLength(name) : content.length;
     }

@@ -41,7 +41,8 @@ public final class RetiredSegments {
                     isReading = true;
                     int length = segment.length;
                     readExecutor.submit(
-                            () -> IndexDelta.compute(segment.id, 0, disk.read(Segment.formatFileName(segment.id), 0, length)),
+                            () -> IndexDelta.compute(
+                                    segment.id, 0, disk.read(Segment.formatFileName(segment.id), 0, length)),
                             delta -> finishRead(segment, delta),
                             _ -> {
                                 isReading = false;
@@ -57,7 +58,9 @@ public final class RetiredSegments {
         }
         if (delta.segment().intactBytes != segment.intactBytes) {
             unreadableSegmentIds.add(segment.id);
-        } else if (segment.equals(store.getSegments().get(segment.id)) && isRetired(segment) && store.tryRemoveSegment(segment)) {
+        } else if (segment.equals(store.getSegments().get(segment.id))
+                && isRetired(segment)
+                && store.tryRemoveSegment(segment)) {
             store.index.subtract(delta);
         }
         deleteSegments(segment.id);

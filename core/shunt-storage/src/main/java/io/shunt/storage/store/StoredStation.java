@@ -1,7 +1,6 @@
 package io.shunt.storage.store;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.storage.row.Rows;

@@ -10,7 +10,6 @@ import io.shunt.storage.retention.RetentionWindow;
 import io.shunt.storage.row.RowBuffer;
 import io.shunt.storage.row.Rows;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +111,8 @@ final class Batch {
         if (message == null) {
             message = WriteBatch.newBuilder()
                     .setBatchId(id)
-                    .setGroupId(group.getId()).setGroupEpoch(group.getEpoch())
+                    .setGroupId(group.getId())
+                    .setGroupEpoch(group.getEpoch())
                     .setRows(rows.asByteString())
                     .build();
         }

@@ -1,13 +1,13 @@
 package io.shunt.storage.write;
 
-import io.shunt.protocol.TopologyPinner;
-import io.shunt.protocol.GroupChanges;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.ScanWriter;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.TopologyPinner;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.runtime.Component;

@@ -33,12 +33,12 @@ public record SlowDisk(Disk delegate, Runnable delay) implements Disk {
     }
 
     @Override
-public long getUsableBytes() throws IOException {
-return delegate.getUsableBytes();
-}
+    public long getUsableBytes() throws IOException {
+        return delegate.getUsableBytes();
+    }
 
-@Override
-public int getLength(String name) throws IOException {
+    @Override
+    public int getLength(String name) throws IOException {
         return delegate.getLength(name);
     }
 
