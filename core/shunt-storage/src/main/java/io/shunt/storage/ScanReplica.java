@@ -380,9 +380,10 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
 
     /** In the epochs that this node has missed, it may have left the group and been added again. */
     private boolean needsLaterEpoch(ScanRange range) {
+        GroupReplica replica = replicaByGroupId.get(range.getGroupId());
         return isLaterEpoch(range.getGroupId(), range.getGroupEpoch())
                 && !(range.hasPreviousGroupEpoch()
-                        && replicaByGroupId.get(range.getGroupId()) instanceof GroupReplica replica
+                        && replica != null
                         && replica.group.getEpoch() == range.getPreviousGroupEpoch());
     }
 

@@ -1,8 +1,8 @@
 package io.shunt.simulator;
 
-import io.shunt.client.WireClient;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shunt.client.WireClient;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.Quorums;
 import io.shunt.protocol.Topology;
@@ -28,7 +28,11 @@ final class PlacementChurn {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
     private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(800);
     private static final List<Quorums> QUORUMS = List.of(
-            new Quorums(2, 2, 1), new Quorums(3, 2, 2), new Quorums(4, 3, 2), new Quorums(5, 3, 3), new Quorums(6, 4, 3));
+            new Quorums(2, 2, 1),
+            new Quorums(3, 2, 2),
+            new Quorums(4, 3, 2),
+            new Quorums(5, 3, 3),
+            new Quorums(6, 4, 3));
 
     private final SimulatedCluster.Client client;
     private final RandomGenerator random;
@@ -52,7 +56,8 @@ final class PlacementChurn {
         client.loop().schedule(random.nextLong(MAX_INTERVAL_NANOS), () -> {
             if (!isStopped) {
                 var _ = WireClient.of(client.api())
-                        .callCatalog(CatalogRequest.newBuilder().setGetTopology(true).build(), REQUEST_TIMEOUT)
+                        .callCatalog(
+                                CatalogRequest.newBuilder().setGetTopology(true).build(), REQUEST_TIMEOUT)
                         .thenCompose(response -> requestChange(response.getTopology()))
                         .whenComplete((_, _) -> scheduleChange());
             }
@@ -68,7 +73,9 @@ final class PlacementChurn {
             return CompletableFuture.allOf();
         }
         List<String> nodeIds = new Topology(topology)
-                .getMembers(NodeRole.INTAKE).stream().map(Member::getId).collect(Collectors.toCollection(ArrayList::new));
+                .getMembers(NodeRole.INTAKE).stream()
+                        .map(Member::getId)
+                        .collect(Collectors.toCollection(ArrayList::new));
         Collections.shuffle(nodeIds, random);
         Quorums quorums = QUORUMS.get(random.nextInt(Math.min(QUORUMS.size(), nodeIds.size() - 1)));
         Stream<String> keptIds = nodeIds.stream()
@@ -78,9 +85,14 @@ final class PlacementChurn {
                 .setGroupId(group.getId())
                 .setBaseGroupEpoch(group.getEpoch())
                 .setConfiguration(GroupConfiguration.newBuilder()
-                        .addAllReplicas(Stream.concat(keptIds, nodeIds.stream()).distinct().limit(quorums.replicaCount()).toList())
+                        .addAllReplicas(Stream.concat(keptIds, nodeIds.stream())
+                                .distinct()
+                                .limit(quorums.replicaCount())
+                                .toList())
                         .setWriteQuorum(quorums.writeQuorum())
                         .setReadQuorum(quorums.readQuorum()));
-        return WireClient.of(client.api()).callCatalog(CatalogRequest.newBuilder().setReconfigureGroup(request).build(), REQUEST_TIMEOUT);
+        return WireClient.of(client.api())
+                .callCatalog(
+                        CatalogRequest.newBuilder().setReconfigureGroup(request).build(), REQUEST_TIMEOUT);
     }
 }

@@ -110,7 +110,8 @@ public record RandomFaultRun(
         CatalogRequest request =
                 CatalogRequest.newBuilder().setGetTopology(true).build();
         return simulation
-                .await(WireClient.of(simulation.getCluster().startClient().api()).callCatalog(request, Duration.ofSeconds(5)))
+                .await(WireClient.of(simulation.getCluster().startClient().api())
+                        .callCatalog(request, Duration.ofSeconds(5)))
                 .getTopology();
     }
 
