@@ -97,13 +97,13 @@ groups:
         expr: min_over_time(shunt_decision_log_backlog_bytes[5m]) > 1e6
         labels: {severity: ticket}
         annotations:
-          summary: "Verdicts wait in the memory of {{ $labels.node }}, because the disk of its decision log is slow or full."
+          summary: "The disk of the decision log of {{ $labels.node }} is slow or full. Its queries fail once its buffer is full."
 
       - alert: ShuntDecisionsNotLogged
         expr: increase(shunt_decision_log_dropped_total[10m]) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "The decision log of {{ $labels.node }} drops records, because its disk is slow or full."
+          summary: "The decision log of {{ $labels.node }} may have lost records, because its disk failed a sync."
 
       - alert: ShuntScanDiskDamaged
         expr: shunt_storage_corruptions_total > 0

@@ -7,14 +7,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * One logged verdict, with everything that determined it.
  *
+ * @param decisionId 32 hexadecimal digits, which identify this record in every search and copy
  * @param coordinator the coordinator whose log holds it
- * @param type {@code screen} or {@code sweep}
- * @param at when the query ended, on that coordinator's clock
+ * @param type {@code screen}, {@code sweep} or {@code recall}. Releases before 0.4.0 logged a recall as a sweep
+ * @param at when the verdict was recorded, on that coordinator's clock
  * @param matchingVersion the version of text and code matching that gave the verdict
  * @param scores in the order of the cluster's scorers
  * @param scorerDigest null in a log of format 1
  */
 public record Decision(
+        String decisionId,
         String coordinator,
         String type,
         Instant at,

@@ -185,6 +185,8 @@ final class RequestEvaluator {
                                     request.getBaseEpoch(), TopologyChanges.formatMemberSubject(member.getId())));
         }
         ClusterState topology = TopologyChanges.apply(state.topology(), request.getHeader());
+        topology = RemovedCoordinators.recordRemoval(
+                state.topology(), topology, request.getHeader(), clock.wallTimeMillis());
         topology = SettingChanges.recordRetentionIncrease(state.topology(), topology, clock.wallTimeMillis());
         if (topology.getTokensCount() > state.topology().getTokensCount()) {
             topology = TokenCreators.recordCreation(

@@ -156,6 +156,15 @@ class TopologyChangeTest {
     }
 
     @Test
+    void recordsTheRemovalOfACoordinator() {
+        change(CatalogRequest.newBuilder().setRemoveMember("coordinator-1"));
+
+        assertThat(cluster.pin("coordinator-0").topology().getState().getRemovedCoordinatorsList())
+                .singleElement()
+                .matches(removal -> removal.getId().equals("coordinator-1") && removal.getRemovedAtMillis() > 0);
+    }
+
+    @Test
     void replacementKeepsRoleAndGroup() {
         change(CatalogRequest.newBuilder()
                 .setReplaceMember(Member.newBuilder().setId("intake-2").setAddress("new:7000")));

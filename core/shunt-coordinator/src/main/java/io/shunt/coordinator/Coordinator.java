@@ -18,6 +18,7 @@ import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.AdminResponse;
@@ -34,6 +35,7 @@ import io.shunt.query.QueryEngine;
 import io.shunt.query.SchedulingPolicy;
 import io.shunt.query.admission.HeapBudget;
 import io.shunt.query.execution.ClientRequest;
+import io.shunt.query.execution.DecisionRecorder;
 import io.shunt.query.execution.DeltaService;
 import io.shunt.query.execution.QueryObserver;
 import java.util.List;
@@ -46,6 +48,7 @@ public final class Coordinator implements Component {
 
     private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
 
+    private final String nodeId;
     private final EventLoop loop;
     private final QueryEngine engine;
     private final ForwardedRequests forwardedRequests;
@@ -53,6 +56,7 @@ public final class Coordinator implements Component {
     private final VersionPinner pinner;
     private final CatalogGateway catalog;
     private final AdminHandler admin;
+    private final DecisionRecorder decisionRecorder;
 
     private final RequestRates requestRates = new RequestRates(Limits.MAX_REQUESTS_PER_SECOND);
     private long startedAtNanos;
@@ -68,14 +72,17 @@ public final class Coordinator implements Component {
             CatalogGateway catalog,
             ScanWriter scanWriter,
             AdminHandler admin,
-            List<QueryObserver> observers) {
+            List<QueryObserver> observers,
+            DecisionRecorder decisionRecorder) {
+        this.nodeId = LoopIds.getNodeId(context.nodeId());
         this.loop = context.loop();
-        this.engine = new QueryEngine(context, policy, heap, pinner, deltas, scanWriter, observers);
+        this.engine = new QueryEngine(context, policy, heap, pinner, deltas, scanWriter, observers, decisionRecorder);
         this.forwardedRequests = new ForwardedRequests(loop, this, engine::requestPin);
         this.tokenVerifier = new TokenVerifier(loop, pinner, engine);
         this.pinner = pinner;
         this.catalog = catalog;
         this.admin = admin;
+        this.decisionRecorder = decisionRecorder;
     }
 
     @Override
@@ -96,6 +103,9 @@ public final class Coordinator implements Component {
         }
         if (!engine.hasPinned()) {
             return "waiting for a majority of the catalog replicas";
+        }
+        if (decisionRecorder.isExhausted()) {
+            return "cannot write the decision log, and its buffer is full";
         }
         boolean connecting = loop.nanoTime() - startedAtNanos < MAX_CONNECT_NANOS && engine.hasUnreachedWorker();
         return connecting ? "connecting to the workers" : null;
@@ -171,6 +181,7 @@ public final class Coordinator implements Component {
         switch (message.getKindCase()) {
             case SCREEN, SWEEP, STORE -> {
                 requireController(grant);
+                checkNotRemoved();
                 engine.submit(request);
             }
             case CATALOG ->
@@ -234,6 +245,14 @@ public final class Coordinator implements Component {
                 Math.max(0, request.deadlineNanos() - loop.nanoTime()),
                 response -> request.respond(Response.newBuilder().setAdmin(response)),
                 request::fail);
+    }
+
+    /** No search reads a removed coordinator's log, and the gap that stands for it ends soon after the removal. */
+    private void checkNotRemoved() {
+        Topology topology = engine.getTopology();
+        if (topology.getState().getRemovedCoordinatorsCount() > 0 && topology.findMember(nodeId) == null) {
+            throw new ShuntException(ErrorCode.CATALOG_UNAVAILABLE, nodeId + " is not a member of the cluster");
+        }
     }
 
     private static void requireController(TokenGrant grant) {

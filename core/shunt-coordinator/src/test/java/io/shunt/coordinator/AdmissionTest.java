@@ -65,7 +65,7 @@ class AdmissionTest {
     @CsvSource({"true, OVERLOADED", "false, DEADLINE_EXCEEDED"})
     void reportsFullMemoryOnlyWithACatalogMajority(boolean hasMajority, String expectedCode) {
         cluster.catalogAvailable = hasMajority;
-        cluster.logBacklogBytes = TestCluster.MAX_HEAP_BYTES;
+        cluster.occupyMemory(/* freeBytes= */ 1 << 20);
 
         long requestId = cluster.screen(createScans(10_000), 400);
         cluster.scheduler.runFor(Duration.ofMillis(hasMajority ? 20 : 390));

@@ -4,21 +4,27 @@ import static io.shunt.coordinator.TestCluster.assertExactResult;
 import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.api.ErrorCode;
 import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Verdict;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
 import io.shunt.query.execution.Decisions;
-import io.shunt.testkit.KnownIssue;
 import io.shunt.worker.StandInScorer;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,19 +55,6 @@ class DecisionsTest {
                         && message.getResponse().getResult().getFlaggedScansCount() == 0);
     }
 
-    /** Such a sweep was measured to retain 1,800 bytes in the log. See journal/bugs/small-sweeps-in-log-backlog.md. */
-    @Test
-    void countsTheFixedMemoryOfASweepWithOneFlaggedRow() {
-        cluster.storeEverywhere(createScans(2));
-
-        cluster.await(cluster.sweep(1_000));
-
-        assertThat(cluster.loggedDecisions).singleElement().satisfies(decisions -> {
-            assertThat(decisions.count()).isEqualTo(1);
-            assertThat(decisions.heapBytes()).isBetween(1_800L, 8_000L);
-        });
-    }
-
     @Test
     void logsNothingForAResultThatIsCompleteOnlyAfterTheDeadline() {
         long requestId = cluster.screen(createScans(8), 150);
@@ -77,9 +70,9 @@ class DecisionsTest {
         assertThat(cluster.loggedDecisions).isEmpty();
     }
 
-    /** Known issue: the log cannot know that a result arrived too late. See journal/bugs/decision-gaps.md. */
+    /** A record shows that a verdict was issued, not that it arrived. */
     @Test
-    void logsNothingForAResultThatMissesItsCallersDeadline() {
+    void recordsAResultThatMissesItsCallersDeadline() {
         cluster.network.hold((_, _, envelope) -> envelope.getClient().hasResponse());
         long requestId = cluster.screen(createScans(8), 150);
         cluster.scheduler.runFor(Duration.ofMillis(150));
@@ -87,30 +80,58 @@ class DecisionsTest {
         cluster.send(ClientMessage.newBuilder().setCancelRequestId(requestId));
         cluster.scheduler.runFor(Duration.ofSeconds(1));
 
-        KnownIssue.expectFailure(
-                "decisions of a screen that timed out",
-                () -> assertThat(cluster.loggedDecisions)
-                        .as("decisions of a screen that timed out")
-                        .isEmpty());
+        assertThat(cluster.loggedDecisions).extracting(Decisions::count).containsExactly(8);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void divertsCallersAndSendsNoResultBeforeItIsRecorded(boolean isSweep) {
+        List<EncodedScan> scans = createScans(8);
+        cluster.storeEverywhere(scans);
+        cluster.backgroundWrite = new CompletableFuture<>();
+
+        long requestId = isSweep ? cluster.sweep(1_000) : cluster.screen(scans, 1_000);
+        cluster.scheduler.runFor(Duration.ofMillis(500));
+        assertThat(cluster.findResponse(requestId)).isEmpty();
+        cluster.backgroundWrite.complete(null);
+
+        assertExactResult(cluster.await(requestId), scans, 1);
+        assertThat(cluster.clientMessages.getLast().getStatus().getDraining()).isTrue();
+        assertThat(cluster.loggedDecisions)
+                .extracting(Decisions::queryType)
+                .containsExactly(isSweep ? Decisions.QueryType.SWEEP : Decisions.QueryType.SCREEN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sendsNoVerdictThatCannotBeRecorded(boolean isDiskStalled) {
+        cluster.backgroundWrite = isDiskStalled
+                ? new CompletableFuture<>()
+                : CompletableFuture.completedFuture(Failures.create(ErrorCode.OVERLOADED, "cause=decision_log"));
+
+        Failure failure = cluster.await(cluster.screen(createScans(8), 150)).getFailure();
+
+        assertThat(failure.getCode()).isEqualTo("DEADLINE_EXCEEDED");
+        assertThat(failure.getMessage()).startsWith("cause=decision_log");
     }
 
     @Test
-    void fullLogRefusesSweepsAndDivertsCallersButStillAnswersAndLogsScreens() {
-        List<EncodedScan> scans = createScans(8);
-        cluster.storeEverywhere(scans);
-        cluster.logBacklogBytes = Runtime.getRuntime().maxMemory();
+    void removedCoordinatorSendsNoVerdict() {
+        ClusterState.Builder state = cluster.topology.getState().toBuilder().setEpoch(cluster.topology.getEpoch() + 1);
+        Member.Builder member = state.getMembersBuilderList().stream()
+                .filter(other -> other.getId()
+                        .equals(cluster.coordinatorNode.getContext().nodeId()))
+                .findFirst()
+                .orElseThrow();
+        state.addRemovedCoordinatorsBuilder().setId(member.getId());
+        member.setId("coordinator-9");
+        cluster.topology = new Topology(state.build());
+        cluster.coordinatorNode.getLoop().execute(() -> cluster.coordinator.onTopology(cluster.topology));
 
-        Response refusal = cluster.await(cluster.sweep(1_000));
-        assertThat(refusal.getFailure().getCode()).isEqualTo("OVERLOADED");
-        assertThat(refusal.getFailure().getMessage()).contains("decision log");
-        assertExactResult(cluster.await(cluster.screen(scans, 150)), scans, 1);
-        assertThat(cluster.clientMessages.getLast().getStatus().getDraining()).isTrue();
-        assertThat(cluster.loggedDecisions)
-                .flatMap(decisions -> (List<?>) decisions.items())
-                .isEqualTo(scans.stream().map(DecisionsTest::computeDecision).toList());
-
-        cluster.logBacklogBytes = 0;
-        assertExactResult(cluster.await(cluster.sweep(1_000)), scans, 1);
+        assertThat(cluster.await(cluster.screen(createScans(1), 150))
+                        .getFailure()
+                        .getMessage())
+                .contains("is not a member");
     }
 
     @Test
@@ -118,7 +139,7 @@ class DecisionsTest {
         List<EncodedScan> scans = createScans(10_000);
         Set<String> codes = new HashSet<>();
         for (long freeBytes = 5 << 20; freeBytes <= 11 << 20; freeBytes += 1 << 20) {
-            cluster.logBacklogBytes = TestCluster.MAX_HEAP_BYTES / 2 - freeBytes;
+            var reservation = cluster.occupyMemory(freeBytes);
             cluster.writtenScans.clear();
 
             String code =
@@ -128,6 +149,7 @@ class DecisionsTest {
                     .as("the writes of a screen with code=%s", code)
                     .isEqualTo(code.equals("OVERLOADED") ? 0 : scans.size());
             codes.add(code);
+            reservation.release();
         }
         assertThat(codes).containsExactlyInAnyOrder("OVERLOADED", "DEADLINE_EXCEEDED", "");
     }

@@ -60,7 +60,7 @@ class ScreenTest {
 
     @Test
     void releasesAScreenWhoseObserverThrows() {
-        cluster.decisionLogThrows = true;
+        cluster.observerThrows = true;
 
         assertExactResult(cluster.await(cluster.screen(createScans(3), 150)), createScans(3), 1);
 

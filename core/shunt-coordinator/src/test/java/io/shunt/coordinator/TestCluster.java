@@ -55,10 +55,12 @@ import io.shunt.protocol.wire.TokenRole;
 import io.shunt.protocol.wire.VersionDelta;
 import io.shunt.query.SchedulingPolicy;
 import io.shunt.query.admission.HeapBudget;
+import io.shunt.query.admission.MemoryBudget;
+import io.shunt.query.cost.Lane;
+import io.shunt.query.execution.DecisionRecorder;
 import io.shunt.query.execution.Decisions;
 import io.shunt.query.execution.DeltaService;
 import io.shunt.query.execution.EndedQuery;
-import io.shunt.query.execution.QueryObserver;
 import io.shunt.query.execution.SharedDeltas;
 import io.shunt.rules.RuleIndex;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
@@ -84,6 +86,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -119,8 +122,11 @@ final class TestCluster {
     boolean catalogAvailable = true;
     boolean hasTokenLease = true;
     boolean confirmsWrites = true;
-    boolean decisionLogThrows;
-    long logBacklogBytes;
+    boolean observerThrows;
+    /** If it is not null, records wait for it, and it completes with their failure or with null. */
+    CompletableFuture<Failure> backgroundWrite;
+
+    private final HeapBudget heap = new HeapBudget(MAX_HEAP_BYTES);
 
     /** The catalog size that deltas report. With 1, joining again is cheaper than any delta. */
     int ruleCount = 1;
@@ -274,7 +280,7 @@ final class TestCluster {
         coordinator = new Coordinator(
                 coordinatorNode.getContext(),
                 SchedulingPolicy.create(policy, tuning),
-                new HeapBudget(MAX_HEAP_BYTES),
+                heap,
                 pinner,
                 new DeltaService(
                         loop,
@@ -288,7 +294,8 @@ final class TestCluster {
                 null,
                 createWriter(loop),
                 (_, _, _, onResponse, _) -> onResponse.accept(AdminResponse.getDefaultInstance()),
-                List.of(createDecisionLog()));
+                List.of(this::observeQuery),
+                createDecisionRecorder());
         coordinatorNode.start(topology, coordinator);
         coordinatorNode.getLoop().setAfterEachEvent(coordinator::checkInvariants);
         client = network.addClient("client", TOKEN_HASH);
@@ -301,25 +308,46 @@ final class TestCluster {
         scheduler.runFor(Duration.ofMillis(200));
     }
 
-    private QueryObserver createDecisionLog() {
-        return new QueryObserver() {
+    /** Holds all but {@code freeBytes} of the queries' memory, as another event loop can. */
+    MemoryBudget.Reservation occupyMemory(long freeBytes) {
+        MemoryBudget.Reservation reservation = new MemoryBudget(heap).createReservation(Lane.SCREEN, "other loop");
+        reservation.reserve(MAX_HEAP_BYTES / 2 - freeBytes);
+        return reservation;
+    }
+
+    private void observeQuery(EndedQuery query) {
+        if (observerThrows) {
+            throw new IllegalStateException("injected failure");
+        }
+        endedQueries.add(query);
+    }
+
+    private DecisionRecorder createDecisionRecorder() {
+        return new DecisionRecorder() {
             @Override
-            public void onQueryEnded(EndedQuery query) {
-                if (decisionLogThrows) {
-                    throw new IllegalStateException("injected failure");
-                }
-                endedQueries.add(query);
-                Optional.ofNullable(query.findDecisions()).ifPresent(loggedDecisions::add);
+            public boolean tryRecordNow(Decisions decisions) {
+                return backgroundWrite == null && loggedDecisions.add(decisions);
             }
 
             @Override
-            public long getBacklogBytes() {
-                return logBacklogBytes;
+            public Cancellable recordInBackground(
+                    Decisions decisions, Runnable onRecorded, Consumer<Failure> onFailure) {
+                CompletableFuture<Void> write = backgroundWrite.thenAcceptAsync(
+                        failure -> {
+                            if (failure == null) {
+                                loggedDecisions.add(decisions);
+                                onRecorded.run();
+                            } else {
+                                onFailure.accept(failure);
+                            }
+                        },
+                        coordinatorNode.getLoop()::execute);
+                return () -> write.cancel(false);
             }
 
             @Override
             public boolean isOverloaded() {
-                return logBacklogBytes > 0;
+                return backgroundWrite != null;
             }
         };
     }

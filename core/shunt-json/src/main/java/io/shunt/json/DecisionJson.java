@@ -18,6 +18,7 @@ public final class DecisionJson {
 
     public static void writeDecision(JsonGenerator json, Decision decision) {
         json.writeStartObject();
+        json.writeStringProperty("decision_id", decision.decisionId());
         json.writeStringProperty("coordinator", decision.coordinator());
         json.writeStringProperty("type", decision.type());
         writeTime(json, "at", decision.at());

@@ -32,6 +32,7 @@ import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.execution.ClientRequest;
+import io.shunt.query.execution.DecisionRecorder;
 import io.shunt.query.execution.DeltaService;
 import io.shunt.query.execution.HealthMonitor;
 import io.shunt.query.execution.NodeSelector;
@@ -101,7 +102,8 @@ public final class QueryEngine implements Component {
             VersionPinner pinner,
             DeltaService deltas,
             ScanWriter writer,
-            List<QueryObserver> observers) {
+            List<QueryObserver> observers,
+            DecisionRecorder decisionRecorder) {
         this.context = context;
         loop = context.loop();
         config = policy.config();
@@ -109,11 +111,16 @@ public final class QueryEngine implements Component {
         health = new HealthMonitor(context, config, model, LocalPeer.createLoopback(context.nodeId(), loop, this));
         var metrics = new SchedulerMetrics(context.metrics());
         tasks = new TaskTracker(config, model, health, new Reoptimizer(policy.rules()), metrics, loop.random());
-        pins = new PinRounds(pinner, loop, pin -> onTopology(pin.topology()));
+        pins = new PinRounds(pinner, loop, pin -> {
+            onTopology(pin.topology());
+            if (pin.ruleVersion() == 0) {
+                decisionRecorder.onEmptyCatalog();
+            }
+        });
         refusals = new RefusalSender(loop, pins);
-        queries = new QueryTracker(context, config, observers, metrics, refusals);
+        queries = new QueryTracker(context, config, observers, decisionRecorder, metrics, refusals);
         scoreRecovery = new ScoreRecovery(context, config, model);
-        memory = new MemoryBudget(heap, queries::sumObserverBacklogBytes);
+        memory = new MemoryBudget(heap);
         var selector = new NodeSelector(config, model, policy.ranking(), health, loop.random());
         screens = new PipelineFactory(
                 new RowScheduler(Lane.SCREEN, config, model, selector, tasks), memory, scoreRecovery, deltas);
@@ -323,7 +330,7 @@ public final class QueryEngine implements Component {
                     .setLoad((float) loadMeter.getLoad(nowNanos))
                     .setDraining(draining
                             || !hasPinned()
-                            || queries.hasOverloadedObserver()
+                            || queries.getDecisionRecorder().isOverloaded()
                             || (member != null && member.getDraining()))
                     .setTopologyEpoch(topologyEpoch)
                     .build();

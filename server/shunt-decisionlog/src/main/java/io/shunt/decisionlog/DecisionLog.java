@@ -7,38 +7,39 @@ import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.LoopGroup;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.DecisionsRequest;
-import io.shunt.query.admission.MemoryBudget;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.query.execution.DecisionRecorder;
 import io.shunt.query.execution.Decisions;
-import io.shunt.query.execution.EndedQuery;
-import io.shunt.query.execution.QueryObserver;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
  * Records the verdicts that this coordinator sends to its callers: all those of a screen, and the flagged ones of a sweep.
  *
- * <p>No query waits for the disk. Its verdicts wait in memory, in order, and a write that fails is repeated. The backlog
- * of large queries counts in the {@link MemoryBudget}, which refuses further ones, so their records are never dropped.
- * Small screens are never refused, so their records are dropped once their own backlog is full. That is counted in
- * {@code decision_log_dropped_total} and reported by a {@code gap} record, and so is a run that ended without {@link #close}.
+ * <p>The event loop appends a result's records to a {@link RecordBuffer} in mapped files, and a background thread copies
+ * them to the log and syncs it. A result that is large, or finds the buffer full, waits until that thread has written it.
  */
-public final class DecisionLog implements QueryObserver {
+public final class DecisionLog implements DecisionRecorder {
     /** The log's directory in a coordinator's data directory. */
     public static final String DIRECTORY_NAME = "decisions";
 
     private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long REPLACEMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final String nodeId;
     private final Path directory;
-    private final Backlog backlog;
+    private final RecordBuffer buffer;
     private final LoopGroup<DecisionLog> loopLogs;
 
     // Confined to the event loop.
     private final EventLoop loop;
     private final BackgroundExecutor executor;
+    private final BackgroundWrites backgroundWrites;
 
     /** They run once the batch is on the executor's queue. */
     private final List<Runnable> followers = new ArrayList<>();
@@ -46,6 +47,7 @@ public final class DecisionLog implements QueryObserver {
     private boolean hasUnflushedRecords;
     private boolean isFlushPending;
     private boolean hasWriteFailed;
+    private boolean hasSeenEmptyCatalog;
     private boolean closed;
     private Cancellable flushTimer = () -> {};
 
@@ -53,26 +55,24 @@ public final class DecisionLog implements QueryObserver {
     private final LogWriter writer;
 
     /**
-     * Keeps at most {@code maxBytes} in {@code directory}, and {@code maxScreenBacklogBytes} of small screens in memory.
+     * Keeps at most {@code maxBytes} in {@code directory}, and {@code bufferBytes} beside it.
      * The executor should run nothing else.
      */
     public DecisionLog(
-            NodeContext context,
-            BackgroundExecutor executor,
-            Path directory,
-            long maxBytes,
-            long maxScreenBacklogBytes) {
+            NodeContext context, BackgroundExecutor executor, Path directory, long maxBytes, long bufferBytes) {
         this.nodeId = context.nodeId();
         this.directory = directory;
         this.loop = context.loop();
         this.executor = executor;
         loopLogs = new LoopGroup<>();
         loopLogs.add(loop, this);
-        writer = new LogWriter(context, directory, maxBytes);
-        backlog = new Backlog(loop, maxScreenBacklogBytes, writer.droppedCount);
-        context.metrics().registerGauge("decision_log_backlog_bytes", backlog::getByteCount);
+        writer = new LogWriter(context, directory, maxBytes, bufferBytes);
+        buffer = writer.getBuffer();
+        backgroundWrites = new BackgroundWrites(executor, writer, this::onRecordsAdded);
+        context.metrics().registerGauge("decision_log_backlog_bytes", buffer::getUsedBytes);
         isFlushPending = true;
         flush();
+        scheduleReplacement();
     }
 
     /**
@@ -84,30 +84,48 @@ public final class DecisionLog implements QueryObserver {
         this.executor = executor;
         nodeId = first.nodeId;
         directory = first.directory;
-        backlog = first.backlog;
+        buffer = first.buffer;
         writer = first.writer;
+        backgroundWrites = new BackgroundWrites(executor, writer, this::onRecordsAdded);
         loopLogs = first.loopLogs;
         loopLogs.add(loop, this);
     }
 
     @Override
-    public void onQueryEnded(EndedQuery query) {
-        Decisions decisions = query.findDecisions();
-        if (decisions != null) {
-            backlog.addDecisions(decisions);
-            hasUnflushedRecords = true;
-            scheduleFlush();
+    public boolean tryRecordNow(Decisions decisions) {
+        if (!buffer.tryAppend(decisions)) {
+            return false;
         }
+        onRecordsAdded();
+        return true;
     }
 
     @Override
-    public long getBacklogBytes() {
-        return backlog.getLargeQueryBytes();
+    public Cancellable recordInBackground(Decisions decisions, Runnable onRecorded, Consumer<Failure> onFailure) {
+        return backgroundWrites.addJob(decisions, onRecorded, onFailure);
     }
 
     @Override
     public boolean isOverloaded() {
-        return hasWriteFailed || backlog.isHalfFull();
+        return hasWriteFailed || buffer.isHalfFull();
+    }
+
+    @Override
+    public boolean isExhausted() {
+        return hasWriteFailed && !buffer.hasFreeSegment();
+    }
+
+    @Override
+    public void onEmptyCatalog() {
+        if (!hasSeenEmptyCatalog) {
+            hasSeenEmptyCatalog = true;
+            executor.submit(() -> LogMarker.LATE.delete(directory), _ -> {}, _ -> hasSeenEmptyCatalog = false);
+        }
+    }
+
+    /** Frees the mappings of a log that is discarded without {@link #close}. */
+    public void unmapBuffer() throws IOException {
+        buffer.close();
     }
 
     /** Writes what every event loop has queued, marks the log as complete and runs {@code onClosed}. Only the event loop calls it. */
@@ -157,6 +175,22 @@ public final class DecisionLog implements QueryObserver {
         scheduleFlush();
     }
 
+    private void scheduleReplacement() {
+        loop.schedule(REPLACEMENT_INTERVAL_NANOS, () -> {
+            if (!closed) {
+                executor.submit(
+                        Executors.callable(buffer::replaceOldSegments, true),
+                        _ -> scheduleReplacement(),
+                        _ -> scheduleReplacement());
+            }
+        });
+    }
+
+    private void onRecordsAdded() {
+        hasUnflushedRecords = true;
+        scheduleFlush();
+    }
+
     private void scheduleFlush() {
         if (!isFlushPending && !closed) {
             isFlushPending = true;
@@ -166,16 +200,7 @@ public final class DecisionLog implements QueryObserver {
 
     private void flush() {
         hasUnflushedRecords = false;
-        executor.submit(
-                () -> {
-                    Backlog.Batch batch = backlog.takeBatch();
-                    batch.actions().forEach(action -> action.accept(writer));
-                    // The list must not retain the records that are written.
-                    batch.actions().clear();
-                    return writer.writeQueue(batch.endMillis());
-                },
-                this::onFlushEnded,
-                _ -> onFlushEnded(false));
+        executor.submit(writer::flushBuffer, this::onFlushEnded, _ -> onFlushEnded(false));
         followers.forEach(Runnable::run);
         followers.clear();
     }

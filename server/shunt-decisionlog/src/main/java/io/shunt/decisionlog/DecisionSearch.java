@@ -5,13 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shunt.api.Decision;
 import io.shunt.api.DecisionHistory;
-import io.shunt.json.JsonInput;
 import io.shunt.json.JsonOutput;
 import io.shunt.protocol.codec.DecisionCodec;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.DecisionReport;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -20,7 +20,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds one parcel's decisions in one log, oldest first. Not thread-safe. */
@@ -73,8 +75,9 @@ public final class DecisionSearch {
             var search = new DecisionSearch(directory.toString(), directory, parcel, from);
             search.maxEntryBytes = Long.MAX_VALUE;
             while (search.reader.readBlock()) {}
+            search.searchBuffer(directory);
             if (search.reader.getFirstTime() != null
-                    && (!search.reader.endsWithStop() || UnloggedRunMarker.hasMarker(directory))) {
+                    && (!search.reader.endsWithStop() || LogMarker.UNLOGGED.exists(directory))) {
                 search.report.addGaps(DecisionCodec.encodeGap(
                         search.reader.getLastTime(),
                         null,
@@ -86,6 +89,35 @@ public final class DecisionSearch {
             reports.add(search.createReport().build());
         }
         return DecisionCodec.mergeReports(reports);
+    }
+
+    /** Adds the records that only the coordinator's next start would copy to its log. */
+    private void searchBuffer(Path directory) throws IOException {
+        Set<String> loggedIds = entriesByTime.values().stream()
+                .flatMap(List::stream)
+                .map(DecisionReport.Entry::getDecisionId)
+                .collect(Collectors.toSet());
+        List<String> lines = new ArrayList<>();
+        for (Path file : BufferSegment.listFiles(RecordBuffer.locateDirectory(directory))) {
+            try (FileChannel channel = FileChannel.open(file)) {
+                var _ = BufferSegment.readFrames(
+                        channel,
+                        frame -> ISO_8859_1
+                                .decode(frame.lines())
+                                .toString()
+                                .lines()
+                                .filter(line -> line.contains(pattern))
+                                .forEach(lines::add));
+            } catch (NoSuchFileException _) {
+                // A running coordinator has replaced the segment, and the gap at its log's end covers that.
+            }
+        }
+        for (String line : lines) {
+            Decision decision = RecordDecoder.parseDecision(line.getBytes(ISO_8859_1), report.getCoordinator(), 0);
+            if (!decision.at().isBefore(from) && !loggedIds.contains(decision.decisionId())) {
+                addEntry(decision.at(), DecisionCodec.encode(decision));
+            }
+        }
     }
 
     /** Reports that records of any time may be missing. */
@@ -153,9 +185,8 @@ public final class DecisionSearch {
             if (!line.contains(pattern)) {
                 return;
             }
-            Decision decision = JsonInput.readDocument(
-                    new ByteArrayInputStream(line.getBytes(ISO_8859_1)),
-                    input -> RecordDecoder.readDecision(input, report.getCoordinator(), matchingVersion));
+            Decision decision =
+                    RecordDecoder.parseDecision(line.getBytes(ISO_8859_1), report.getCoordinator(), matchingVersion);
             sameTimeCount = decision.at().equals(previousTime) ? sameTimeCount + 1 : 0;
             previousTime = decision.at();
             Instant time = decision.at().plusNanos(sameTimeCount / MAX_FINDINGS_PER_TIME);

@@ -87,6 +87,17 @@ final class LogFiles implements Closeable {
         return list(directory).stream().allMatch(file -> parseSequenceNumber(file) < lastNumber);
     }
 
+    /** Returns whether no run has left a file or a file number. */
+    static boolean isNew(Path directory) {
+        try {
+            return readLastSequenceNumber(directory) < 0
+                    && (!Files.isDirectory(directory) || list(directory).isEmpty());
+        } catch (IOException _) {
+            // Only a directory that exists can be unreadable.
+            return false;
+        }
+    }
+
     /** Returns the number of {@link #saveLastSequenceNumber}, or -1. */
     private static long readLastSequenceNumber(Path directory) throws IOException {
         MarkerFile marker = locateLastFileMarker(directory);
@@ -114,6 +125,13 @@ final class LogFiles implements Closeable {
             close();
         }
         write(writer == null ? createFile() : writer, lines);
+    }
+
+    /** Makes the next line the first record of a file. */
+    void startFile() throws IOException {
+        if (fileBytes > 0) {
+            close();
+        }
     }
 
     /** Makes the appended lines survive a power loss. Here and in {@link #append}, {@link SyncFailedException} means that they may be lost. */

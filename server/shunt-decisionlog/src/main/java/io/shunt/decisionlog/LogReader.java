@@ -72,6 +72,7 @@ final class LogReader {
     private final Listener listener;
     private final Shared shared;
     private final List<LogFile> files = new ArrayList<>();
+    private final boolean isLateLog;
     private int fileIndex;
     private long offset;
     private long lineNumber;
@@ -99,6 +100,7 @@ final class LogReader {
     LogReader(Path directory, Shared shared, Listener listener) throws IOException {
         this.shared = shared;
         this.listener = listener;
+        isLateLog = LogMarker.LATE.exists(directory);
         for (Path file : LogFiles.list(directory)) {
             String head = readText(file, 0, HEAD_BYTES);
             List<Instant> times = parseTimes(head);
@@ -380,6 +382,9 @@ final class LogReader {
         if (fileIndex == 0) {
             if (LogFiles.parseSequenceNumber(files.getFirst().path()) > 0) {
                 openGap("the earlier records were deleted");
+            } else if (isLateLog) {
+                openGap(
+                        "the coordinator started on an empty disk after the first rule version, so any earlier log is lost");
             }
             return;
         }

@@ -1,5 +1,6 @@
 package io.shunt.decisionlog;
 
+import io.shunt.json.JsonBuffer;
 import io.shunt.protocol.RowMatcher;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.query.execution.Decisions;
@@ -9,60 +10,54 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes queued records in order. After a failed write, the next one continues with the same record. Not thread-safe. */
+/** Copies records from the {@link RecordBuffer} to the log. After a failed write, the next one repeats it. Not thread-safe. */
 final class LogWriter {
-    static final int WRITE_SIZE_BYTES = 512 << 10;
-
+    private static final int WRITE_SIZE_BYTES = 512 << 10;
     private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
 
-    /** Encoded decision records. */
-    record Lines(int recordCount, ByteBuffer content) {
-        static Lines takeFrom(RecordEncoder encoder) {
-            return new Lines(encoder.getRecordCount(), encoder.takeLines());
-        }
-    }
-
-    /** {@code source} returns null after its last lines. */
-    private record Entry(Supplier<@Nullable Lines> source, Runnable onWritten) {}
-
-    private static final Entry FILE_BREAK = new Entry(() -> null, () -> {});
-
-    /** Any thread may add to it. */
-    final LongAdder droppedCount;
-
     private final LongAdder writtenCount;
+    private final LongAdder lostCount;
     private final Path directory;
+    private final RecordBuffer buffer;
     private final LogFiles files;
     private final RecordEncoder encoder = new RecordEncoder();
-    private final Queue<Entry> queue = new ArrayDeque<>();
     private final long startMillis;
     private final boolean followsUnloggedRun;
-    private @Nullable Lines unwrittenLines;
+
+    /** The lines of the next write. */
+    private final JsonBuffer pendingLines = new JsonBuffer();
+
+    private int pendingRecordCount;
+    private @Nullable Frame lastPendingFrame;
+    private @Nullable DecisionId lastWrittenId;
+    private long lastWrittenMillis;
     private boolean hasWrittenStart;
+    private boolean hasFileRecoveredRecords;
     private boolean failed;
+    private boolean closed;
     private long unsyncedRecordCount;
-    private long syncedMillis;
-    private long unreportedLossCount;
+    private long firstUnsyncedMillis = Long.MAX_VALUE;
     private long firstLossMillis = Long.MAX_VALUE;
 
-    LogWriter(NodeContext context, Path directory, long maxBytes) {
+    LogWriter(NodeContext context, Path directory, long maxBytes, long bufferBytes) {
         this.directory = directory;
         startMillis = context.loop().wallTimeMillis();
-        syncedMillis = startMillis;
-        followsUnloggedRun = UnloggedRunMarker.hasMarker(directory);
-        UnloggedRunMarker.createMarker(directory);
+        lastWrittenMillis = startMillis;
+        followsUnloggedRun = LogMarker.UNLOGGED.exists(directory);
+        if (!followsUnloggedRun && LogFiles.isNew(directory)) {
+            LogMarker.LATE.create(directory);
+        }
+        LogMarker.UNLOGGED.create(directory);
+        buffer = new RecordBuffer(context.loop(), directory, bufferBytes);
         writtenCount = context.metrics().getCounter("decision_log_records_total");
-        droppedCount = context.metrics().getCounter("decision_log_dropped_total");
+        lostCount = context.metrics().getCounter("decision_log_dropped_total");
         files = new LogFiles(
                 directory,
                 maxBytes,
@@ -78,75 +73,63 @@ final class LogWriter {
                 }));
     }
 
-    void addLines(Lines lines, Runnable onWritten) {
-        queue.add(new Entry(new ArrayDeque<>(List.of(lines))::poll, onWritten));
+    /** Any thread may call it. */
+    RecordBuffer getBuffer() {
+        return buffer;
     }
 
-    void addDecisions(long atMillis, Decisions decisions, Runnable onWritten) {
-        Iterator<Decisions.Decision> items = decisions.items().iterator();
-        queue.add(new Entry(
-                () -> {
-                    while (encoder.getBufferedByteCount() < WRITE_SIZE_BYTES && items.hasNext()) {
-                        encoder.addDecision(atMillis, decisions, items.next());
-                    }
-                    return encoder.getRecordCount() == 0 ? null : Lines.takeFrom(encoder);
-                },
-                onWritten));
-    }
-
-    /** Makes the following records start a new file. */
-    void addFileBreak() {
-        queue.add(FILE_BREAK);
-    }
-
-    /** Makes the next write report that up to {@code recordCount} records since {@code fromMillis} are missing. */
-    private void addLoss(long fromMillis, long recordCount) {
-        if (recordCount > 0) {
-            firstLossMillis = Math.min(firstLossMillis, fromMillis);
-            unreportedLossCount += recordCount;
-        }
-    }
-
-    /** Returns whether the last write left records in the queue, or a loss unreported. */
+    /** Returns whether the last write left records in the buffer, or a loss unreported. */
     boolean hasFailed() {
         return failed;
     }
 
-    /** Writes and syncs the records that were queued up to {@code nowMillis}, and returns whether that succeeded. */
-    boolean writeQueue(long nowMillis) {
+    /** Writes and syncs the buffer's records, and returns whether that succeeded. */
+    boolean flushBuffer() {
         try {
-            writeStart();
-            while (!queue.isEmpty()) {
-                writeEntry(queue.element());
-                queue.remove().onWritten().run();
-            }
-            writeLoss(nowMillis);
+            var _ = writeBuffer();
             files.sync();
             unsyncedRecordCount = 0;
-            syncedMillis = nowMillis;
+            firstUnsyncedMillis = Long.MAX_VALUE;
             failed = false;
         } catch (IOException | RuntimeException e) {
-            if (e instanceof SyncFailedException) {
-                droppedCount.add(unsyncedRecordCount);
-                addLoss(syncedMillis, unsyncedRecordCount);
-                unsyncedRecordCount = 0;
-            }
-            if (!failed) {
-                LOG.error("cannot write the decision log, so its records wait in memory: {}", e.toString());
-            }
-            failed = true;
+            recordFailure(e);
         }
         return !failed;
     }
 
+    /** Writes the next of {@code remainingItems} behind the buffer's records, without a sync, and returns whether more remain. */
+    boolean writeDecisions(Decisions decisions, Iterator<Decisions.Decision> remainingItems) throws IOException {
+        if (closed) {
+            throw new IOException("the coordinator is stopping");
+        }
+        try {
+            RecordBuffer.Batch batch = writeBuffer();
+            encoder.startFrame(batch.firstReservedId(), batch.endMillis());
+            while (encoder.getBufferedByteCount() < WRITE_SIZE_BYTES
+                    && encoder.getRecordCount() < RecordBuffer.RESERVED_ID_COUNT
+                    && remainingItems.hasNext()) {
+                encoder.addDecision(decisions, remainingItems.next());
+            }
+            Frame frame = encoder.getFrame();
+            firstUnsyncedMillis = Math.min(firstUnsyncedMillis, frame.atMillis());
+            writeLines(frame.lines(), frame.recordCount(), frame);
+            return remainingItems.hasNext();
+        } catch (IOException e) {
+            recordFailure(e);
+            throw e;
+        }
+    }
+
     /** Marks the log as complete unless the last write failed, and returns whether it did. */
     boolean close(long nowMillis) {
+        closed = true;
         try (files) {
+            buffer.close();
             if (!failed) {
                 files.append(ByteBuffer.wrap(RecordEncoder.encodeEvent("stop", nowMillis, _ -> {})));
                 files.sync();
                 files.saveLastSequenceNumber();
-                UnloggedRunMarker.deleteMarker(directory);
+                var _ = LogMarker.UNLOGGED.delete(directory);
             }
         } catch (IOException e) {
             LOG.error("cannot close the decision log: {}", e.toString());
@@ -155,16 +138,105 @@ final class LogWriter {
         return !failed;
     }
 
+    private void recordFailure(Exception failure) {
+        discardPendingLines();
+        if (failure instanceof SyncFailedException) {
+            lostCount.add(unsyncedRecordCount);
+            unsyncedRecordCount = 0;
+            firstLossMillis = Math.min(firstLossMillis, firstUnsyncedMillis);
+        }
+        if (!failed) {
+            LOG.error("cannot write the decision log, so queries fail once its buffer is full: {}", failure.toString());
+        }
+        failed = true;
+    }
+
+    private RecordBuffer.Batch writeBuffer() throws IOException {
+        // A crash's gap precedes the recovered records, because a power loss can have left only some of them.
+        writeStart();
+        // If this fails, the active segment stays open, so retries do not waste the buffer's capacity.
+        writeSegments(buffer.listSealedSegments());
+        RecordBuffer.Batch batch = buffer.sealBatch();
+        writeSegments(batch.segments());
+        selectFile(batch.endMillis(), /* isRecovered= */ false);
+        writeLoss(batch.endMillis());
+        return batch;
+    }
+
+    private void writeSegments(List<BufferSegment> segments) throws IOException {
+        for (BufferSegment segment : segments) {
+            boolean isIntact = segment.readFrames(this::addFrame);
+            writePendingLines();
+            if (!isIntact) {
+                firstLossMillis = Math.min(firstLossMillis, segment.getFirstMillis());
+            }
+            buffer.releaseSegment(segment);
+        }
+    }
+
+    private void addFrame(Frame bufferedFrame) throws IOException {
+        // A failed write or a crash can have interrupted the copy of a segment.
+        Frame frame = bufferedFrame.skipThrough(lastWrittenId);
+        if (frame.recordCount() == 0) {
+            return;
+        }
+        selectFile(frame.atMillis(), frame.firstId().runId() != buffer.getRunId());
+        writeLoss(frame.atMillis());
+        ByteBuffer lines = frame.lines();
+        pendingLines.appendBytes(lines.array(), lines.arrayOffset() + lines.position(), lines.remaining());
+        pendingRecordCount += frame.recordCount();
+        lastPendingFrame = frame;
+        firstUnsyncedMillis = Math.min(firstUnsyncedMillis, frame.atMillis());
+        if (pendingLines.getSize() >= WRITE_SIZE_BYTES) {
+            writePendingLines();
+        }
+    }
+
+    /** The lines of a file are in order of time. Recovered ones have their own file, because a search cannot seek in it. */
+    private void selectFile(long atMillis, boolean isRecovered) throws IOException {
+        long previousMillis = lastPendingFrame == null ? lastWrittenMillis : lastPendingFrame.atMillis();
+        if (atMillis < previousMillis || isRecovered != hasFileRecoveredRecords) {
+            writePendingLines();
+            files.startFile();
+            lastWrittenMillis = atMillis;
+            hasFileRecoveredRecords = isRecovered;
+        }
+    }
+
+    private void writePendingLines() throws IOException {
+        if (lastPendingFrame != null) {
+            writeLines(pendingLines.asByteBuffer(), pendingRecordCount, lastPendingFrame);
+            discardPendingLines();
+        }
+    }
+
+    private void writeLines(ByteBuffer lines, int recordCount, Frame lastFrame) throws IOException {
+        files.append(lines);
+        writtenCount.add(recordCount);
+        unsyncedRecordCount += recordCount;
+        lastWrittenId = lastFrame.getLastId();
+        lastWrittenMillis = lastFrame.atMillis();
+    }
+
+    private void discardPendingLines() {
+        pendingLines.clear();
+        pendingRecordCount = 0;
+        lastPendingFrame = null;
+    }
+
     private void writeStart() throws IOException {
         if (hasWrittenStart) {
             return;
+        }
+        if (!buffer.listSealedSegments().isEmpty() && Files.isDirectory(directory)) {
+            lastWrittenId = DecisionId.findLastId(LogFiles.list(directory));
         }
         String lastLine = Files.isDirectory(directory) ? LogFiles.readLastLine(directory) : null;
         boolean isLogClosed = lastLine == null || LogReader.isStopRecord(lastLine);
         boolean isComplete = isLogClosed && !followsUnloggedRun;
         String reason = isLogClosed
                 ? "an earlier run crashed and lost its files, or wrote no log"
-                : "the previous run crashed, and may have lost its last records";
+                : "the previous run crashed, and lost its last records if its machine or disk failed";
         files.append(ByteBuffer.wrap(
                 isComplete
                         ? RecordEncoder.encodeEvent("start", startMillis, _ -> {})
@@ -173,34 +245,16 @@ final class LogWriter {
         hasWrittenStart = true;
     }
 
-    private void writeEntry(Entry entry) throws IOException {
-        if (entry.equals(FILE_BREAK)) {
-            files.close();
-        }
-        if (unwrittenLines == null) {
-            unwrittenLines = entry.source().get();
-        }
-        while (unwrittenLines != null) {
-            files.append(unwrittenLines.content());
-            writtenCount.add(unwrittenLines.recordCount());
-            unsyncedRecordCount += unwrittenLines.recordCount();
-            unwrittenLines = entry.source().get();
-        }
-    }
-
+    /** The gap precedes every later record, because a crash's own gap starts at the last line. */
     private void writeLoss(long nowMillis) throws IOException {
-        if (unreportedLossCount > 0) {
-            files.append(encodeLoss(firstLossMillis, nowMillis, unreportedLossCount));
-            LOG.warn("decision log: a failed sync lost up to {} records", unreportedLossCount);
-            unreportedLossCount = 0;
+        if (firstLossMillis != Long.MAX_VALUE) {
+            String from = Instant.ofEpochMilli(firstLossMillis).toString();
+            files.append(ByteBuffer.wrap(RecordEncoder.encodeEvent("gap", nowMillis, json -> {
+                json.writeStringProperty("from", from);
+                json.writeStringProperty("reason", "a failed sync or a damaged buffer may have lost records");
+            })));
+            LOG.warn("the decision log may lack records since {}", from);
             firstLossMillis = Long.MAX_VALUE;
         }
-    }
-
-    static ByteBuffer encodeLoss(long fromMillis, long toMillis, long recordCount) {
-        return ByteBuffer.wrap(RecordEncoder.encodeEvent("gap", toMillis, json -> {
-            json.writeStringProperty("from", Instant.ofEpochMilli(fromMillis).toString());
-            json.writeStringProperty("reason", "a failed or stalled disk lost up to " + recordCount + " records");
-        }));
     }
 }

@@ -7,26 +7,42 @@ import io.shunt.api.Verdict;
 import io.shunt.json.JsonInput;
 import io.shunt.json.ResultJson;
 import io.shunt.json.ScanJson;
+import java.io.ByteArrayInputStream;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the decision records of {@link RecordEncoder}. */
 final class RecordDecoder {
     private RecordDecoder() {}
 
-    static Decision readDecision(JsonInput input, String coordinator, int matchingVersion) {
+    /** A record before format 4 has the matching version of its file's header, and a hash of {@code line} as its id. */
+    static Decision parseDecision(byte[] line, String coordinator, int fileMatchingVersion) {
+        return JsonInput.readDocument(
+                new ByteArrayInputStream(line), input -> readDecision(input, line, coordinator, fileMatchingVersion));
+    }
+
+    private static Decision readDecision(JsonInput input, byte[] line, String coordinator, int fileMatchingVersion) {
         input.beginObject();
         String type = moveToField(input, "type").readRequiredString();
         Instant at = input.requireField("at", moveToField(input, "at").readTime());
         String queryId = moveToField(input, "query_id").readRequiredString();
         long ruleVersion = input.requireField(
                 "rule_version", moveToField(input, "rule_version").readLong());
-        String verdictName = moveToField(input, "verdict").readRequiredString();
+        String field = input.nextField();
+        boolean isFormat4 = "matching_version".equals(field);
+        int matchingVersion = fileMatchingVersion;
+        if (isFormat4) {
+            matchingVersion =
+                    input.requireField("matching_version", input.readLong()).intValue();
+            field = input.nextField();
+        }
+        String verdictName = requireName(input, field, "verdict").readRequiredString();
         Verdict verdict = Arrays.stream(Verdict.values())
                 .filter(candidate -> ResultJson.formatVerdict(candidate).equals(verdictName))
                 .findFirst()
@@ -38,17 +54,21 @@ final class RecordDecoder {
         for (String scorer = input.nextField(); scorer != null; scorer = input.nextField()) {
             scores.put(scorer, input.requireField(scorer, input.readLong()).intValue());
         }
-        String field = input.nextField();
+        field = input.nextField();
         String scorerDigest = null;
         if ("scorer_digest".equals(field)) {
             scorerDigest = input.readRequiredString();
             field = input.nextField();
         }
         Scan scan = ScanJson.read(requireName(input, field, "scan"), RecordDecoder::readScanTime);
+        String decisionId = isFormat4
+                ? moveToField(input, "decision_id").readRequiredString()
+                : UUID.nameUUIDFromBytes(line).toString().replace("-", "");
         if (input.nextField() != null) {
             throw input.createUnknownFieldError();
         }
         return new Decision(
+                decisionId,
                 coordinator,
                 type,
                 at,

@@ -11,10 +11,10 @@ import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.wire.ScanRecord;
 import io.shunt.query.execution.Decisions;
-import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -26,17 +26,21 @@ import tools.jackson.core.JsonGenerator;
  * the scan's own UTF-8, and uses a generator only for text that needs escapes. Not thread-safe.
  */
 final class RecordEncoder {
-    /** Format 1 has no checksums and no scorer digests. The lines of format 2 can be out of order. */
-    static final int FORMAT = 3;
+    /** Format 1 has no checksums and no scorer digests. The lines of format 2 can be out of order. Format 4 adds ids. */
+    static final int FORMAT = 4;
 
-    private static final byte[] SCREEN = encode("{\"type\":\"screen\",\"at\":");
-    private static final byte[] SWEEP = encode("{\"type\":\"sweep\",\"at\":");
+    private static final Map<Decisions.QueryType, byte[]> TYPES = Arrays.stream(Decisions.QueryType.values())
+            .collect(Collectors.toUnmodifiableMap(
+                    type -> type,
+                    type -> encode("{\"type\":\"" + type.name().toLowerCase(Locale.ROOT) + "\",\"at\":")));
+    private static final byte[] MATCHING_VERSION = encode(",\"matching_version\":");
+    private static final byte[] DECISION_ID = encode("},\"decision_id\":\"");
     private static final byte[] QUERY_ID = encode(",\"query_id\":\"");
     private static final byte[] RULE_VERSION = encode("\",\"rule_version\":");
     private static final byte[] SCORER_DIGEST = encode("},\"scorer_digest\":\"");
     private static final byte[] SCORES = encode("],\"scores\":{");
     private static final byte[] SCAN = encode("\",\"scan\":{");
-    private static final byte[] RECORD_END = encode("}}\n");
+    private static final byte[] RECORD_END = encode("\"}\n");
 
     private static final Map<Verdict, byte[]> VERDICTS = Arrays.stream(Verdict.values())
             .collect(Collectors.toUnmodifiableMap(
@@ -70,6 +74,8 @@ final class RecordEncoder {
     private final TimeWriter decisionTime = new TimeWriter();
     private final TimeWriter scanTime = new TimeWriter();
     private final JsonBuffer output = new JsonBuffer();
+    private DecisionId firstId = new DecisionId(0, 0);
+    private long atMillis;
     private int recordCount;
     private List<String> scorerNames = List.of();
     private List<byte[]> encodedScorerNames = List.of();
@@ -86,14 +92,24 @@ final class RecordEncoder {
         return (record + "\n").getBytes(UTF_8);
     }
 
-    void addDecision(long atMillis, Decisions query, Decisions.Decision decision) {
+    /** Discards the accumulated records. The next ones get the time {@code atMillis}, and ids from {@code firstId}. */
+    void startFrame(DecisionId firstId, long atMillis) {
+        this.firstId = firstId;
+        this.atMillis = atMillis;
+        recordCount = 0;
+        output.clear();
+    }
+
+    void addDecision(Decisions query, Decisions.Decision decision) {
         ScanFields scan = parser.locateFields(decision.payload());
-        output.appendBytes(query.isSweep() ? SWEEP : SCREEN);
+        output.appendBytes(requireNonNull(TYPES.get(query.queryType())));
         decisionTime.append(Math.floorDiv(atMillis, 1_000), Math.floorMod(atMillis, 1_000) * 1_000_000);
         output.appendBytes(QUERY_ID);
         output.appendHex(query.queryId());
         output.appendBytes(RULE_VERSION);
         output.appendNumber(query.snapshot().ruleVersion());
+        output.appendBytes(MATCHING_VERSION);
+        output.appendNumber(query.snapshot().matchingVersion());
         output.appendBytes(requireNonNull(VERDICTS.get(decision.match().verdict())));
         List<String> ruleIds = decision.match().ruleIds();
         for (int index = 0; index < ruleIds.size(); index++) {
@@ -116,6 +132,9 @@ final class RecordEncoder {
         for (int mask = scan.getPresenceMask(); mask != 0; mask &= mask - 1) {
             appendScanField(scan, Integer.numberOfTrailingZeros(mask));
         }
+        output.appendBytes(DECISION_ID);
+        output.appendHex(firstId.runId());
+        output.appendHex(firstId.sequenceNumber() + recordCount);
         output.appendBytes(RECORD_END);
         recordCount++;
     }
@@ -128,10 +147,9 @@ final class RecordEncoder {
         return output.getSize();
     }
 
-    /** Returns the accumulated lines and empties the buffer. */
-    ByteBuffer takeLines() {
-        recordCount = 0;
-        return ByteBuffer.wrap(output.takeBytes());
+    /** Returns a view of the accumulated records, which is valid until the next change. */
+    Frame getFrame() {
+        return new Frame(firstId, recordCount, atMillis, output.asByteBuffer());
     }
 
     private void appendScanField(ScanFields scan, int fieldNumber) {

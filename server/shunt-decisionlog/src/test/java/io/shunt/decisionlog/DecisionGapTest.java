@@ -28,8 +28,11 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -87,23 +90,118 @@ class DecisionGapTest {
     }
 
     @Test
-    void reportsDroppedVerdictsBeforeAnyLaterRecord() throws IOException {
+    void findsTheVerdictsThatACrashLeftInTheBuffer() throws IOException {
         startRun(1 << 30);
-        for (int count = 0; count < 2; count++) {
-            log.onQueryEnded(new DecisionLogTest.Query(false, createScan("backlog"), Match.CLEAR, 2_000));
-        }
-        Instant time = logScreen(log, "P");
-        runFor(10);
-        log.onQueryEnded(new DecisionLogTest.Query(true, createScan("later"), Match.CLEAR, 1));
+        logScreen(log, "P");
         runFor(200);
-        // A crash directly after the sweep's line.
-        Path file = LogFiles.list(directory).getLast();
-        String content = Files.readString(file);
-        Files.writeString(file, content.substring(0, content.indexOf('\n', content.indexOf("later")) + 1));
+        logScreen(log, "P");
+        List<Decision> decisions = searchOffline("P").decisions();
+        assertThat(decisions).hasSize(2);
+        assertThat(searchOnline("P", null).decisions()).hasSize(1);
+
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            startRun(1 << 30);
+            assertThat(searchOnline("P", null).decisions()).hasSize(2);
+            assertThat(searchOffline("P").decisions()).isEqualTo(decisions);
+        }
+    }
+
+    @Test
+    void recoversTheVerdictsOfSeveralRunsThatCouldNotWriteTheLog() throws IOException {
+        Files.createFile(directory);
+        List<Instant> times = new ArrayList<>();
+        for (int count = 0; count < 4; count++) {
+            startRun(1 << 30);
+            times.add(logScreen(log, "P"));
+            runFor(1_000);
+        }
+        Files.delete(directory);
 
         startRun(1 << 30);
+
+        assertThat(searchOnline("P", null).decisions()).extracting(Decision::at).isEqualTo(times);
+        assertThat(searchOnline("P", times.getLast()).decisions()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 30, 500, 1_000})
+    void recoversEachVerdictOnceAfterACrashDuringItsCopy(int unwrittenBytes) throws IOException {
+        startRun(1 << 30);
+        new TestQuery(false, createScan("P"), Match.CLEAR, 5).recordIn(log);
+        Map<Path, byte[]> contentBySegment = new HashMap<>();
+        for (Path segment : listSegments()) {
+            contentBySegment.put(segment, Files.readAllBytes(segment));
+        }
+        runFor(200);
+        for (Path segment : listSegments()) {
+            Files.write(segment, contentBySegment.get(segment));
+        }
+        Path file = LogFiles.list(directory).getLast();
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - unwrittenBytes));
+        assertThat(searchOffline("P").decisions()).hasSize(5);
+
+        startRun(1 << 30);
+
+        assertThat(searchOnline("P", null).decisions())
+                .extracting(Decision::decisionId)
+                .hasSize(5)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void coversAVerdictThatAPowerLossTookBeforeARecoveredOne() throws IOException {
+        startRun(1 << 30);
+        Path file = LogFiles.list(directory).getLast();
+        byte[] syncedContent = Files.readAllBytes(file);
+        Instant time = logScreen(log, "P");
+        runFor(200);
+        logScreen(log, "later");
+        Files.write(file, syncedContent);
+
+        startRun(1 << 30);
+
+        assertThat(searchOnline("later", null).decisions()).hasSize(1);
+        assertCovered("P", time);
+    }
+
+    /** An append to a truncated file raises SIGBUS, as one on a full copy-on-write file system does. */
+    @Test
+    void survivesTruncatedSegmentsAndCoversTheirVerdicts() throws IOException {
+        startRun(1 << 30);
+        Instant time = logScreen(log, "P");
+        for (Path segment : listSegments()) {
+            Files.write(segment, new byte[0]);
+        }
+
+        logScreen(log, "later");
+        runFor(3_000);
 
         assertCovered("P", time);
+        assertThat(searchOnline("later", null).decisions()).hasSize(1);
+        assertThat(new TestQuery(false, createScan("last"), Match.CLEAR, 1)
+                        .recordIn(log)
+                        .get())
+                .isTrue();
+    }
+
+    @Test
+    void coversTheVerdictsOfALostDisk() throws IOException {
+        startRun(1 << 30);
+        Instant time = logScreen(log, "P");
+        stopRun();
+        directory = Files.createDirectory(directory.resolveSibling("new-disk")).resolve("decisions");
+
+        openLog(1 << 30);
+        runFor(200);
+
+        assertCovered("P", time);
+        assertThat(searchOnline("P", Instant.ofEpochMilli(loop.wallTimeMillis()))
+                        .gaps())
+                .isEmpty();
+    }
+
+    private List<Path> listSegments() throws IOException {
+        return BufferSegment.listFiles(RecordBuffer.locateDirectory(directory));
     }
 
     @Test
@@ -331,7 +429,7 @@ class DecisionGapTest {
     @Test
     void continuedSearchesReturnEveryRecordOfOneLargeQueryOnce() throws IOException {
         startRun(1 << 30);
-        log.onQueryEnded(new DecisionLogTest.Query(true, createScan("P"), Match.CLEAR, 10_000));
+        new TestQuery(true, createScan("P"), Match.CLEAR, 10_000).recordIn(log);
         runFor(200);
         logScreen(log, "P");
         runFor(200);
@@ -422,7 +520,7 @@ class DecisionGapTest {
     void returnsAScanOfAnyYear(Instant scannedAt) throws IOException {
         startRun(1 << 30);
         Scan scan = Scan.builder("intake-0", "1", scannedAt, "P").build();
-        log.onQueryEnded(new DecisionLogTest.Query(false, scan, Match.CLEAR, 1));
+        new TestQuery(false, scan, Match.CLEAR, 1).recordIn(log);
         stopRun();
 
         assertThat(searchOffline("P").decisions()).extracting(Decision::scan).containsExactly(scan);
@@ -467,7 +565,7 @@ class DecisionGapTest {
         List<String> ruleIds = IntStream.range(0, byteCount / 100)
                 .mapToObj(index -> index + "-" + "x".repeat(92))
                 .toList();
-        log.onQueryEnded(new DecisionLogTest.Query(false, createScan(parcel), new Match(Verdict.BLOCK, ruleIds), 1));
+        new TestQuery(false, createScan(parcel), new Match(Verdict.BLOCK, ruleIds), 1).recordIn(log);
         Instant time = Instant.ofEpochMilli(loop.wallTimeMillis());
         runFor(200);
         return time;
@@ -476,7 +574,7 @@ class DecisionGapTest {
     /** Each query's records take about half of a block. */
     private void logFiller(int queryCount) {
         for (int count = 0; count < queryCount; count++) {
-            log.onQueryEnded(new DecisionLogTest.Query(true, createScan("filler"), Match.CLEAR, 2_000));
+            new TestQuery(true, createScan("filler"), Match.CLEAR, 2_000).recordIn(log);
             runFor(200);
         }
     }
@@ -503,8 +601,6 @@ class DecisionGapTest {
     private void writeFormat2File(int sequenceNumber, Instant headerTime, List<Instant> recordTimes)
             throws IOException {
         var encoder = new RecordEncoder();
-        recordTimes.forEach(time -> new DecisionLogTest.Query(false, createScan("P"), Match.CLEAR, 1)
-                .encodeInto(encoder, time.toEpochMilli()));
         var checksums = new LineChecksums();
         var output = new JsonBuffer();
         checksums.addChecksums(
@@ -513,12 +609,20 @@ class DecisionGapTest {
                     json.writeStringProperty("coordinator", "coordinator-0");
                 })),
                 output);
-        checksums.addChecksums(encoder.takeLines(), output);
+        recordTimes.forEach(time -> checksums.addChecksums(
+                new TestQuery(false, createScan("P"), Match.CLEAR, 1).encodeLines(encoder, time.toEpochMilli()),
+                output));
         Files.write(directory.resolve("decisions-%010d.jsonl".formatted(sequenceNumber)), output.takeBytes());
     }
 
     /** The previous run ends as in a crash, unless it was stopped. */
     private void startRun(long maxBytes) {
+        openLog(maxBytes);
+        log.onEmptyCatalog();
+        runFor(200);
+    }
+
+    private void openLog(long maxBytes) {
         if (loop != null) {
             loop.pause();
         }
@@ -527,7 +631,6 @@ class DecisionGapTest {
         context = node.getContext();
         log = new DecisionLog(
                 node.getContext(), new SimulatedBackgroundExecutor(loop, () -> 0), directory, maxBytes, 1 << 20);
-        runFor(200);
     }
 
     private void stopRun() {
@@ -536,7 +639,7 @@ class DecisionGapTest {
     }
 
     private Instant logScreen(DecisionLog target, String parcel) {
-        target.onQueryEnded(new DecisionLogTest.Query(false, createScan(parcel), Match.CLEAR, 1));
+        new TestQuery(false, createScan(parcel), Match.CLEAR, 1).recordIn(target);
         return Instant.ofEpochMilli(loop.wallTimeMillis());
     }
 

@@ -4,23 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import com.google.protobuf.ByteString;
 import io.shunt.api.Decision;
 import io.shunt.api.DecisionHistory;
 import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
 import io.shunt.json.JsonOutput;
-import io.shunt.protocol.RowMatcher;
-import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.DecisionReport;
 import io.shunt.protocol.wire.DecisionsRequest;
-import io.shunt.protocol.wire.Failure;
-import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.query.execution.Decisions;
-import io.shunt.query.execution.EndedQuery;
-import io.shunt.query.plan.Snapshot;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.SimulatedNetwork;
@@ -33,7 +26,6 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,7 +34,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DecisionLogTest {
     private static final Match BLOCKED = new Match(Verdict.BLOCK, List.of("ivory", "z\"1"));
-    private static final long ROW_BYTES = 300;
     private static final long MAX_BYTES = 1L << 30;
     private static final DecisionsRequest REQUEST =
             DecisionsRequest.newBuilder().setParcel("P").build();
@@ -77,21 +68,28 @@ class DecisionLogTest {
                 Long.MAX_VALUE,
                 1.5);
         DecisionLog log = openLog(MAX_BYTES);
-        log.onQueryEnded(new Query(false, scan, BLOCKED, 2));
+        new TestQuery(false, scan, BLOCKED, 2).recordIn(log);
         settle();
 
         Decision expected = new Decision(
+                "",
                 directory.toString(),
                 "screen",
                 Instant.ofEpochMilli(VirtualScheduler.START_EPOCH_MILLIS),
                 "00000000000000ff",
                 8,
-                RowMatcher.MATCHING_VERSION,
+                TestQuery.MATCHING_VERSION,
                 BLOCKED,
                 Map.of("risk", 412),
                 "00000000000000ab",
                 scan);
-        assertThat(search(parcel).decisions()).containsExactly(expected, expected);
+        assertThat(search(parcel).decisions())
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("decisionId")
+                .containsExactly(expected, expected);
+        assertThat(search(parcel).decisions())
+                .extracting(Decision::decisionId)
+                .doesNotHaveDuplicates()
+                .allMatch(id -> id.matches("[0-9a-f]{32}"));
         assertThat(search(parcel).gaps()).isEmpty();
         assertThat(search("other").decisions()).isEmpty();
         assertThat(Files.readAllLines(LogFiles.list(directory).getFirst()))
@@ -105,10 +103,10 @@ class DecisionLogTest {
         for (long epochSecond : new long[] {0, -1, 1_800_000_000}) {
             for (int nano : new int[] {0, 1, 1_000, 1_000_000, 120_000_000, 999_999_999}) {
                 Instant time = Instant.ofEpochSecond(epochSecond, nano);
-                var query = new Query(
+                var query = new TestQuery(
                         false, Scan.builder("intake-0", "1", time, "P").build(), BLOCKED, 1);
-                query.encodeInto(encoder, time.toEpochMilli());
-                assertThat(UTF_8.decode(encoder.takeLines()).toString())
+                assertThat(UTF_8.decode(query.encodeLines(encoder, time.toEpochMilli()))
+                                .toString())
                         .contains(
                                 "\"scanned_at\":\"" + time + "\"",
                                 "\"at\":\"" + Instant.ofEpochMilli(time.toEpochMilli()) + "\"");
@@ -122,10 +120,8 @@ class DecisionLogTest {
         for (char character = 0; character < 0x100; character++) {
             for (int offset = 0; offset < 10; offset++) {
                 String parcel = "p".repeat(offset) + character + "q".repeat(character % 3);
-                var query = new Query(false, createScan(parcel), BLOCKED, 1);
-                query.encodeInto(encoder, 0);
-
-                assertThat(UTF_8.decode(encoder.takeLines()).toString())
+                var query = new TestQuery(false, createScan(parcel), BLOCKED, 1);
+                assertThat(UTF_8.decode(query.encodeLines(encoder, 0)).toString())
                         .contains("\"parcel\":" + JsonOutput.format(json -> json.writeString(parcel)) + "}");
             }
         }
@@ -134,9 +130,9 @@ class DecisionLogTest {
     @Test
     void recordsScreensAndSweepsInOrder() throws IOException {
         DecisionLog log = openLog(MAX_BYTES);
-        log.onQueryEnded(new Query(false, createScan("P"), Match.CLEAR, 1));
-        log.onQueryEnded(new Query(true, createScan("P"), BLOCKED, 1));
-        log.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 1));
+        new TestQuery(false, createScan("P"), Match.CLEAR, 1).recordIn(log);
+        new TestQuery(true, createScan("P"), BLOCKED, 1).recordIn(log);
+        new TestQuery(false, createScan("P"), BLOCKED, 1).recordIn(log);
         settle();
         assertThat(search("P").decisions()).extracting(Decision::type).containsExactly("screen", "sweep", "screen");
         assertThat(getDroppedCount()).isZero();
@@ -146,7 +142,7 @@ class DecisionLogTest {
     void deletesOldestFilesToStayWithinMaxBytes() throws IOException {
         DecisionLog log = openLog(32_000);
         for (int index = 0; index < 300; index++) {
-            log.onQueryEnded(new Query(false, createScan("P" + index), Match.CLEAR, 1));
+            new TestQuery(false, createScan("P" + index), Match.CLEAR, 1).recordIn(log);
             settle();
         }
         assertThat(LogFiles.list(directory).stream()
@@ -175,50 +171,64 @@ class DecisionLogTest {
     }
 
     @Test
-    void dropsNoRecordOfLargeQueriesAndCountsThemUntilTheyAreWritten() throws IOException {
+    void writesLargeResultsInTheBackgroundAndLetsSmallOnesOvertakeThem() throws IOException {
         DecisionLog log = openLog(MAX_BYTES);
-        log.onQueryEnded(new Query(true, createScan("other"), BLOCKED, 100_000));
-        log.onQueryEnded(new Query(false, createScan("other"), BLOCKED, 100_000));
-        log.onQueryEnded(new Query(true, createScan("P"), BLOCKED, 3));
-        log.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 1));
-        assertThat(log.getBacklogBytes()).isEqualTo(200_003L * ROW_BYTES);
-        assertThat(log.isOverloaded()).isFalse();
+        var large = new TestQuery(true, createScan("other"), BLOCKED, 200_000).recordIn(log);
+        var medium = new TestQuery(false, createScan("P"), BLOCKED, 5_000).recordIn(log);
+        assertThat(new TestQuery(true, createScan("P"), BLOCKED, 3)
+                        .recordIn(log)
+                        .get())
+                .isTrue();
+        assertThat(medium.get()).isNull();
+        scheduler.runFor(Duration.ofMillis(20));
+        assertThat(medium.get()).isTrue();
+        assertThat(search("P").decisions().stream().map(Decision::decisionId).distinct())
+                .hasSize(5_003);
+        assertThat(large.get()).isNull();
         settle();
 
-        assertThat(log.getBacklogBytes()).isZero();
-        assertThat(context.metrics().takeSnapshot()).containsEntry("decision_log_records_total", 200_004.0);
-        assertThat(search("P").decisions()).hasSize(4);
+        assertThat(large.get()).isTrue();
+        assertThat(context.metrics().takeSnapshot()).containsEntry("decision_log_records_total", 205_003.0);
         assertThat(listGapReasons("P")).isEmpty();
     }
 
     @Test
-    void keepsRecordsWhileTheDirectoryIsUnwritable() throws IOException {
+    void keepsRecordsWhileTheDirectoryIsUnwritableAndRefusesThoseThatDoNotFit() throws IOException {
         Files.createFile(directory);
         DecisionLog log = openLog(MAX_BYTES);
-        log.onQueryEnded(new Query(true, createScan("P"), BLOCKED, 5_000));
-        log.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 2));
-        settle();
+        var screen = new TestQuery(false, createScan("P"), BLOCKED, 100);
+        for (int index = 0; index <= RecordBuffer.SEGMENT_COUNT; index++) {
+            var outcome = screen.recordIn(log);
+            settle();
+            assertThat(outcome.get()).isEqualTo(index < RecordBuffer.SEGMENT_COUNT);
+        }
         assertThat(log.isOverloaded()).isTrue();
+        assertThat(log.isExhausted()).isTrue();
 
         Files.delete(directory);
         settle();
+        assertThat(log.isExhausted()).isFalse();
         assertThat(log.isOverloaded()).isFalse();
-        assertThat(search("P").decisions()).hasSize(5_002);
+        assertThat(search("P").decisions()).hasSize(100 * RecordBuffer.SEGMENT_COUNT);
         assertThat(listGapReasons("P")).isEmpty();
     }
 
     @Test
-    void continuesAQueryAtTheRecordThatFailedAndTellsASearchMeanwhile() throws IOException {
-        DecisionLog log = openLog(MAX_BYTES / 64);
+    void continuesASegmentAtTheRecordThatFailedAndTellsASearchMeanwhile() throws IOException {
+        var log = new DecisionLog(
+                context, new SimulatedBackgroundExecutor(node.getLoop(), () -> 0), directory, MAX_BYTES / 64, 16 << 20);
+        log.onEmptyCatalog();
         settle();
         // The first file has room for one write, and a dangling link prevents the next file's creation.
         Path secondFile = directory.resolve("decisions-0000000001.jsonl");
         Files.createSymbolicLink(secondFile, directory.resolve("missing"));
-        log.onQueryEnded(new Query(true, createScan("other"), BLOCKED, 5_000));
+        for (int count = 0; count < 50; count++) {
+            new TestQuery(true, createScan("other"), BLOCKED, 100).recordIn(log);
+        }
         SearchScheduler searches = createSearchScheduler(log);
         searches.pollSearch(REQUEST);
         settle();
-        assertThat(search("other").decisions()).hasSizeBetween(1, 4_999);
+        assertThat(Files.readAllLines(LogFiles.list(directory).getFirst())).hasSizeBetween(3, 4_999);
         assertThat(searches.pollSearch(REQUEST).getGapsList())
                 .anyMatch(gap -> gap.getReason().contains("waiting for a disk"));
 
@@ -229,29 +239,44 @@ class DecisionLogTest {
     }
 
     @Test
-    void divertsCallersBeforeItDropsScreensAndReportsThoseThatItDrops() throws IOException {
+    void divertsCallersBeforeScreensWaitForASlowDisk() throws IOException {
         DecisionLog log = openLog(MAX_BYTES);
-        var screen = new Query(false, createScan("P"), BLOCKED, 100);
-        for (int index = 0; index < 10; index++) {
-            assertThat(log.isOverloaded()).isEqualTo(index > 5);
-            log.onQueryEnded(screen);
+        var screen = new TestQuery(false, createScan("P"), BLOCKED, 100);
+        for (int index = 0; index < RecordBuffer.SEGMENT_COUNT; index++) {
+            assertThat(log.isOverloaded()).isEqualTo(index > 4);
+            assertThat(screen.recordIn(log).get()).isTrue();
         }
-        log.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 3));
-        settle();
-        log.onQueryEnded(screen);
+        var outcome = screen.recordIn(log);
+        assertThat(outcome.get()).isNull();
         settle();
 
-        assertThat(getDroppedCount()).isEqualTo(3);
-        assertThat(search("P").decisions()).hasSize(1_100);
-        assertThat(listGapReasons("P")).singleElement().asString().contains("lost up to 3 records");
-        assertThat(search("P").gaps().getFirst().from())
-                .isEqualTo(Instant.ofEpochMilli(VirtualScheduler.START_EPOCH_MILLIS));
+        assertThat(outcome.get()).isTrue();
+        assertThat(search("P").decisions()).hasSize(900);
+        assertThat(listGapReasons("P")).isEmpty();
+    }
+
+    @Test
+    void appendsOnlyToSegmentsThatAreTooYoungForWriteback() throws IOException {
+        DecisionLog log = openLog(MAX_BYTES);
+        Decisions decisions = new TestQuery(false, createScan("P"), BLOCKED, 1).createDecisions();
+        List<Path> firstFiles = BufferSegment.listFiles(RecordBuffer.locateDirectory(directory));
+        for (int second = 0; second < 30; second++) {
+            assertThat(log.tryRecordNow(decisions)).isTrue();
+            settle();
+        }
+        assertThat(BufferSegment.listFiles(RecordBuffer.locateDirectory(directory)))
+                .hasSameSizeAs(firstFiles)
+                .doesNotContainAnyElementsOf(firstFiles);
+
+        node.getLoop().pause();
+        scheduler.runFor(Duration.ofSeconds(30));
+        assertThat(log.tryRecordNow(decisions)).isFalse();
     }
 
     @Test
     void reportsCrashButNotCleanRestart() throws IOException {
         DecisionLog log = openLog(MAX_BYTES);
-        log.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 1));
+        new TestQuery(false, createScan("P"), BLOCKED, 1).recordIn(log);
         log.close(() -> {});
         settle();
         openLog(MAX_BYTES);
@@ -323,8 +348,12 @@ class DecisionLogTest {
         writeRun(2);
         assertThat(search("P1").decisions())
                 .extracting(Decision::matchingVersion)
-                .containsExactlyInAnyOrder(1, RowMatcher.MATCHING_VERSION);
+                .containsExactlyInAnyOrder(1, TestQuery.MATCHING_VERSION);
         assertThat(listGapReasons("P1")).isEmpty();
+
+        assertThat(search("P1").decisions())
+                .isEqualTo(search("P1").decisions())
+                .allMatch(decision -> decision.decisionId().matches("[0-9a-f]{32}"));
 
         Files.writeString(file, content.replace("P1", "\0\0"));
         assertThat(listGapReasons("P1")).singleElement().asString().contains(":3: the line is damaged");
@@ -341,7 +370,7 @@ class DecisionLogTest {
     void boundsDamageByTheAdjacentIntactRecords() throws IOException {
         DecisionLog log = openLog(MAX_BYTES);
         for (String parcel : List.of("P0", "P1", "P2")) {
-            log.onQueryEnded(new Query(false, createScan(parcel), BLOCKED, 1));
+            new TestQuery(false, createScan(parcel), BLOCKED, 1).recordIn(log);
             settle();
         }
         Path file = LogFiles.list(directory).getFirst();
@@ -357,8 +386,8 @@ class DecisionLogTest {
     @Test
     void scheduledSearchFindsQueuedRecordsAndReportsTheUnreadRest() {
         DecisionLog log = openLog(MAX_BYTES);
-        log.onQueryEnded(new Query(false, createScan("other"), BLOCKED, 20_000));
-        log.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 1));
+        new TestQuery(false, createScan("other"), BLOCKED, 20_000).recordIn(log);
+        new TestQuery(false, createScan("P"), BLOCKED, 1).recordIn(log);
         SearchScheduler searches = createSearchScheduler(log);
 
         assertThat(searches.pollSearch(REQUEST).getGapsList())
@@ -379,7 +408,7 @@ class DecisionLogTest {
     @Test
     void scheduledSearchEndsWithAGapAtItsSizeLimit() {
         DecisionLog log = openLog(MAX_BYTES);
-        log.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 20_000));
+        new TestQuery(false, createScan("P"), BLOCKED, 20_000).recordIn(log);
         SearchScheduler searches = createSearchScheduler(log);
         searches.pollSearch(REQUEST);
         settle();
@@ -413,7 +442,7 @@ class DecisionLogTest {
     private Path writeRun(int recordCount) throws IOException {
         DecisionLog log = openLog(MAX_BYTES);
         for (int index = 0; index < recordCount; index++) {
-            log.onQueryEnded(new Query(false, createScan("P" + index), BLOCKED, 1));
+            new TestQuery(false, createScan("P" + index), BLOCKED, 1).recordIn(log);
         }
         log.close(() -> {});
         settle();
@@ -425,8 +454,8 @@ class DecisionLogTest {
         DecisionLog first = openLog(MAX_BYTES);
         var otherLoop = new SimulatedEventLoop(scheduler);
         var second = new DecisionLog(first, otherLoop, new SimulatedBackgroundExecutor(otherLoop, () -> 0));
-        first.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 1));
-        second.onQueryEnded(new Query(false, createScan("P"), BLOCKED, 2));
+        new TestQuery(false, createScan("P"), BLOCKED, 1).recordIn(first);
+        new TestQuery(false, createScan("P"), BLOCKED, 2).recordIn(second);
 
         first.close(() -> {});
         settle();
@@ -437,7 +466,9 @@ class DecisionLogTest {
 
     private DecisionLog openLog(long maxBytes) {
         var executor = new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000_000);
-        return new DecisionLog(context, executor, directory, maxBytes, /* maxScreenBacklogBytes= */ 1_000 * ROW_BYTES);
+        var log = new DecisionLog(context, executor, directory, maxBytes, /* bufferBytes= */ 320_000);
+        log.onEmptyCatalog();
+        return log;
     }
 
     private void settle() {
@@ -469,53 +500,5 @@ class DecisionLogTest {
 
     private static Scan createScan(String parcel) {
         return Scan.builder("intake-0", "1", Instant.EPOCH, parcel).build();
-    }
-
-    record Query(boolean isSweep, Scan scan, Match match, int getJoinedRowCount) implements EndedQuery {
-        void encodeInto(RecordEncoder encoder, long atMillis) {
-            findDecisions().items().forEach(decision -> encoder.addDecision(atMillis, findDecisions(), decision));
-        }
-
-        @Override
-        public long getQueryId() {
-            return 255;
-        }
-
-        @Override
-        public long getElapsedNanos() {
-            return 0;
-        }
-
-        @Override
-        public Failure getFailure() {
-            return null;
-        }
-
-        @Override
-        public long getRuleVersion() {
-            return 8;
-        }
-
-        @Override
-        public int getReplanCount() {
-            return 0;
-        }
-
-        @Override
-        public Decisions findDecisions() {
-            var decision = new Decisions.Decision(EncodedScan.of(scan).payload(), List.of(412), match);
-            return new Decisions(
-                    getQueryId(),
-                    isSweep,
-                    new Snapshot(getRuleVersion(), ByteString.EMPTY, 4, 0xab, List.of("risk")),
-                    getJoinedRowCount,
-                    getJoinedRowCount * ROW_BYTES,
-                    Collections.nCopies(getJoinedRowCount, decision));
-        }
-
-        @Override
-        public QueryTrace buildTrace() {
-            return QueryTrace.getDefaultInstance();
-        }
     }
 }

@@ -149,7 +149,16 @@ public final class NodeAssembly implements Component {
         var policy = SchedulingPolicy.create(
                 clusterFile.config().policy(), clusterFile.config().tuning());
         drainAction = add(new Coordinator(
-                context, policy, shared.heap(), catalog, deltas, catalog, writer, admin, observers))::drain;
+                context,
+                policy,
+                shared.heap(),
+                catalog,
+                deltas,
+                catalog,
+                writer,
+                admin,
+                observers,
+                resources.openDecisionRecorder(context)))::drain;
     }
 
     private void assembleIntake(MemberConfig member) throws IOException {

@@ -7,6 +7,7 @@ import io.shunt.catalog.witness.WitnessStore;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Processor;
+import io.shunt.query.execution.DecisionRecorder;
 import io.shunt.query.execution.QueryObserver;
 import io.shunt.storage.disk.Disk;
 import io.shunt.worker.scoring.ScorerSandbox;
@@ -61,5 +62,9 @@ public interface NodeResources {
     /** Returns a coordinator's observers, beside the one that collects its status. */
     default List<QueryObserver> createQueryObservers(NodeContext context) throws IOException {
         return List.of();
+    }
+
+    default DecisionRecorder openDecisionRecorder(NodeContext context) {
+        return DecisionRecorder.NONE;
     }
 }

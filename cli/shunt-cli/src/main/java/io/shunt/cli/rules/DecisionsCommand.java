@@ -115,7 +115,7 @@ public final class DecisionsCommand implements Callable<Integer> {
                         decision.queryId(),
                         decision.ruleVersion(),
                         ImpactPreview.formatMatch(decision.match())));
-        printLine("  scores=" + decision.scores()
+        printLine("  decision_id=" + decision.decisionId() + " scores=" + decision.scores()
                 + (decision.scorerDigest() == null ? "" : " scorer_digest=" + decision.scorerDigest()) + " scan="
                 + JsonOutput.format(json -> ScanJson.write(json, decision.scan())));
     }

@@ -76,10 +76,6 @@ class SmallHeapIT {
                 .hasSize(150)
                 .allMatch(row -> row.ruleIds().size() == RULE_COUNT);
 
-        // The verdicts hold 35 MiB until the decision log has written them. Then a large screen must fit again.
-        ApiCaller api = ApiCaller.create(CLUSTER, "coordinator-0");
-        TestCluster.waitUntilAsserted(() -> assertThat(api.getText("/metrics"))
-                .containsPattern("(?m)^shunt_decision_log_backlog_bytes\\S* 0(\\.0)?$"));
         assertAnswersLargeScreen();
     }
 

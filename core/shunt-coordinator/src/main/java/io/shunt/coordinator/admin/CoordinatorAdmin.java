@@ -155,7 +155,8 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
             checkAdmission(request, grant);
             members = selectMembers(request);
             if (request.hasDecisions()) {
-                decisionCollector.collectDecisions(request, members, timeoutNanos, onResponse);
+                decisionCollector.collectDecisions(
+                        request, members, topology.getState().getRemovedCoordinatorsList(), timeoutNanos, onResponse);
                 return;
             }
         } catch (ShuntException e) {

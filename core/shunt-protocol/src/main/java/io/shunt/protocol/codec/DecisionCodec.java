@@ -19,6 +19,7 @@ public final class DecisionCodec {
 
     public static DecisionReport.Entry encode(Decision decision) {
         DecisionReport.Entry.Builder entry = DecisionReport.Entry.newBuilder()
+                .setDecisionId(decision.decisionId())
                 .setType(decision.type())
                 .setAt(ScanCodec.encodeTime(decision.at()))
                 .setQueryId(decision.queryId())
@@ -79,6 +80,7 @@ public final class DecisionCodec {
             scores.put(entry.getScorerNames(index), entry.getScores(index));
         }
         return new Decision(
+                entry.getDecisionId(),
                 coordinator,
                 entry.getType(),
                 ScanCodec.decodeTime(entry.getAt()),

@@ -5,22 +5,14 @@ import io.shunt.api.ShuntException;
 import io.shunt.query.cost.Lane;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 
-/**
- * Bounds the heap that the rows of all running queries hold. Sweeps leave a quarter of it to screens. Large queries also
- * leave room for the backlog of the decision log, so they are refused instead of losing their records.
- */
+/** Bounds the heap that the rows of all running queries hold. Sweeps leave a quarter of it to screens. */
 public final class MemoryBudget {
     /** The objects that a row needs besides its payload. */
     public static final int ROW_OVERHEAD_BYTES = 200;
 
-    /** Every sweep counts as large, and so does a screen that holds more than this. */
-    public static final int MAX_SMALL_SCREEN_BYTES = 1 << 20;
-
     private final long limitBytes;
     private final HeapBudget.Account account;
-    private final LongSupplier logBacklogBytes;
     /** Those that hold bytes. A hash set would compute two identity hashes for each screen. */
     private final List<Reservation> reservations = new ArrayList<>();
 
@@ -28,8 +20,7 @@ public final class MemoryBudget {
     private long sweepBytes;
 
     /** The queries of all event loops that share {@code heap} may hold half of it. */
-    public MemoryBudget(HeapBudget heap, LongSupplier logBacklogBytes) {
-        this.logBacklogBytes = logBacklogBytes;
+    public MemoryBudget(HeapBudget heap) {
         this.limitBytes = heap.getMaxHeapBytes() / 2;
         this.account = heap.new Account();
     }
@@ -49,10 +40,8 @@ public final class MemoryBudget {
         /** Holds {@code bytes} more, or throws {@link ShuntException}. */
         public void reserve(long bytes) {
             long allowedBytes = lane == Lane.SWEEP ? limitBytes / 4 * 3 : limitBytes;
-            long backlogBytes =
-                    lane == Lane.SWEEP || heldBytes + bytes > MAX_SMALL_SCREEN_BYTES ? logBacklogBytes.getAsLong() : 0;
             long processBytes = usedBytes + account.getOtherLoopsBytes();
-            if (bytes <= 0 || processBytes + backlogBytes + bytes <= allowedBytes) {
+            if (bytes <= 0 || processBytes + bytes <= allowedBytes) {
                 addBytes(bytes);
             } else if (sumQueryBytes() + bytes > allowedBytes) {
                 throw new ShuntException(
@@ -62,8 +51,7 @@ public final class MemoryBudget {
             } else {
                 throw new ShuntException(
                         ErrorCode.OVERLOADED,
-                        "cause=memory: running queries hold %d MiB, and verdicts that wait for the decision log %d MiB"
-                                .formatted(processBytes >> 20, backlogBytes >> 20));
+                        "cause=memory: running queries hold %d MiB".formatted(processBytes >> 20));
             }
         }
 

@@ -25,5 +25,5 @@ sealed interface Aggregation permits RowAggregation, PartAggregation {
 
     /** Returns the verdicts to log for a finished result, or null if it has none. */
     @Nullable
-    Decisions findDecisions(long queryId, Snapshot snapshot);
+    Decisions findDecisions(long queryId, Decisions.QueryType queryType, Snapshot snapshot);
 }

@@ -29,10 +29,6 @@ public interface EndedQuery {
     /** Returns the number of verdicts that this coordinator computed for the result, which is 0 after a failure. */
     int getJoinedRowCount();
 
-    /** Returns null if no caller was sent a verdict to log, as after a failure or for a part. */
-    @Nullable
-    Decisions findDecisions();
-
     /** Builds the trace on the event loop, at a cost that is proportional to the number of attempts. */
     QueryTrace buildTrace();
 }

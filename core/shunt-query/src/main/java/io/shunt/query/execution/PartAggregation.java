@@ -23,10 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges the results of a sweep's parts, whose rows are disjoint. It passes their pages on without decoding a row. */
 final class PartAggregation implements Aggregation {
-    /** The heap that a sweep's entry in the decision log takes beside its pages. */
-    private static final int LOG_ENTRY_BYTES = 2 << 10;
-    /** The heap that a retained page takes beside its rows. */
-    private static final int PAGE_OVERHEAD_BYTES = 512;
+    /** Allows for decoding a flagged row, and for the fixed fields of its record. */
+    private static final int DECISION_OVERHEAD_BYTES = 768;
 
     private final List<ResultSummary> summaries = new ArrayList<>();
     private final Deque<List<ByteString>> pages = new ArrayDeque<>();
@@ -143,19 +141,17 @@ final class PartAggregation implements Aggregation {
     }
 
     @Override
-    public @Nullable Decisions findDecisions(long queryId, Snapshot snapshot) {
-        // The decisions must not retain this object, which has the summary of every part.
-        List<FlaggedPage> loggedPages = flaggedPages;
-        int count = loggedPages.stream().mapToInt(page -> page.scans().size()).sum();
+    public @Nullable Decisions findDecisions(long queryId, Decisions.QueryType queryType, Snapshot snapshot) {
+        int count = flaggedPages.stream().mapToInt(page -> page.scans().size()).sum();
         return count == 0
                 ? null
                 : new Decisions(
                         queryId,
-                        true,
+                        queryType,
                         snapshot,
                         count,
-                        resultBytes + LOG_ENTRY_BYTES + (long) PAGE_OVERHEAD_BYTES * loggedPages.size(),
-                        () -> loggedPages.stream()
+                        resultBytes + (long) DECISION_OVERHEAD_BYTES * count,
+                        () -> flaggedPages.stream()
                                 .flatMap(FlaggedPage::decodeDecisions)
                                 .iterator());
     }

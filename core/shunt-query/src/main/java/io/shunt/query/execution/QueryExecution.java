@@ -314,9 +314,7 @@ public abstract sealed class QueryExecution implements EndedQuery
             return Failures.create(
                     ErrorCode.CATALOG_UNAVAILABLE, "cause=pin: no majority of the catalog replicas answered in time");
         }
-        return sender == null
-                ? describeDelay()
-                : Failures.create(ErrorCode.DEADLINE_EXCEEDED, "cause=transfer: the result was still being sent");
+        return sender == null ? describeDelay() : Failures.create(ErrorCode.DEADLINE_EXCEEDED, sender.describeDelay());
     }
 
     final RequestTimeline buildTimeline(@Nullable RemoteTask awaitedTask) {
@@ -379,12 +377,11 @@ public abstract sealed class QueryExecution implements EndedQuery
         return sender == null ? 0 : sender.getAggregation().getJoinedRowCount();
     }
 
-    @Override
-    public final @Nullable Decisions findDecisions() {
-        return sender == null
-                ? null
-                : sender.getAggregation()
-                        .findDecisions(queryId, requireNonNull(findPlan()).getSnapshot());
+    final Decisions.QueryType getQueryType() {
+        if (!isSweep()) {
+            return Decisions.QueryType.SCREEN;
+        }
+        return request.message().getSweep().hasRecall() ? Decisions.QueryType.RECALL : Decisions.QueryType.SWEEP;
     }
 
     @Override

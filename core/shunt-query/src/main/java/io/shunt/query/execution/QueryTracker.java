@@ -32,6 +32,7 @@ public final class QueryTracker {
     private final NodeContext context;
     private final SchedulerConfig config;
     private final List<QueryObserver> observers;
+    private final DecisionRecorder decisionRecorder;
     private final SchedulerMetrics metrics;
     private final RefusalSender refusals;
     private final PageScheduler pageScheduler;
@@ -44,11 +45,13 @@ public final class QueryTracker {
             NodeContext context,
             SchedulerConfig config,
             List<QueryObserver> observers,
+            DecisionRecorder decisionRecorder,
             SchedulerMetrics metrics,
             RefusalSender refusals) {
         this.context = context;
         this.config = config;
         this.observers = observers;
+        this.decisionRecorder = decisionRecorder;
         this.metrics = metrics;
         this.refusals = refusals;
         this.pageScheduler = new PageScheduler(context.loop());
@@ -87,16 +90,8 @@ public final class QueryTracker {
         return queryByKey.size();
     }
 
-    public long sumObserverBacklogBytes() {
-        long bytes = 0;
-        for (int index = 0; index < observers.size(); index++) {
-            bytes += observers.get(index).getBacklogBytes();
-        }
-        return bytes;
-    }
-
-    public boolean hasOverloadedObserver() {
-        return observers.stream().anyMatch(QueryObserver::isOverloaded);
+    public DecisionRecorder getDecisionRecorder() {
+        return decisionRecorder;
     }
 
     /** Starts a query, unless its request was cancelled or repeats one that is still running. */

@@ -1,5 +1,6 @@
 package io.shunt.query.execution;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -23,6 +24,7 @@ final class ResultSender implements Cancellable {
     private final Aggregation aggregation;
     private final QueryExecution query;
     private Cancellable nextPage = () -> {};
+    private boolean isAwaitingRecords;
     private boolean cancelled;
 
     ResultSender(
@@ -60,8 +62,8 @@ final class ResultSender implements Cancellable {
             return;
         }
         if (aggregation.isFinished()) {
-            request.respond(Response.newBuilder().setResult(summary.addAllRows(page)));
-            query.onResultSent();
+            summary.addAllRows(page);
+            recordDecisions();
             return;
         }
         if (!page.isEmpty() || summary.getFailedRowsCount() > 0) {
@@ -79,6 +81,40 @@ final class ResultSender implements Cancellable {
             summary.setPageCount(summary.getPageCount() + 1).clearFlaggedScans().clearFailedRows();
         }
         nextPage = query.tracker.getPageScheduler().schedulePage(request, this::sendPages);
+    }
+
+    /** A client delivers no page without the summary, so only that waits for the records. */
+    private void recordDecisions() {
+        DecisionRecorder recorder = query.tracker.getDecisionRecorder();
+        Decisions decisions = aggregation.findDecisions(
+                query.getQueryId(),
+                query.getQueryType(),
+                requireNonNull(query.findPlan()).getSnapshot());
+        if (decisions == null || recorder.tryRecordNow(decisions)) {
+            sendSummary();
+        } else {
+            isAwaitingRecords = true;
+            nextPage = recorder.recordInBackground(decisions, () -> query.runStep(this::onRecorded), this::fail);
+        }
+    }
+
+    private void onRecorded() {
+        if (loop.nanoTime() >= request.deadlineNanos()) {
+            query.expire();
+        } else {
+            sendSummary();
+        }
+    }
+
+    private void sendSummary() {
+        request.respond(Response.newBuilder().setResult(summary));
+        query.onResultSent();
+    }
+
+    String describeDelay() {
+        return isAwaitingRecords
+                ? "cause=decision_log: the verdicts were still being recorded"
+                : "cause=transfer: the result was still being sent";
     }
 
     void resume() {

@@ -198,14 +198,14 @@ final class RowAggregation implements Aggregation {
 
     /** The sweep of a part can still fail, so only its root knows whether a caller got these verdicts. */
     @Override
-    public @Nullable Decisions findDecisions(long queryId, Snapshot snapshot) {
+    public @Nullable Decisions findDecisions(long queryId, Decisions.QueryType queryType, Snapshot snapshot) {
         if (isPart || joinedRowCount == 0) {
             return null;
         }
         List<Row> joinedRows = joinedRowCount == rows.size()
                 ? rows
                 : rows.stream().filter(row -> row.state == Row.State.JOINED).toList();
-        return new Decisions(queryId, false, snapshot, joinedRowCount, rowBytes, viewAsDecisions(joinedRows));
+        return new Decisions(queryId, queryType, snapshot, joinedRowCount, rowBytes, viewAsDecisions(joinedRows));
     }
 
     private static List<Decisions.Decision> viewAsDecisions(List<Row> joinedRows) {

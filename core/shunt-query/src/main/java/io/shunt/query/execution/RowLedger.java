@@ -32,7 +32,7 @@ final class RowLedger {
     private int checkpointedCount;
 
     RowLedger(List<StageExecution> stages, Lane lane) {
-        // The decision log reads a screen's rows after it has ended, so they stay on the heap.
+        // The decision log can read a screen's rows on its own thread, so they stay on the heap.
         this.rows = lane == Lane.SWEEP ? new RowArchive() : new ArrayList<>(4);
         this.stages = stages;
     }

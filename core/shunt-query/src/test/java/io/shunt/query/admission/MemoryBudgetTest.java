@@ -9,7 +9,7 @@ import io.shunt.query.cost.Lane;
 import org.junit.jupiter.api.Test;
 
 class MemoryBudgetTest {
-    private MemoryBudget budget = new MemoryBudget(new HeapBudget(200), () -> 0);
+    private MemoryBudget budget = new MemoryBudget(new HeapBudget(200));
 
     @Test
     void tellsAQueryThatCanNeverFitFromOneThatCanBeRetried() {
@@ -34,21 +34,10 @@ class MemoryBudgetTest {
     }
 
     @Test
-    void countsTheLogBacklogAgainstLargeQueriesOnly() {
-        long limitBytes = 8L * MemoryBudget.MAX_SMALL_SCREEN_BYTES;
-        budget = new MemoryBudget(new HeapBudget(2 * limitBytes), () -> limitBytes);
-
-        assertRefusal(Lane.SWEEP, "sweep", 1, ErrorCode.OVERLOADED);
-        assertRefusal(Lane.SCREEN, "large", MemoryBudget.MAX_SMALL_SCREEN_BYTES + 1, ErrorCode.OVERLOADED);
-        budget.createReservation(Lane.SCREEN, "small").reserve(MemoryBudget.MAX_SMALL_SCREEN_BYTES);
-        assertThat(budget.getUsedBytes()).isEqualTo(MemoryBudget.MAX_SMALL_SCREEN_BYTES);
-    }
-
-    @Test
     void countsTheQueriesOfAllEventLoops() {
         var heap = new HeapBudget(200);
-        budget = new MemoryBudget(heap, () -> 0);
-        MemoryBudget.Reservation onOtherLoop = new MemoryBudget(heap, () -> 0).createReservation(Lane.SCREEN, "first");
+        budget = new MemoryBudget(heap);
+        MemoryBudget.Reservation onOtherLoop = new MemoryBudget(heap).createReservation(Lane.SCREEN, "first");
         onOtherLoop.reserve(90);
 
         assertRefusal(Lane.SCREEN, "second", 20, ErrorCode.OVERLOADED);

@@ -30,7 +30,7 @@ class RowLedgerTest {
     private final TaskTracker tasks = new TaskTracker(CONFIG, model, null, null, null, new SplittableRandom(1));
     private final RowScheduler scheduler = new RowScheduler(Lane.SCREEN, CONFIG, model, null, tasks);
     private final RowPipeline pipeline = new PipelineFactory(
-                    scheduler, new MemoryBudget(new HeapBudget(2 << 20), () -> 0), null, null)
+                    scheduler, new MemoryBudget(new HeapBudget(2 << 20)), null, null)
             .createPipeline(
                     plan,
                     new ClientRequest(new ClientRequest.Key(null, 1), Request.getDefaultInstance(), 0, 0, null),

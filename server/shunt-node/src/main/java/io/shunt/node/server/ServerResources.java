@@ -8,8 +8,8 @@ import io.shunt.catalog.witness.WitnessFile;
 import io.shunt.catalog.witness.WitnessStore;
 import io.shunt.coordinator.admin.CoordinatorAdmin;
 import io.shunt.decisionlog.DecisionLog;
+import io.shunt.decisionlog.LogMarker;
 import io.shunt.decisionlog.SearchScheduler;
-import io.shunt.decisionlog.UnloggedRunMarker;
 import io.shunt.node.FileScorerArchive;
 import io.shunt.node.ScorerArchive;
 import io.shunt.node.config.ClusterConfig;
@@ -21,6 +21,7 @@ import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Processor;
+import io.shunt.query.execution.DecisionRecorder;
 import io.shunt.query.execution.QueryObserver;
 import io.shunt.raft.RatisLog;
 import io.shunt.storage.disk.Disk;
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The threads and files of one event loop of a real node. */
 final class ServerResources extends ThreadResources {
+    private static final int RECORD_BUFFER_MIB_PER_LOOP = 16;
+    private static final int MAX_RECORD_BUFFER_MIB = 128;
+
     private final ClusterConfig config;
     private final NodeOptions options;
     private final @Nullable FaultInjector faults;
@@ -115,13 +119,17 @@ final class ServerResources extends ThreadResources {
             observers.add(new SlowRequestLog(options.faultFile())
                     .createObserver(context.nodeId(), createExecutor("slow-requests")));
         }
+        return observers;
+    }
+
+    @Override
+    public DecisionRecorder openDecisionRecorder(NodeContext context) {
         if (config.decisionLogMib() == 0) {
-            UnloggedRunMarker.createMarker(options.dataDirectory().resolve(DecisionLog.DIRECTORY_NAME));
-            return observers;
+            LogMarker.UNLOGGED.create(options.dataDirectory().resolve(DecisionLog.DIRECTORY_NAME));
+            return DecisionRecorder.NONE;
         }
         decisionLog = openDecisionLog(context);
-        observers.add(decisionLog);
-        return observers;
+        return decisionLog;
     }
 
     private DecisionLog openDecisionLog(NodeContext context) {
@@ -131,13 +139,16 @@ final class ServerResources extends ThreadResources {
                     context.loop(),
                     requireNonNull(first.decisionLogThread).shareWith(loop));
         }
+        int bufferMib = Math.min(
+                MAX_RECORD_BUFFER_MIB,
+                RECORD_BUFFER_MIB_PER_LOOP * config.getMember(options.nodeId()).countLoops());
         decisionLogThread = register(new BackgroundThread("decision-log", loop));
         return new DecisionLog(
                 context,
                 decisionLogThread,
                 options.dataDirectory().resolve(DecisionLog.DIRECTORY_NAME),
                 (long) config.decisionLogMib() << 20,
-                Runtime.getRuntime().maxMemory() / 8);
+                (long) Math.min(config.decisionLogMib(), bufferMib) << 20);
     }
 
     /** Lets {@code admin} search the decision log, if there is one. */

@@ -19,7 +19,7 @@ import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Processor;
 import io.shunt.protocol.wire.NodeRole;
-import io.shunt.query.execution.QueryObserver;
+import io.shunt.query.execution.DecisionRecorder;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.FileDisk;
 import io.shunt.storage.disk.MemoryDisk;
@@ -163,15 +163,11 @@ public final class WarmUpCluster implements AutoCloseable {
         }
 
         @Override
-        public List<QueryObserver> createQueryObservers(NodeContext context) {
-            return role == NodeRole.COORDINATOR
-                    ? List.of(new DecisionLog(
-                            context,
-                            createExecutor("decision-log"),
-                            directory.resolve(context.nodeId()),
-                            16 << 20,
-                            1 << 20))
-                    : List.of();
+        public DecisionRecorder openDecisionRecorder(NodeContext context) {
+            var log = new DecisionLog(
+                    context, createExecutor("decision-log"), directory.resolve(context.nodeId()), 16 << 20, 4 << 20);
+            var _ = this.<AutoCloseable>register(log::unmapBuffer);
+            return log;
         }
 
         @Override
