@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.catalog.distribution.BlobTransfers;
+import io.shunt.catalog.distribution.TopologyExchange;
 import io.shunt.catalog.pin.PinRelay;
 import io.shunt.catalog.pin.QuorumPinner;
 import io.shunt.catalog.pin.RelayedPinner;
@@ -25,6 +26,7 @@ import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.ForwardedReply;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import java.util.Collections;
@@ -54,6 +56,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     private final NodeContext context;
     private final Consumer<Topology> onNewTopology;
     private final BlobTransfers blobs;
+    private final TopologyExchange exchange;
     private final TokenLease tokenLease;
     private final PinRelay relay;
     private @Nullable QuorumPinner pinner;
@@ -70,6 +73,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         this.context = context;
         this.onNewTopology = onNewTopology;
         blobs = new BlobTransfers(context.loop());
+        exchange = new TopologyExchange(context.loop());
         tokenLease = new TokenLease(context.loop());
         relay = new PinRelay(context, onPinned -> requireNonNull(relayedPinner).startRound(onPinned));
     }
@@ -86,7 +90,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     @Override
     public void onTopology(Topology topology) {
         if (pinner == null) {
-            pinner = new QuorumPinner(context, topology, onNewTopology);
+            pinner = new QuorumPinner(context, exchange, topology, onNewTopology);
             forwarder = new RequestForwarder(context, pinner, blobs, CatalogMessages.getReplicaIds(topology));
             relayedPinner = new RelayedPinner(context, pinner);
         }
@@ -110,12 +114,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     @Override
     public void forward(
             CatalogRequest request, TokenGrant grant, long timeoutNanos, Consumer<CatalogResponse> onResponse) {
-        boolean awaitsRestore = requireNonNull(pinner)
-                .getStablePin()
-                .topology()
-                .getState()
-                .getLineage()
-                .getAwaitsRestore();
+        boolean awaitsRestore = getStableTopology().getState().getLineage().getAwaitsRestore();
         List<TokenRole> permittedRoles = switch (request.getKindCase()) {
             case RESTORE_BACKUP_PAGE -> awaitsRestore ? grant.getRolesList() : List.of(TokenRole.OPERATOR);
             case CHANGE_RULES, PREVIEW_CHANGE -> List.of(TokenRole.ANALYST);
@@ -154,17 +153,38 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
         switch (message.getKindCase()) {
             case PIN_REQUEST -> relay.onRequest(sender, message.getPinRequest());
-            case PIN_REPLY -> requireNonNull(relayedPinner).onReply(sender, message.getPinReply());
-
-            case FORWARDED_REPLY -> requireNonNull(forwarder).onReply(sender, message.getForwardedReply());
-            default -> blobs.onMessage(sender, message);
+            case PIN_REPLY ->
+                exchange.resolvePinReply(
+                        sender,
+                        message.getPinReply(),
+                        getStableTopology(),
+                        reply -> requireNonNull(relayedPinner).onReply(sender, reply));
+            case FORWARDED_REPLY -> onForwardedReply(sender, message.getForwardedReply());
+            default -> {
+                blobs.onMessage(sender, message);
+                exchange.onMessage(sender, message);
+            }
         }
+    }
+
+    private void onForwardedReply(Peer sender, ForwardedReply reply) {
+        exchange.resolveMinEpoch(
+                sender,
+                reply.getPosition(),
+                getStableTopology(),
+                position -> requireNonNull(forwarder)
+                        .onReply(sender, reply.toBuilder().setPosition(position).build()));
+    }
+
+    private Topology getStableTopology() {
+        return requireNonNull(pinner).getStablePin().topology();
     }
 
     @Override
     public void onDisconnect(Peer peer) {
         requireNonNull(pinner).onDisconnect(peer);
         relay.onDisconnect(peer);
+        exchange.onDisconnect(peer);
     }
 
     @Override

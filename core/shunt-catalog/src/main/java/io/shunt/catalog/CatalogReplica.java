@@ -2,6 +2,8 @@ package io.shunt.catalog;
 
 import io.shunt.catalog.distribution.Activator;
 import io.shunt.catalog.distribution.BlobTransfers;
+import io.shunt.catalog.distribution.Subscribers;
+import io.shunt.catalog.distribution.TopologyExchange;
 import io.shunt.catalog.distribution.TopologySubscription;
 import io.shunt.catalog.distribution.VersionServer;
 import io.shunt.catalog.history.MatcherUpgrade;
@@ -26,9 +28,6 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.PinReply;
 import io.shunt.protocol.wire.PinRequest;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
@@ -54,7 +53,8 @@ public final class CatalogReplica implements Component {
     /** Learns the addresses of replaced replicas while the log cannot reach them. */
     private final TopologySubscription subscription;
 
-    private final Map<String, Peer> subscriberById = new LinkedHashMap<>();
+    private final Subscribers subscribers;
+    private final TopologyExchange exchange;
     private final LongAdder pinCounter;
 
     /** The maximum of the applied state and of what coordinators wrote back. */
@@ -111,6 +111,8 @@ public final class CatalogReplica implements Component {
         activator = new Activator(replica);
         matcherUpgrade = new MatcherUpgrade(replica);
         slowLeaderDetector = new SlowLeaderDetector(replica, requestServer::hasLargeRequest);
+        subscribers = new Subscribers(context.loop(), this::announce);
+        exchange = new TopologyExchange(context.loop());
         subscription = new TopologySubscription(context, onNewTopology, this::hasOwnAddress);
         Metrics metrics = context.metrics();
         pinCounter = metrics.getCounter("catalog_pin_requests_total");
@@ -127,6 +129,7 @@ public final class CatalogReplica implements Component {
         if (topology.getEpoch() >= known.topology().getEpoch()) {
             known = Positions.withTopology(known, topology);
         }
+        exchange.addTopology(known.topology().getState());
         activator.onTopology(topology);
         lostStateDetector.onTopology(topology);
         replica.barrier().onTopology(topology);
@@ -159,7 +162,12 @@ public final class CatalogReplica implements Component {
         }
         CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
         switch (message.getKindCase()) {
-            case PIN_REQUEST -> answerPin(sender, message.getPinRequest());
+            case PIN_REQUEST -> onPinRequest(sender, message.getPinRequest());
+            case FETCH_TOPOLOGY -> {
+                // An announcement or a response may have named a state that this event loop has not merged.
+                exchange.addTopology(replica.getState().topology());
+                exchange.onMessage(sender, message);
+            }
 
             case FORWARDED_REQUEST -> requestServer.onRequest(sender, message.getForwardedRequest());
             case FETCH_VERSION -> {
@@ -173,10 +181,9 @@ public final class CatalogReplica implements Component {
             case STATE_COMPARISON_REPLY ->
                 replica.divergence().onReply(sender.getId(), message.getStateComparisonReply());
             case READINESS -> activator.onReadiness(sender.getId(), message.getReadiness());
-            case ANNOUNCEMENT -> subscription.onMessage(sender, envelope, delayNanos);
+
             case SUBSCRIBE -> {
-                subscriberById.put(sender.getId(), sender);
-                announce(sender, message.getSubscribe());
+                subscribers.add(sender);
                 // This replica may know only former addresses of its peers, so it asks on their connections.
                 if (!isCurrent && message.getSubscribe() > known.topology().getEpoch()) {
                     CatalogMessages.send(
@@ -192,6 +199,8 @@ public final class CatalogReplica implements Component {
                 }
                 lostStateDetector.onMessage(sender, envelope.getWitness());
                 replica.barrier().onMessage(sender, envelope, delayNanos);
+                exchange.onMessage(sender, message);
+                subscription.onMessage(sender, envelope, delayNanos);
                 replica.blobs().onMessage(sender, message);
                 requestServer.getResponseBlobs().onMessage(sender, message);
                 log.onMessage(sender, envelope, delayNanos);
@@ -201,7 +210,8 @@ public final class CatalogReplica implements Component {
 
     @Override
     public void onDisconnect(Peer peer) {
-        subscriberById.remove(peer.getId(), peer);
+        subscribers.remove(peer);
+        exchange.onDisconnect(peer);
 
         subscription.onDisconnect(peer);
         log.onDisconnect(peer);
@@ -236,6 +246,21 @@ public final class CatalogReplica implements Component {
         }
     }
 
+    /** A write-back of an epoch that this replica lacks is answered once it has that topology. */
+    private void onPinRequest(Peer coordinator, PinRequest request) {
+        if (isCurrent && request.getPosition().getEpoch() > known.topology().getEpoch()) {
+            exchange.resolveEpoch(
+                    coordinator,
+                    request.getPosition(),
+                    known.topology(),
+                    position -> answerPin(
+                            coordinator,
+                            request.toBuilder().setPosition(position).build()));
+        } else {
+            answerPin(coordinator, request);
+        }
+    }
+
     private void answerPin(Peer coordinator, PinRequest request) {
         if (!isCurrent) {
             log.onUnansweredPin();
@@ -249,7 +274,7 @@ public final class CatalogReplica implements Component {
         learn(position);
         PinReply.Builder reply = PinReply.newBuilder()
                 .setAddressHash(addressHash)
-                .setPosition(Positions.encode(known, position.getActiveVersion(), position.getEpoch()))
+                .setPosition(Positions.encode(known, position.getActiveVersion()))
                 .setSequence(request.getSequence());
         CatalogMessages.send(coordinator, CatalogMessage.newBuilder().setPinReply(reply));
     }
@@ -294,7 +319,7 @@ public final class CatalogReplica implements Component {
         }
         if (isCurrent && (!wasCurrent || state.topology().getEpoch() > announcedEpoch)) {
             announcedEpoch = state.topology().getEpoch();
-            announceTopology(state.topology());
+            subscribers.announceTopology(known.topology());
         }
         lostStateDetector.update();
         matcherUpgrade.update();
@@ -311,19 +336,9 @@ public final class CatalogReplica implements Component {
         }
     }
 
-    /** Sweeps need a new group's replicas at once, so the newest group's get the topology. Others fetch it after a jitter. */
-    private void announceTopology(ClusterState topology) {
-        List<String> newReplicaIds = topology.getGroupsCount() == 0
-                ? List.of()
-                : topology.getGroupsList().getLast().getReplicasList();
-        subscriberById.forEach(
-                (id, subscriber) -> announce(subscriber, newReplicaIds.contains(id) ? 0 : Long.MAX_VALUE));
-    }
-
-    private void announce(Peer subscriber, long subscriberEpoch) {
-        Announcement.Builder announcement = replica.getState()
-                .createAnnouncement(replica.node().nodeId(), subscriberEpoch)
-                .setIsCurrent(isCurrent);
+    private void announce(Peer subscriber) {
+        Announcement.Builder announcement =
+                replica.getState().createAnnouncement(replica.node().nodeId()).setIsCurrent(isCurrent);
         CatalogMessages.send(subscriber, CatalogMessage.newBuilder().setAnnouncement(announcement));
     }
 }

@@ -231,9 +231,9 @@ public record CatalogState(
         return position.build();
     }
 
-    public Announcement.Builder createAnnouncement(String sourceId, long receiverEpoch) {
+    public Announcement.Builder createAnnouncement(String sourceId) {
         return Announcement.newBuilder()
-                .setPosition(getPosition(receiverEpoch))
+                .setPosition(getPosition(Long.MAX_VALUE))
                 .setHeadVersion(getPublishedVersion())
                 .setSourceId(sourceId);
     }

@@ -412,7 +412,7 @@ final class RequestServer {
                 .setResponse(response.toBuilder().clearPayload())
                 .setPayload(responseBlobs.offer(replica.getLoop().random().nextLong(), response.getPayload()));
         if (CatalogCodec.isWrite(call.forwarded.getRequest())) {
-            builder.setPosition(replica.getState().getPosition(call.forwarded.getPinnedEpoch()));
+            builder.setPosition(replica.getState().getPosition(Long.MAX_VALUE));
 
             replyById.put(id, builder.build());
             replica.getLoop().schedule(RESPONSE_LIFETIME_NANOS, () -> replyById.remove(id));

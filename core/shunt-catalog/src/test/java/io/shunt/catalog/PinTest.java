@@ -177,7 +177,7 @@ class PinTest {
         // The simulated network routes by node id, whereas no request to a former address would arrive.
         Set<String> informedIds = new HashSet<>();
         cluster.network.drop((sender, receiver, envelope) -> {
-            if (envelope.getCatalog().getPinReply().getPosition().hasTopology()) {
+            if (envelope.getCatalog().getTopologyTransfer().hasDelta()) {
                 informedIds.add(receiver);
             }
             return envelope.getCatalog().hasPinRequest()

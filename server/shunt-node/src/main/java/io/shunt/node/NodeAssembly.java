@@ -64,6 +64,7 @@ public final class NodeAssembly implements Component {
     private final List<Component> components = new ArrayList<>();
     private final SharedState shared;
     private final @Nullable CatalogWitness witness;
+    private @Nullable TopologySubscription subscription;
     private Topology topology;
     private Consumer<Runnable> drainAction = Runnable::run;
     private boolean draining;
@@ -163,7 +164,7 @@ public final class NodeAssembly implements Component {
 
     private void assembleIntake(MemberConfig member) throws IOException {
         Disk disk = resources.openDisk();
-        var pinner = add(new IntakePinner(context, this::onTopology));
+        var pinner = add(new IntakePinner(context, getSubscription().getExchange(), this::onTopology));
         var replica = add(new ScanReplica(
                 context, pinner, disk, resources.createExecutor("scan-write"), resources.createExecutor("scan-read")));
         add(new GroupRegistration(context, replica::isGroupReady, replica::listCopies));
@@ -189,6 +190,13 @@ public final class NodeAssembly implements Component {
         return subscription;
     }
 
+    private TopologySubscription getSubscription() {
+        if (subscription == null) {
+            subscription = new TopologySubscription(context, this::onTopology);
+        }
+        return subscription;
+    }
+
     private double getCores(MemberConfig member) {
         return member.cores() == null ? resources.getProcessorCount() : member.cores();
     }
@@ -206,7 +214,7 @@ public final class NodeAssembly implements Component {
         if (rules != null) {
             rules.setLoadSource(worker::describeLoad);
         }
-        add(new TopologySubscription(context, this::onTopology));
+        add(getSubscription());
         add(new StatusReporter(context, this::getUnreadyReason, (_, report) -> scorers.addToReport(report)));
         return worker;
     }

@@ -235,9 +235,8 @@ public final class Activator {
     }
 
     private void sendAnnouncement(CatalogState state, String workerId, String sourceId, boolean requestsReadiness) {
-        Announcement.Builder announcement = state.createAnnouncement(sourceId, Long.MAX_VALUE)
-                .setIsCurrent(true)
-                .setReadinessRequested(requestsReadiness);
+        Announcement.Builder announcement =
+                state.createAnnouncement(sourceId).setIsCurrent(true).setReadinessRequested(requestsReadiness);
         CatalogMessages.send(
                 replica.node().network().getPeer(workerId),
                 CatalogMessage.newBuilder().setAnnouncement(announcement));

@@ -17,13 +17,19 @@ import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogPosition;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.Member;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the topology through one catalog replica, at the cost of one exchange every two seconds. */
+/**
+ * Follows the topology's epoch through one catalog replica, at the cost of one exchange every two seconds. Workers also
+ * pass each epoch down a {@link FanoutTree}, and a node fetches the topology from whichever sender names it first.
+ */
 public final class TopologySubscription implements Component {
+    static final int ROOT_COUNT = 32;
+    private static final int CHILD_COUNT = 10;
     private static final long RENEWAL_INTERVAL_NANOS = SECONDS.toNanos(2);
     private static final long ANSWER_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
@@ -31,6 +37,7 @@ public final class TopologySubscription implements Component {
     private static final long MAX_JITTER_NANOS = MILLISECONDS.toNanos(250);
 
     private final NodeContext context;
+    private final TopologyExchange exchange;
     private final Consumer<Topology> onNewTopology;
     private final Predicate<ClusterState> acceptsUnconfirmed;
     private Topology topology = Positions.EMPTY.topology();
@@ -53,13 +60,19 @@ public final class TopologySubscription implements Component {
     public TopologySubscription(
             NodeContext context, Consumer<Topology> onNewTopology, Predicate<ClusterState> acceptsUnconfirmed) {
         this.context = context;
+        exchange = new TopologyExchange(context.loop());
         this.acceptsUnconfirmed = acceptsUnconfirmed;
         this.onNewTopology = onNewTopology;
+    }
+
+    public TopologyExchange getExchange() {
+        return exchange;
     }
 
     @Override
     public void onTopology(Topology newTopology) {
         topology = newTopology;
+        exchange.addTopology(newTopology.getState());
     }
 
     @Override
@@ -76,30 +89,65 @@ public final class TopologySubscription implements Component {
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
-        Announcement announcement = message.getAnnouncement();
-        CatalogPosition position = announcement.getPosition();
-        boolean isSameCatalog = Positions.isSameCatalog(topology, position);
+        if (message.hasAnnouncement()) {
+            onAnnouncement(sender, message.getAnnouncement());
+        } else if (message.hasTopologyNotice() && hasCaughtUp) {
+            exchange.resolveMinEpoch(
+                    sender, message.getTopologyNotice(), topology, position -> adoptTopology(position.getTopology()));
+        } else {
+            exchange.onMessage(sender, message);
+        }
+    }
+
+    private void onAnnouncement(Peer sender, Announcement announcement) {
+        boolean isSameCatalog = Positions.isSameCatalog(topology, announcement.getPosition());
         if (announcement.getIsCurrent()) {
             hasSeenOtherCatalog = !isSameCatalog;
         }
-        if (!message.hasAnnouncement() || !isSameCatalog) {
+        if (!isSameCatalog) {
             return;
         }
-        if (position.getTopology().getEpoch() > topology.getEpoch()
-                && (announcement.getIsCurrent() || acceptsUnconfirmed.test(position.getTopology()))) {
-            topology = new Topology(position.getTopology());
-            onNewTopology.accept(topology);
+        boolean answersSubscription = isSubscribedTo(sender) && !announcement.getReadinessRequested();
+        if (answersSubscription && announcement.getPosition().getEpoch() > topology.getEpoch()) {
+            // The answer repeats a fetch that was lost.
+            isReplicaCurrent = true;
+            scheduleSubscription(MAX_JITTER_NANOS);
         }
-        boolean isBehind = position.getEpoch() > topology.getEpoch() && !position.hasTopology();
-        hasCaughtUp |= announcement.getIsCurrent() && !isBehind;
-        if (isSubscribedTo(sender) && !announcement.getReadinessRequested()) {
-            isReplicaCurrent = announcement.getIsCurrent() || isBehind;
-            scheduleSubscription(isBehind ? 0 : RENEWAL_INTERVAL_NANOS);
+        exchange.resolveMinEpoch(sender, announcement.getPosition(), topology, position -> {
+            if (position.hasTopology()
+                    && (announcement.getIsCurrent() || acceptsUnconfirmed.test(position.getTopology()))) {
+                adoptTopology(position.getTopology());
+            }
+            hasCaughtUp |= announcement.getIsCurrent();
+            if (answersSubscription && isSubscribedTo(sender)) {
+                isReplicaCurrent = announcement.getIsCurrent();
+                scheduleSubscription(RENEWAL_INTERVAL_NANOS);
+            }
+        });
+    }
+
+    private void adoptTopology(ClusterState state) {
+        CatalogPosition position = CatalogPosition.newBuilder()
+                .setCatalogId(state.getCatalogId())
+                .setEpoch(state.getEpoch())
+                .build();
+        if (state.getEpoch() <= topology.getEpoch() || !Positions.isSameCatalog(topology, position)) {
+            return;
+        }
+        onTopology(new Topology(state));
+        var tree =
+                new FanoutTree(topology.getWorkers().stream().map(Member::getId).toList(), ROOT_COUNT, CHILD_COUNT);
+        onNewTopology.accept(topology);
+        for (String childId : tree.listChildren(context.nodeId())) {
+            CatalogMessages.send(
+                    context.network().getPeer(childId),
+                    CatalogMessage.newBuilder().setTopologyNotice(position));
         }
     }
 
     @Override
     public void onDisconnect(Peer peer) {
+        exchange.onDisconnect(peer);
         // Other senders' attempts to reach a dead replica must not postpone the move to the next one.
         if (isSubscribedTo(peer) && !isDisconnected) {
             isDisconnected = true;

@@ -1,6 +1,7 @@
 package io.shunt.catalog.pin;
 
 import io.shunt.catalog.CatalogMessages;
+import io.shunt.catalog.distribution.TopologyExchange;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.TopologyPinner;
 import io.shunt.protocol.runtime.Cancellable;
@@ -16,10 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Pins the topology for an intake node, which needs that only at its start and when one of its groups changes. Each round
- * starts from the node's latest topology, so that the replies need not repeat it.
+ * starts from the node's latest topology, so that it rarely fetches one.
  */
 public final class IntakePinner implements Component, TopologyPinner {
     private final NodeContext context;
+    private final TopologyExchange exchange;
     private final Consumer<Topology> onNewTopology;
     private final List<Runnable> roundActions = new ArrayList<>();
     private final List<Runnable> waitingActions = new ArrayList<>();
@@ -27,8 +29,10 @@ public final class IntakePinner implements Component, TopologyPinner {
     private @Nullable QuorumPinner pinner;
     private Cancellable round = () -> {};
 
-    public IntakePinner(NodeContext context, Consumer<Topology> onNewTopology) {
+    /** {@code exchange} is that of the node's subscription, which passes it its messages. */
+    public IntakePinner(NodeContext context, TopologyExchange exchange, Consumer<Topology> onNewTopology) {
         this.context = context;
+        this.exchange = exchange;
         this.onNewTopology = onNewTopology;
     }
 
@@ -54,7 +58,7 @@ public final class IntakePinner implements Component, TopologyPinner {
         roundActions.addAll(waitingActions);
         waitingActions.clear();
         round.cancel();
-        pinner = new QuorumPinner(context, topology, _ -> {});
+        pinner = new QuorumPinner(context, exchange, topology, _ -> {});
         round = pinner.startRound(pin -> finishRound(pin.topology()));
     }
 
@@ -75,7 +79,13 @@ public final class IntakePinner implements Component, TopologyPinner {
         if (pinner != null) {
             CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
             if (message.hasPinReply()) {
-                pinner.onReply(sender, message.getPinReply());
+                QuorumPinner receiver = pinner;
+                exchange.resolvePinReply(
+                        sender, message.getPinReply(), receiver.getStablePin().topology(), reply -> {
+                            if (receiver.equals(pinner)) {
+                                receiver.onReply(sender, reply);
+                            }
+                        });
             }
         }
     }

@@ -96,7 +96,7 @@ public final class PinRelay {
         CatalogPosition known = request.getPosition();
         PinReply.Builder reply = PinReply.newBuilder()
                 .setSequence(request.getSequence())
-                .setPosition(Positions.encode(pin, known.getActiveVersion(), known.getEpoch()));
+                .setPosition(Positions.encode(pin, known.getActiveVersion()));
         CatalogMessages.send(peer, CatalogMessage.newBuilder().setPinReply(reply));
     }
 }

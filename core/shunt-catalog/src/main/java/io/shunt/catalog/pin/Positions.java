@@ -13,8 +13,8 @@ public final class Positions {
 
     private Positions() {}
 
-    /** Includes the hash and the topology only if they are newer than what the receiver is known to have. */
-    public static CatalogPosition encode(Pin pin, long receiverVersion, long receiverEpoch) {
+    /** Includes the hash only if it is newer than what the receiver is known to have. */
+    public static CatalogPosition encode(Pin pin, long receiverVersion) {
         CatalogPosition.Builder position = CatalogPosition.newBuilder()
                 .setCatalogId(pin.topology().getState().getCatalogId())
                 .setActiveVersion(pin.ruleVersion())
@@ -22,9 +22,7 @@ public final class Positions {
         if (pin.ruleVersion() > receiverVersion) {
             position.setContentHash(pin.contentHash()).setMatchingVersion(pin.matchingVersion());
         }
-        if (pin.topology().getEpoch() > receiverEpoch) {
-            position.setTopology(pin.topology().getState());
-        }
+
         return position.build();
     }
 

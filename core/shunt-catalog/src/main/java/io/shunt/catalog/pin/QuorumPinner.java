@@ -3,6 +3,7 @@ package io.shunt.catalog.pin;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.catalog.CatalogMessages;
+import io.shunt.catalog.distribution.TopologyExchange;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
@@ -35,6 +36,7 @@ public final class QuorumPinner {
     private final NodeContext context;
     private final EventLoop loop;
     private final Consumer<Topology> onNewTopology;
+    private final TopologyExchange exchange;
     private final int majority;
     private final LongAdder hedgeCounter;
     private final LongAdder writeBackCounter;
@@ -95,9 +97,12 @@ public final class QuorumPinner {
         }
     }
 
-    public QuorumPinner(NodeContext context, Topology topology, Consumer<Topology> onNewTopology) {
+    public QuorumPinner(
+            NodeContext context, TopologyExchange exchange, Topology topology, Consumer<Topology> onNewTopology) {
         this.context = context;
         this.onNewTopology = onNewTopology;
+        this.exchange = exchange;
+        exchange.addTopology(topology.getState());
         loop = context.loop();
         highest = Positions.withTopology(Positions.EMPTY, topology);
         stable = highest;
@@ -135,6 +140,7 @@ public final class QuorumPinner {
         long previousEpoch = highest.topology().getEpoch();
         highest = Positions.merge(highest, position);
         if (highest.topology().getEpoch() > previousEpoch) {
+            exchange.addTopology(highest.topology().getState());
             updateAddresses();
         }
     }
@@ -202,6 +208,7 @@ public final class QuorumPinner {
         Pin previous = stable;
         stable = Positions.merge(previous, pin);
         if (stable.topology().getEpoch() > previous.topology().getEpoch()) {
+            exchange.addTopology(stable.topology().getState());
             onNewTopology.accept(stable.topology());
         }
     }
@@ -254,11 +261,8 @@ public final class QuorumPinner {
         }
         replica.askedSequence = sequence;
         replica.askedNanos = loop.nanoTime();
-        // The topology is large, so it is written back only while no majority is known to have it.
-        long assumedEpoch = Math.max(replica.epoch, stable.topology().getEpoch());
-        PinRequest.Builder request = PinRequest.newBuilder()
-                .setSequence(sequence)
-                .setPosition(Positions.encode(highest, replica.version, assumedEpoch));
+        PinRequest.Builder request =
+                PinRequest.newBuilder().setSequence(sequence).setPosition(Positions.encode(highest, replica.version));
         CatalogMessages.send(replica.peer, CatalogMessage.newBuilder().setPinRequest(request));
     }
 

@@ -10,6 +10,8 @@ import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.PinReply;
 import io.shunt.protocol.wire.PinRequest;
 import java.util.ArrayDeque;
@@ -33,6 +35,7 @@ public final class RelayedPinner {
     private final LongAdder hedgeCounter;
     private final Deque<Round> rounds = new ArrayDeque<>();
     private List<Peer> relays = List.of();
+    private List<String> placedCoordinatorIds = List.of();
     private int relayIndex;
     private long sequence;
 
@@ -57,6 +60,15 @@ public final class RelayedPinner {
     public void onTopology(Topology topology) {
         PinTree.Placement placement = PinTree.placeCoordinator(topology, context.nodeId(), loop.random());
         hedgeDelay.setPacingNanos(placement.level() * PinRelay.MIN_ROUND_INTERVAL_NANOS);
+        // A new choice would return to a silent parent, and open further connections, after every change of the
+        // topology.
+        List<String> coordinatorIds = topology.getMembers(NodeRole.COORDINATOR).stream()
+                .map(Member::getId)
+                .toList();
+        if (coordinatorIds.equals(placedCoordinatorIds)) {
+            return;
+        }
+        placedCoordinatorIds = coordinatorIds;
         relays = placement.relayIds().stream().map(context.network()::getPeer).toList();
         relayIndex = 0;
         // Opens the connections before a hedge needs them.
@@ -146,7 +158,7 @@ public final class RelayedPinner {
         if (relay.isWritable()) {
             PinRequest.Builder request = PinRequest.newBuilder()
                     .setSequence(sequence)
-                    .setPosition(Positions.encode(quorumPinner.getStablePin(), Long.MAX_VALUE, Long.MAX_VALUE));
+                    .setPosition(Positions.encode(quorumPinner.getStablePin(), Long.MAX_VALUE));
             CatalogMessages.send(relay, CatalogMessage.newBuilder().setPinRequest(request));
         }
     }
