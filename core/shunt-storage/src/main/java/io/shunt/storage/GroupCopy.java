@@ -41,6 +41,7 @@ final class GroupCopy {
 
     void recordPin() {
         isPinned = true;
+        store.freeSpace.startCheck();
         finishWindowIfMerged();
     }
 

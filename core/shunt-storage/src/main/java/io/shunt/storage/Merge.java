@@ -44,6 +44,8 @@ final class Merge {
 
     private static final long RESEND_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
     private static final int MAX_SEND_COUNT = 5;
+    /** A copy caches only the newest seconds, which most sweeps read. */
+    private static final long CACHED_COPY_SECONDS = 30;
 
     /** The replica that merges. */
     interface Owner {
@@ -295,7 +297,10 @@ final class Merge {
         };
         var copy = new Read(
                 query,
-                page -> appendRows(page, offset -> addKey(localKeys, Rows.getKey(page.getArray(), offset))),
+                page -> appendRows(page, scope.purpose() == Purpose.COPY && localKeys.isEmpty()
+                                // With the source's duplicates, the digests of the two replicas are equal.
+                                ? _ -> true
+                                : offset -> addKey(localKeys, Rows.getKey(page.getArray(), offset))),
                 () -> runAfterCommit(() -> finishPartition(query)));
         readLocally(new Read(query, collectKeys, () -> readFromPeer(copy)));
     }
@@ -351,7 +356,8 @@ final class Merge {
 
     private void appendRows(RowBuffer rows, IntPredicate filter) {
         if (store.writer.hasCapacity()) {
-            owner.onRowsMerged(store.append(rows, filter));
+            long minCachedSecond = scope.purpose() == Purpose.COPY ? MILLISECONDS.toSeconds(loop.wallTimeMillis()) - CACHED_COPY_SECONDS : 0;
+            owner.onRowsMerged(store.append(rows, filter, minCachedSecond));
         } else if (Rows.streamOffsets(rows).anyMatch(filter)) {
             end(false);
         }
@@ -386,22 +392,18 @@ final class Merge {
 
     private void readFromPeer(Read read) {
         peerRead = read;
-        RepairRequest.Builder request = RepairRequest.newBuilder().setRowQuery(read.query());
-        if (scope.purpose() != Purpose.COPY) {
-            sendRequest(request);
-            return;
+        boolean isForCopy = scope.purpose() == Purpose.COPY;
+        if (isForCopy && !store.freeSpace.pollHasSpace()) {
+            end(false);
+        } else {
+            sendRequest(RepairRequest.newBuilder().setRowQuery(read.query()).setIsForCopy(isForCopy));
         }
-        store.freeSpace.checkSpace(hasSpace -> {
-            if (hasSpace && !ended) {
-                sendRequest(request.setIsForCopy(true));
-            } else {
-                end(false);
-            }
-        });
     }
 
     private void onPeerPage(Read read, RowPage page) {
         peerRead = null;
+        // One page of a copy is a backlog by itself. The next one is fetched during its commit.
+        boolean wasBacklogged = store.writer.isBacklogged();
         RowBuffer rows = new RowBuffer().load(page.getRows());
         if (Rows.isWellFormed(rows, groupId)) {
             read.onRows().accept(rows);
@@ -413,7 +415,7 @@ final class Merge {
         }
         if (!page.hasNextCursor()) {
             read.onEnd().run();
-        } else if (store.writer.isBacklogged()) {
+        } else if (scope.purpose() == Purpose.COPY ? wasBacklogged : store.writer.isBacklogged()) {
             runAfterCommit(() -> readFromPeer(read.continueAfter(page)));
         } else {
             readFromPeer(read.continueAfter(page));

@@ -98,7 +98,7 @@ final class WriteHandler {
                     ack.setAcceptedRange(acceptedRange);
                 }
                 return accepted;
-            }));
+            }, /* minCachedSecond= */ 0));
             byteCount += rows.getSize();
             pendingAcks.add(new PendingAck(sender, replica, replica.getIncarnation(), batch.getGroupEpoch(), ack));
         }

@@ -85,6 +85,29 @@ class FormatCompatibilityTest {
         assertThat(cluster.getIntakes()).allMatch(intake -> intake.getMetric("storage_corruptions_total") == 0);
     }
 
+    /** Format 2 names no peers. intake-0 first opens it after the group has changed, when its indexes no longer hold. */
+    @Test
+    void opensVersion2WholeAfterAChangeOfMembers() throws IOException {
+        var cluster = TestCluster.startDefault();
+        cluster.setRetention(Duration.ofMinutes(1));
+        cluster.clockOffsetMillis = Duration.between(cluster.getTime(), Instant.parse("2027-01-08T18:52:48Z")).toMillis();
+        cluster.getIntakes().forEach(intake -> intake.node.crash());
+        cluster.runFor(Duration.ofSeconds(1));
+        for (int index = 1; index < 4; index++) {
+            cluster.start(index, loadVersion2Fixture(TestCluster.getId(index) + "/"));
+        }
+        cluster.addSpareNode(4);
+        cluster.startChange(3, 4, 2, 1, 0);
+        cluster.announceTopology();
+        cluster.waitUntil(() -> !cluster.getGroup().hasChange());
+
+        cluster.start(0, loadVersion2Fixture("intake-0/"));
+        cluster.waitUntilAllReady();
+
+        assertThat(List.of(0, 4)).allMatch(index -> cluster.readUnexpiredRows(index).keys.size() == 40);
+        assertThat(cluster.get(0).getMetric("storage_repaired_rows_total")).isZero();
+    }
+
     /** The state of 0.2.0 has no {@code rollback} field, and needs fewer pages. */
     @Test
     void answersReadsAndPurgesAfterAnUpgradeOnAFullDiskWithManyGroups() throws IOException {

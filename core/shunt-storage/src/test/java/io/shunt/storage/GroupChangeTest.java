@@ -341,6 +341,33 @@ class GroupChangeTest {
         finishChange();
     }
 
+    @Test
+    void stopsARunningCopyBeforeItTakesReservedSpace() {
+        storeBacklog();
+        cluster.get(E).disk.setCapacity(FreeSpace.RESERVED_BYTES + (6 << 20));
+        announceChange(3, A, B, C, E);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.get(E).getMetric("storage_rows")).isBetween(1L, keys.size() - 1L);
+        assertThat(cluster.get(E).disk.getUsableBytes()).isGreaterThan(FreeSpace.RESERVED_BYTES);
+    }
+
+    @Test
+    void copiesNoPageWhileQueriesWaitForTheSourcesDisks() {
+        storeBacklog();
+        cluster.get(D).node.crash();
+        List<Listing> listings = new ArrayList<>();
+        for (int index = 0; index < 3 * 20; index++) {
+            listings.add(cluster.startRead(cluster.get(index % 3), cluster.createRetainedRange(), Duration.ZERO));
+        }
+        cluster.startChange(3, A, B, C, E);
+        cluster.announceTopology();
+        cluster.waitUntil(() -> listings.stream().anyMatch(listing -> listing.status == COMPLETE));
+
+        assertThat(cluster.get(E).getMetric("storage_rows")).isZero();
+        finishChange();
+    }
+
     /** A forced recovery of the catalog has lost the change. Only A, B and E have the row. */
     @Test
     void refusesReadsAndKeepsItsRowsUnderAnEarlierConfigurationUntilTheLossIsAccepted() throws IOException {

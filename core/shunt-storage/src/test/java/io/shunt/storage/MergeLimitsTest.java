@@ -178,7 +178,7 @@ class MergeLimitsTest {
             }
             // A burst in one second, and then a backfill of one row a second.
             Bytes.putLong(row.getArray(), 20, count);
-            index.addRow(index.openBucket(0, count < 30_000 ? 0 : count), row.getArray(), 0);
+            index.addRow(index.openBucket(0, count < 30_000 ? 0 : count, /* mayCache= */ true), row.getArray(), 0);
         }
 
         assertThat(index.getCacheBytes() + index.memory.getFreeBytes()).isLessThan(ScanIndex.MAX_CACHE_BYTES * 9 / 8);

@@ -8,26 +8,39 @@ import java.util.function.Consumer;
 public final class FreeSpace {
     public static final long RESERVED_BYTES = 1L << 30;
 
+    /** Allows for the pages that are fetched, but not on the disk at a check. */
+    private static final long MIN_USABLE_BYTES = RESERVED_BYTES + SegmentWriter.MAX_PENDING_BYTES;
+
     private final Disk disk;
     private final BackgroundExecutor executor;
-    private boolean isReserveReached;
+    private long usableBytes = -1;
+    private boolean isChecking;
 
     FreeSpace(Disk disk, BackgroundExecutor executor) {
         this.disk = disk;
         this.executor = executor;
     }
 
-    /** Calls {@code onResult} with whether more than the reserve is free. */
-    public void checkSpace(Consumer<Boolean> onResult) {
-        Consumer<Long> finishCheck = usableBytes -> {
-            isReserveReached = usableBytes <= RESERVED_BYTES;
-            onResult.accept(!isReserveReached);
-        };
-        executor.submit(disk::getUsableBytes, finishCheck, _ -> finishCheck.accept(0L));
+    /** Returns whether more than the reserve was free at the last check, and starts another. It is false before the first. */
+    public boolean pollHasSpace() {
+        startCheck();
+        return usableBytes > MIN_USABLE_BYTES;
+    }
+
+    public void startCheck() {
+        if (!isChecking) {
+            isChecking = true;
+            executor.submit(disk::getUsableBytes, this::finishCheck, _ -> finishCheck(0));
+        }
+    }
+
+    private void finishCheck(long newUsableBytes) {
+        isChecking = false;
+        usableBytes = newUsableBytes;
     }
 
     /** Returns the result of the last check. */
     public boolean isReserveReached() {
-        return isReserveReached;
+        return usableBytes >= 0 && usableBytes <= MIN_USABLE_BYTES;
     }
 }

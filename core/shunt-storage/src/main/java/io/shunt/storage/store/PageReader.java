@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class PageReader {
     private static final int TARGET_PAGE_BYTES = 256 << 10;
 
-    /** A visited page is not retained, so it can be larger, which saves wake-ups of the event loop. */
-    private static final int TARGET_VISITED_BYTES = 3 * TARGET_PAGE_BYTES;
+    /** Saves wake-ups for a visited page, which is not retained, and round trips for a copy, which has one page in flight. */
+    private static final int LARGE_PAGE_BYTES = 3 * TARGET_PAGE_BYTES;
 
     private static final int MAX_READS_PER_PAGE = 8;
     private static final int MAX_QUEUED_COPY_PAGE_COUNT = 16;
@@ -137,7 +137,7 @@ public final class PageReader {
             long position = cursor.hasLogPosition() || query.getTailBytes() == 0
                     ? cursor.getLogPosition()
                     : findTailPosition(filter, query.getTailBytes());
-            DiskRead read = planDiskRead(filter, firstSecond, position, visitor, onPage);
+            DiskRead read = planDiskRead(filter, firstSecond, position, visitor != null || priority == Priority.COPY ? LARGE_PAGE_BYTES : TARGET_PAGE_BYTES, visitor, onPage);
             if (isForMerge) {
                 endAtPosition(read.page(), cursor.hasLogPosition() ? cursor.getEndLogPosition() : getEndPosition());
             }
@@ -228,6 +228,7 @@ public final class PageReader {
             RowFilter filter,
             long firstSecond,
             long position,
+            int targetBytes,
             SliceSource.@Nullable RowVisitor visitor,
             Consumer<@Nullable RowPage> onPage) {
         List<SegmentRange> ranges = new ArrayList<>();
@@ -241,7 +242,7 @@ public final class PageReader {
                 if (startOffset >= extent.endOffset) {
                     continue;
                 }
-                if (byteCount >= (visitor == null ? TARGET_PAGE_BYTES : TARGET_VISITED_BYTES)
+                if (byteCount >= targetBytes
                         || ranges.size() == MAX_READS_PER_PAGE) {
                     page.setNextCursor(RowCursor.newBuilder()
                             .setSecond(firstSecond)

@@ -67,10 +67,13 @@ public final class ScanIndex {
     }
 
     /** Returns the bucket for a new row of {@code groupId} at {@code epochSecond}, and marks it as written. */
-    public Bucket openBucket(int groupId, long epochSecond) {
+    public Bucket openBucket(int groupId, long epochSecond, boolean mayCache) {
         NavigableMap<Long, Bucket> buckets = getBuckets(groupId);
         Bucket bucket = buckets.get(epochSecond);
-        if (bucket == null) {
+        if (bucket == null && !mayCache) {
+            bucket = new Bucket();
+            buckets.put(epochSecond, bucket);
+        } else if (bucket == null) {
             bucket = new Bucket();
             Bucket previous = isNearPresent(epochSecond) ? buckets.get(epochSecond - 1) : null;
             bucket.cachedRows = new RowSet(

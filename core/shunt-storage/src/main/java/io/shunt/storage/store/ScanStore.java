@@ -256,8 +256,10 @@ public final class ScanStore implements SegmentWriter.Owner {
     /**
      * Appends the rows that {@code filter} selects by offset, except known duplicates, and returns their count. The
      * caller has checked {@link SegmentWriter#hasCapacity}.
+     *
+     * @param minCachedSecond no earlier second enters the cache
      */
-    public int append(RowBuffer buffer, IntPredicate filter) {
+    public int append(RowBuffer buffer, IntPredicate filter, long minCachedSecond) {
         byte[] rows = buffer.getArray();
         int appendedCount = 0;
         Bucket bucket = null;
@@ -269,7 +271,7 @@ public final class ScanStore implements SegmentWriter.Owner {
             }
             if (bucket == null || epochSecond != bucketSecond) {
                 boolean isFirstBucket = bucket == null;
-                bucket = index.openBucket(Rows.getGroupId(rows, offset), epochSecond);
+                bucket = index.openBucket(Rows.getGroupId(rows, offset), epochSecond, epochSecond >= minCachedSecond);
                 if (isFirstBucket) {
                     index.prefetch(bucket, buffer);
                 }
