@@ -130,9 +130,6 @@ final class GroupReplica implements Merge.Owner {
         boolean isJoining = GroupChanges.isJoining(group, ownId);
         boolean isFirstJoin = isJoining && store.state.getEpoch(group.getId()) != group.getEpoch();
         adoptGroup(group);
-        if (isFirstJoin) {
-            history.forgetPeers(ownId);
-        }
         if (store.acceptsLoss() || isFirstJoin) {
             rollbacks.clearStarts();
         }
@@ -192,6 +189,11 @@ final class GroupReplica implements Merge.Owner {
         List<String> participantIds = GroupChanges.listParticipants(group);
         peerIds = participantIds.stream().filter(id -> !id.equals(ownId)).toList();
         history.initialize(group, ownId);
+        long storedEpoch = store.state.getEpoch(group.getId());
+        if (storedEpoch != group.getEpoch()) {
+            boolean isNextEpoch = group.hasChange() && group.getChange().getPreviousEpoch() == storedEpoch;
+            peerIds.stream().filter(id -> !isNextEpoch || GroupChanges.isJoining(group, id)).forEach(history::forgetPeer);
+        }
         rollbacks.initialize(group, ownId);
         merges.setParticipants(participantIds, ownId);
         nodeIdsWithMisplacedRows.retainAll(participantIds);

@@ -54,9 +54,11 @@ public final class IncarnationHistory {
 
     /** Returns the member that {@code storedId} is a placeholder for, or else {@code storedId}. Indexes hold only in epoch 0. */
     static String resolvePlaceholder(String storedId, ReplicaGroup group) {
-        for (int index = 0; group.getEpoch() == 0 && index < group.getReplicasCount(); index++) {
+        boolean isFirstChange = group.hasChange() && group.getChange().getPreviousEpoch() == 0;
+        List<String> nodeIds = isFirstChange ? group.getChange().getSourcesList() : group.getReplicasList();
+        for (int index = 0; (isFirstChange || group.getEpoch() == 0) && index < nodeIds.size(); index++) {
             if (storedId.equals(formatPlaceholder(index))) {
-                return group.getReplicas(index);
+                return nodeIds.get(index);
             }
         }
         return storedId;
@@ -107,12 +109,11 @@ public final class IncarnationHistory {
     }
 
     /**
-     * Called when this node joins the group again. A peer may have done so too, on a new disk, and would take the incarnations
-     * of its earlier membership for a loss of rows.
+     * Called for a peer that may have left the group and joined again on a new disk. It would take the incarnations of its
+     * earlier membership for a loss of rows.
      */
-    void forgetPeers(String ownId) {
-        incarnationsByNodeId.replaceAll(
-                (nodeId, incarnations) -> nodeId.equals(ownId) ? incarnations : new ArrayList<>(NO_INCARNATIONS));
+    void forgetPeer(String peerId) {
+        incarnationsByNodeId.put(peerId, new ArrayList<>(NO_INCARNATIONS));
     }
 
     /** Returns the ids in the order of {@link #writeTo}. */

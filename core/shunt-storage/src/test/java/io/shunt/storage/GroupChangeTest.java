@@ -368,6 +368,23 @@ class GroupChangeTest {
         finishChange();
     }
 
+    /** The old disk remembers incarnations that D had before it left and was emptied. */
+    @Test
+    void suspectsNoMemberBecauseOfItsEarlierMembership() {
+        cluster.restartAll();
+        MemoryDisk oldDisk = cluster.get(A).disk.copy();
+        announceChange(3, A, B, C, E);
+        cluster.waitUntil(cluster.restart(D, new MemoryDisk())::isReady);
+        announceChange(3, A, B, C, D);
+
+        cluster.restart(A, oldDisk);
+
+        cluster.waitUntil(() -> {
+            assertThat(cluster.get(D).isReady()).isTrue();
+            return cluster.get(A).isReady();
+        });
+    }
+
     /** A forced recovery of the catalog has lost the change. Only A, B and E have the row. */
     @Test
     void refusesReadsAndKeepsItsRowsUnderAnEarlierConfigurationUntilTheLossIsAccepted() throws IOException {

@@ -28,6 +28,7 @@ public final class IntakePinner implements Component, TopologyPinner {
     private Topology topology = Positions.EMPTY.topology();
     private @Nullable QuorumPinner pinner;
     private Cancellable round = () -> {};
+    private boolean isRunning;
 
     /** {@code exchange} is that of the node's subscription, which passes it its messages. */
     public IntakePinner(NodeContext context, TopologyExchange exchange, Consumer<Topology> onNewTopology) {
@@ -41,7 +42,7 @@ public final class IntakePinner implements Component, TopologyPinner {
         boolean hasOtherReplicas =
                 !CatalogMessages.getReplicaIds(newTopology).equals(CatalogMessages.getReplicaIds(topology));
         topology = newTopology;
-        if (pinner != null && hasOtherReplicas) {
+        if (isRunning && hasOtherReplicas) {
             startRound();
         }
     }
@@ -58,12 +59,17 @@ public final class IntakePinner implements Component, TopologyPinner {
         roundActions.addAll(waitingActions);
         waitingActions.clear();
         round.cancel();
+        QuorumPinner earlier = pinner;
         pinner = new QuorumPinner(context, exchange, topology, _ -> {});
+        if (earlier != null) {
+            pinner.continueSequence(earlier);
+        }
+        isRunning = true;
         round = pinner.startRound(pin -> finishRound(pin.topology()));
     }
 
     private void finishRound(Topology pinnedTopology) {
-        pinner = null;
+        isRunning = false;
         if (pinnedTopology.getEpoch() > topology.getEpoch()) {
             onNewTopology.accept(pinnedTopology);
         }
@@ -76,13 +82,13 @@ public final class IntakePinner implements Component, TopologyPinner {
 
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
-        if (pinner != null) {
+        if (isRunning && pinner != null) {
             CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
             if (message.hasPinReply()) {
                 QuorumPinner receiver = pinner;
                 exchange.resolvePinReply(
                         sender, message.getPinReply(), receiver.getStablePin().topology(), reply -> {
-                            if (receiver.equals(pinner)) {
+                            if (isRunning && receiver.equals(pinner)) {
                                 receiver.onReply(sender, reply);
                             }
                         });

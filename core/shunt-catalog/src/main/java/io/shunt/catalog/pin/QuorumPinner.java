@@ -115,6 +115,11 @@ public final class QuorumPinner {
         writeBackCounter = context.metrics().getCounter("pin_write_backs_total");
     }
 
+    /** Ensures that no reply to {@code earlier} counts for a round of this pinner. */
+    void continueSequence(QuorumPinner earlier) {
+        sequence = earlier.sequence;
+    }
+
     public Cancellable startRound(Consumer<Pin> onPinned) {
         return startRound(majority, onPinned);
     }
