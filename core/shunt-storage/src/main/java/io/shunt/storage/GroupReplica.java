@@ -192,7 +192,9 @@ final class GroupReplica implements Merge.Owner {
         long storedEpoch = store.state.getEpoch(group.getId());
         if (storedEpoch != group.getEpoch()) {
             boolean isNextEpoch = group.hasChange() && group.getChange().getPreviousEpoch() == storedEpoch;
-            peerIds.stream().filter(id -> !isNextEpoch || GroupChanges.isJoining(group, id)).forEach(history::forgetPeer);
+            peerIds.stream()
+                    .filter(id -> !isNextEpoch || GroupChanges.isJoining(group, id))
+                    .forEach(history::forgetPeer);
         }
         rollbacks.initialize(group, ownId);
         merges.setParticipants(participantIds, ownId);

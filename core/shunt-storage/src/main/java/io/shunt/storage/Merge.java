@@ -297,7 +297,9 @@ final class Merge {
         };
         var copy = new Read(
                 query,
-                page -> appendRows(page, scope.purpose() == Purpose.COPY && localKeys.isEmpty()
+                page -> appendRows(
+                        page,
+                        scope.purpose() == Purpose.COPY && localKeys.isEmpty()
                                 // With the source's duplicates, the digests of the two replicas are equal.
                                 ? _ -> true
                                 : offset -> addKey(localKeys, Rows.getKey(page.getArray(), offset))),
@@ -356,7 +358,9 @@ final class Merge {
 
     private void appendRows(RowBuffer rows, IntPredicate filter) {
         if (store.writer.hasCapacity()) {
-            long minCachedSecond = scope.purpose() == Purpose.COPY ? MILLISECONDS.toSeconds(loop.wallTimeMillis()) - CACHED_COPY_SECONDS : 0;
+            long minCachedSecond = scope.purpose() == Purpose.COPY
+                    ? MILLISECONDS.toSeconds(loop.wallTimeMillis()) - CACHED_COPY_SECONDS
+                    : 0;
             owner.onRowsMerged(store.append(rows, filter, minCachedSecond));
         } else if (Rows.streamOffsets(rows).anyMatch(filter)) {
             end(false);

@@ -92,13 +92,17 @@ final class WriteHandler {
                 continue;
             }
             WriteAck.Builder ack = WriteAck.newBuilder().setBatchId(batch.getBatchId());
-            writtenRowCounter.add(store.append(rows, offset -> {
-                boolean accepted = RetentionWindow.contains(acceptedRange, Rows.getEpochNanos(rows.getArray(), offset));
-                if (!accepted) {
-                    ack.setAcceptedRange(acceptedRange);
-                }
-                return accepted;
-            }, /* minCachedSecond= */ 0));
+            writtenRowCounter.add(store.append(
+                    rows,
+                    offset -> {
+                        boolean accepted =
+                                RetentionWindow.contains(acceptedRange, Rows.getEpochNanos(rows.getArray(), offset));
+                        if (!accepted) {
+                            ack.setAcceptedRange(acceptedRange);
+                        }
+                        return accepted;
+                    },
+                    /* minCachedSecond= */ 0));
             byteCount += rows.getSize();
             pendingAcks.add(new PendingAck(sender, replica, replica.getIncarnation(), batch.getGroupEpoch(), ack));
         }

@@ -90,7 +90,8 @@ class FormatCompatibilityTest {
     void opensVersion2WholeAfterAChangeOfMembers() throws IOException {
         var cluster = TestCluster.startDefault();
         cluster.setRetention(Duration.ofMinutes(1));
-        cluster.clockOffsetMillis = Duration.between(cluster.getTime(), Instant.parse("2027-01-08T18:52:48Z")).toMillis();
+        cluster.clockOffsetMillis = Duration.between(cluster.getTime(), Instant.parse("2027-01-08T18:52:48Z"))
+                .toMillis();
         cluster.getIntakes().forEach(intake -> intake.node.crash());
         cluster.runFor(Duration.ofSeconds(1));
         for (int index = 1; index < 4; index++) {
@@ -104,7 +105,8 @@ class FormatCompatibilityTest {
         cluster.start(0, loadVersion2Fixture("intake-0/"));
         cluster.waitUntilAllReady();
 
-        assertThat(List.of(0, 4)).allMatch(index -> cluster.readUnexpiredRows(index).keys.size() == 40);
+        assertThat(List.of(0, 4))
+                .allMatch(index -> cluster.readUnexpiredRows(index).keys.size() == 40);
         assertThat(cluster.get(0).getMetric("storage_repaired_rows_total")).isZero();
     }
 

@@ -365,6 +365,7 @@ class GroupChangeTest {
         cluster.waitUntil(() -> listings.stream().anyMatch(listing -> listing.status == COMPLETE));
 
         assertThat(cluster.get(E).getMetric("storage_rows")).isZero();
+        cluster.start(D, cluster.get(D).disk);
         finishChange();
     }
 

@@ -2,7 +2,6 @@ package io.shunt.storage.store;
 
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.storage.disk.Disk;
-import java.util.function.Consumer;
 
 /** Keeps the copy of a replica group from taking the space that writes need. */
 public final class FreeSpace {

@@ -137,7 +137,13 @@ public final class PageReader {
             long position = cursor.hasLogPosition() || query.getTailBytes() == 0
                     ? cursor.getLogPosition()
                     : findTailPosition(filter, query.getTailBytes());
-            DiskRead read = planDiskRead(filter, firstSecond, position, visitor != null || priority == Priority.COPY ? LARGE_PAGE_BYTES : TARGET_PAGE_BYTES, visitor, onPage);
+            DiskRead read = planDiskRead(
+                    filter,
+                    firstSecond,
+                    position,
+                    visitor != null || priority == Priority.COPY ? LARGE_PAGE_BYTES : TARGET_PAGE_BYTES,
+                    visitor,
+                    onPage);
             if (isForMerge) {
                 endAtPosition(read.page(), cursor.hasLogPosition() ? cursor.getEndLogPosition() : getEndPosition());
             }
@@ -242,8 +248,7 @@ public final class PageReader {
                 if (startOffset >= extent.endOffset) {
                     continue;
                 }
-                if (byteCount >= targetBytes
-                        || ranges.size() == MAX_READS_PER_PAGE) {
+                if (byteCount >= targetBytes || ranges.size() == MAX_READS_PER_PAGE) {
                     page.setNextCursor(RowCursor.newBuilder()
                             .setSecond(firstSecond)
                             .setLogPosition(Segment.toPosition(segment.id, startOffset)));
