@@ -284,6 +284,13 @@ class RuleFileTest {
     }
 
     @Test
+    void readsAJsonStringThatResemblesADate() {
+        String json = "[{\"id\": \"a\", \"action\": \"block\", \"keyword\": \"7783-06-4\"}]";
+
+        assertThat(parse(json.getBytes(UTF_8)).getFirst().conditions().keyword()).containsExactly("7783-06-4");
+    }
+
+    @Test
     void readsASpacedCodeWhoseSecondWordIsNoHeading() {
         assertThat(parse(createCsv("hs_prefix", "8471 3010"))
                         .getFirst()

@@ -108,15 +108,18 @@ public final class ListCell {
         return items;
     }
 
-    /** Refuses a JSON string that {@link #parse} would refuse as a cell. JSON needs no backslash, because it has arrays. */
+    /**
+     * Refuses a JSON string that {@link #parse} would refuse as a cell. JSON needs no backslash, because it has arrays. A text
+     * that resembles a date, like the CAS number {@code 7783-06-4}, passes, because no spreadsheet opens JSON.
+     */
     static void checkString(RuleField field, String text) {
         for (String part : getSyntax(field).separator().split(text, -1)) {
             String item = RuleField.strip(part);
             refuseSeparator(field, text, findAmbiguousSeparator(field, item));
-            if (isConvertedValue(item) || SpreadsheetValues.isConverted(field, item)) {
+            if (SpreadsheetValues.isError(item)) {
                 throw field.createError(
                         item,
-                        "looks like a spreadsheet's error, date or rounded number; if it is meant, put it in an array");
+                        "looks like a spreadsheet's error; if it is meant, put it in an array");
             }
         }
         // A prefix ignores whitespace, so a line break or tab would join two codes.
