@@ -259,7 +259,7 @@ class RuleChangeTest {
                         .setVersion(2)
                         .setAuthor("maria")
                         .setComment("weekly list")
-                        .setRuleCount(19)
+                        .setMatchingVersion(4).setRuleCount(19)
                         .setAddedCount(1)
                         .setModifiedCount(1)
                         .setDeletedCount(2)
