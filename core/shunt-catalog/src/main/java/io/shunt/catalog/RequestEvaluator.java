@@ -270,7 +270,9 @@ final class RequestEvaluator {
         state.listVersions(0, version).reversed().stream()
                 .filter(stored -> !state.isAmbiguous(stored.getInfo().getVersion()))
                 .limit(limit)
-                .forEach(stored -> history.addVersions(stored.getInfo().toBuilder().setMatchingVersion(state.getMatchingVersion(stored.getInfo().getVersion()))));
+                .forEach(stored -> history.addVersions(stored.getInfo().toBuilder()
+                        .setMatchingVersion(
+                                state.getMatchingVersion(stored.getInfo().getVersion()))));
         return CatalogResponse.newBuilder().setHistory(history);
     }
 

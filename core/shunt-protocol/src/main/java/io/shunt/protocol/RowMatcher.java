@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link RuleMatcher} that reads a scan's encoding directly, so that a join decodes no row. */
 public interface RowMatcher extends RuleMatcher {
-    /** Raise it when a rule and a scan can get another verdict than before. The decision log records it. */
-    int MATCHING_VERSION = 4;
-
     Match match(ScanFields scan, int[] scores);
 
     /** Like {@link #match}, but it may give up and return null once over {@code maxMatchCount} rules have matched. */

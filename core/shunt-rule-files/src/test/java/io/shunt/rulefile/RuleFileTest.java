@@ -287,7 +287,8 @@ class RuleFileTest {
     void readsAJsonStringThatResemblesADate() {
         String json = "[{\"id\": \"a\", \"action\": \"block\", \"keyword\": \"7783-06-4\"}]";
 
-        assertThat(parse(json.getBytes(UTF_8)).getFirst().conditions().keyword()).containsExactly("7783-06-4");
+        assertThat(parse(json.getBytes(UTF_8)).getFirst().conditions().keyword())
+                .containsExactly("7783-06-4");
     }
 
     @Test

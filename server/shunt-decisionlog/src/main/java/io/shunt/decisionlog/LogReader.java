@@ -8,7 +8,6 @@ import static io.shunt.decisionlog.RecordTimes.readText;
 
 import io.shunt.api.ShuntException;
 import io.shunt.json.Rfc3339;
-import io.shunt.protocol.RowMatcher;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -78,7 +77,10 @@ final class LogReader {
     private long lineNumber;
     private LineChecksums checksums = new LineChecksums();
     private boolean hasChecksums;
-    private int matchingVersion = RowMatcher.MATCHING_VERSION;
+
+    /** For a record before format 4. If its header is unreadable, that of format 3 is assumed. */
+    private int matchingVersion = 3;
+
     private @Nullable Instant firstTime;
     /** Only its start. */
     private String lastIntactLine = "";

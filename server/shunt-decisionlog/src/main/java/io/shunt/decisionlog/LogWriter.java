@@ -1,7 +1,6 @@
 package io.shunt.decisionlog;
 
 import io.shunt.json.JsonBuffer;
-import io.shunt.protocol.RowMatcher;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.query.execution.Decisions;
 import java.io.IOException;
@@ -63,7 +62,6 @@ final class LogWriter {
                 maxBytes,
                 previousFiles -> RecordEncoder.encodeEvent("header", System.currentTimeMillis(), json -> {
                     json.writeNumberProperty("format", RecordEncoder.FORMAT);
-                    json.writeNumberProperty("matching", RowMatcher.MATCHING_VERSION);
                     json.writeStringProperty("coordinator", context.nodeId());
                     Instant endTime = previousFiles.endTime();
                     if (endTime != null) {

@@ -117,9 +117,7 @@ public final class ListCell {
             String item = RuleField.strip(part);
             refuseSeparator(field, text, findAmbiguousSeparator(field, item));
             if (SpreadsheetValues.isError(item)) {
-                throw field.createError(
-                        item,
-                        "looks like a spreadsheet's error; if it is meant, put it in an array");
+                throw field.createError(item, "looks like a spreadsheet's error; if it is meant, put it in an array");
             }
         }
         // A prefix ignores whitespace, so a line break or tab would join two codes.
