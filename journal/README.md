@@ -20,6 +20,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [What the fixes after 0.2.0 cost](decisions/correctness-costs.md)
 - [CPU limits with cgroups](decisions/cpu-limits.md)
 - [The decision log's backlog](decisions/decision-log-backlog.md)
+- [Recording a verdict before it is sent](decisions/record-before-sending.md)
 - [Searching the decision logs](decisions/decision-search.md)
 - [Diagnosing a node without a token](decisions/monitor-port.md)
 - [Design review](decisions/design-review.md)
