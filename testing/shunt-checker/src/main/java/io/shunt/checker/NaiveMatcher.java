@@ -9,13 +9,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rules that match a scan. Its only shortcut is to skip a rule if the scan cannot satisfy one of its list
- * conditions; {@link NaiveConditions} decides every other rule. Thread-safe.
+ * conditions or minimums; {@link NaiveConditions} decides every other rule. Thread-safe.
  */
 public final class NaiveMatcher {
     private final Map<String, List<Entry>> byParty = new HashMap<>();
@@ -24,6 +26,8 @@ public final class NaiveMatcher {
     private final Map<String, List<Entry>> byHsPrefix = new HashMap<>();
     private final Map<String, List<Entry>> byOrigin = new HashMap<>();
     private final Map<String, List<Entry>> byDestination = new HashMap<>();
+    private final NavigableMap<Long, List<Entry>> byMinWeightG = new TreeMap<>();
+    private final NavigableMap<Long, List<Entry>> byMinValueCents = new TreeMap<>();
     private final List<Entry> unkeyedEntries = new ArrayList<>();
     private final int maxKeyLength;
 
@@ -44,10 +48,20 @@ public final class NaiveMatcher {
                 || addUnderKeys(byUnNumber, conditions.unNumbers(), number -> number, entry)
                 || addUnderKeys(byHsPrefix, conditions.hsPrefixes(), prefix -> prefix, entry)
                 || addUnderKeys(byOrigin, conditions.source().origin(), NaiveMatcher::foldCountry, entry)
-                || addUnderKeys(byDestination, conditions.source().destination(), NaiveMatcher::foldCountry, entry);
+                || addUnderKeys(byDestination, conditions.source().destination(), NaiveMatcher::foldCountry, entry)
+                || addUnderMinimum(byMinWeightG, conditions.source().minWeightG(), entry)
+                || addUnderMinimum(byMinValueCents, conditions.source().minValueCents(), entry);
         if (!isKeyed) {
             unkeyedEntries.add(entry);
         }
+    }
+
+    private static boolean addUnderMinimum(
+            Map<Long, List<Entry>> entriesByMinimum, @Nullable Long minimum, Entry entry) {
+        return minimum != null
+                && entriesByMinimum
+                        .computeIfAbsent(minimum, _ -> new ArrayList<>())
+                        .add(entry);
     }
 
     private static <T> boolean addUnderKeys(
@@ -65,6 +79,12 @@ public final class NaiveMatcher {
         ParsedScan parsed = ParsedScan.parse(scan);
         List<List<Entry>> candidates = new ArrayList<>();
         candidates.add(unkeyedEntries);
+        if (scan.weightG() != null) {
+            candidates.addAll(byMinWeightG.headMap(scan.weightG(), true).values());
+        }
+        if (scan.valueCents() != null) {
+            candidates.addAll(byMinValueCents.headMap(scan.valueCents(), true).values());
+        }
         addTextCandidates(byParty, parsed.shipper(), candidates);
         addTextCandidates(byParty, parsed.consignee(), candidates);
         addLongNameCandidates(scan.shipper(), parsed.shipper(), candidates);

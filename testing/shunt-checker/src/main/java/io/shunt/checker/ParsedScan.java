@@ -2,8 +2,6 @@ package io.shunt.checker;
 
 import io.shunt.api.Scan;
 import java.util.List;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** A scan with its fields in the form that conditions compare: the readings of a text, and the codes of a code field. */
 record ParsedScan(
@@ -15,19 +13,21 @@ record ParsedScan(
         List<String> unNumbers,
         List<String> origins,
         List<String> destinations) {
+    private static final CachingParser<Text> PARTIES = new CachingParser<>(PartyName::parseField);
+    private static final CachingParser<Text> DESCRIPTIONS = new CachingParser<>(Text::parseField);
+    private static final CachingParser<String> HS_CODES = new CachingParser<>(NaiveCodes::parseHsCodes);
+    private static final CachingParser<String> UN_NUMBERS = new CachingParser<>(NaiveCodes::parseUnNumbers);
+    private static final CachingParser<String> COUNTRIES = new CachingParser<>(NaiveCodes::parseCountries);
+
     static ParsedScan parse(Scan scan) {
         return new ParsedScan(
                 scan,
-                parseField(scan.shipper(), PartyName::parseField),
-                parseField(scan.consignee(), PartyName::parseField),
-                parseField(scan.description(), Text::parseField),
-                parseField(scan.hsCode(), NaiveCodes::parseHsCodes),
-                parseField(scan.unNumber(), NaiveCodes::parseUnNumbers),
-                parseField(scan.origin(), NaiveCodes::parseCountries),
-                parseField(scan.destination(), NaiveCodes::parseCountries));
-    }
-
-    private static <T> List<T> parseField(@Nullable String field, Function<String, List<T>> parser) {
-        return field == null ? List.of() : parser.apply(field);
+                PARTIES.parseField(scan.shipper()),
+                PARTIES.parseField(scan.consignee()),
+                DESCRIPTIONS.parseField(scan.description()),
+                HS_CODES.parseField(scan.hsCode()),
+                UN_NUMBERS.parseField(scan.unNumber()),
+                COUNTRIES.parseField(scan.origin()),
+                COUNTRIES.parseField(scan.destination()));
     }
 }

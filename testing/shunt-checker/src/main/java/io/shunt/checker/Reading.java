@@ -38,8 +38,9 @@ final class Reading {
     static final UnicodeSet DASHES = new UnicodeSet("[:Dash:]").freeze();
     private static final UnicodeSet CASELESS_LETTERS = new UnicodeSet("[[:Lo:]-[:sc=Latin:]]").freeze();
     private static final UnicodeSet KANA = new UnicodeSet("[[:Lo:]&[[:sc=Hiragana:][:sc=Katakana:]]]").freeze();
-    private static final Pattern KOREAN_FORM_EDGE =
-            Pattern.compile("(?=%1$s)|(?<=%1$s)".formatted(WordLists.toRegex(WordLists.KOREAN_FORMS)));
+    // The tests for a character outside ASCII change no match, and spare most text the alternatives.
+    private static final Pattern KOREAN_FORM_EDGE = Pattern.compile(
+            "(?=\\P{ASCII})(?=%1$s)|(?<=\\P{ASCII})(?<=%1$s)".formatted(WordLists.toRegex(WordLists.KOREAN_FORMS)));
     private static final UnicodeSet HIRAGANA = new UnicodeSet(0x3041, 0x3096).freeze();
     private static final Pattern LATIN_VARIANT_NAME =
             Pattern.compile("LATIN SMALL LETTER ([A-Z]) WITH .*|LATIN LETTER SMALL CAPITAL ([A-Z])");
