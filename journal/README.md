@@ -68,6 +68,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Isolating scorers](decisions/scorer-isolation.md)
 - [One scan ended every worker (K22)](decisions/scorer-processes.md)
 - [Sealed scorer files, and processes for each scorer (K71)](decisions/sealed-scorer-files.md)
+- [Batches and a declared concurrency for scorers](decisions/scorer-batches.md)
 - [Shared health, and why screens miss with 320 clients](decisions/shared-health.md)
 - [Simulator and checker](decisions/simulator.md)
 - [The old engine under a real site's load](decisions/site-baseline.md)

@@ -190,13 +190,7 @@ public final class PeerNode {
         return new PeerWorker(
                 loop,
                 processor,
-                decorators.decorateScorer(
-                        Scorers.createAll(
-                                        clusterFile.config().scorers(),
-                                        clusterFile.path().resolveSibling(""),
-                                        processor)
-                                .getFirst(),
-                        processor),
+                decorators.decorateScorer(Scorers.createStandIn(config.scorers().getFirst(), processor), processor),
                 scorerBlocks ? Executors.newFixedThreadPool(PeerTuning.SCORER_THREADS.getValue()) : null,
                 matcher,
                 Math.round(config.joinCostUs() * 1_000));

@@ -10,6 +10,8 @@ package io.shunt.api;
  * on all that try it costs only the queries that hold it: see {@link OnScoreError}. A scorer runs in child processes of its
  * worker, which kills and replaces them without notice, so the constructor can run many times, and in several at once.
  *
+ * <p>A call may block. To score several scans in one call, implement {@link BatchScorer} instead.
+ *
  * <p>The cluster file names the class. It needs a public constructor that takes no arguments, or one that takes its
  * settings as a {@code Map<String, String>}.
  */

@@ -3,7 +3,6 @@ package io.shunt.coordinator;
 import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.api.Scorer;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.codec.ScanCodec;
@@ -20,6 +19,9 @@ import io.shunt.testkit.TimerProcessor;
 import io.shunt.worker.StandInScorer;
 import io.shunt.worker.Worker;
 import io.shunt.worker.WorkerSettings;
+import io.shunt.worker.scoring.LoadedScorer;
+import io.shunt.worker.scoring.ScorerAdapter;
+import io.shunt.worker.scoring.ScorerLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -89,8 +91,12 @@ class ScorerStageTest {
             state.addMembers(
                     Member.newBuilder().setId(node.getId()).setRole(index < 3 ? NodeRole.INTAKE : NodeRole.RULE));
             var processor = new TimerProcessor(cluster.scheduler, node.getLoop());
-            List<Scorer> scorers = SCORER_NAMES.stream()
-                    .<Scorer>map(name -> new StandInScorer(name, scorerCostNanos, processor))
+            List<LoadedScorer> scorers = SCORER_NAMES.stream()
+                    .map(name -> LoadedScorer.createInWorker(
+                            name,
+                            new ScorerAdapter(new StandInScorer(name, scorerCostNanos, processor)),
+                            ScorerLimits.UNDECLARED,
+                            processor))
                     .toList();
             node.start(
                     cluster.topology,

@@ -7,9 +7,12 @@ import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.worker.StandInScorer;
+import io.shunt.worker.scoring.BatchRunner;
 import io.shunt.worker.scoring.ScoreException;
+import io.shunt.worker.scoring.ScorerAdapter;
+import io.shunt.worker.scoring.ScorerLimits;
 import io.shunt.worker.scoring.ScorerSandbox;
-import java.util.List;
+import io.shunt.worker.scoring.ThreadBatchRunner;
 import java.util.Objects;
 
 /** Scorer processes on the virtual clock. A scan's description selects its effect on the process. A kill ends no call, so a lock is held until it expires. */
@@ -48,13 +51,8 @@ final class SimulatedSandbox implements ScorerSandbox {
     }
 
     @Override
-    public List<Scorer> getSharedScorers() {
-        return List.of(shared);
-    }
-
-    @Override
-    public List<Scorer> getIsolatedScorers() {
-        return List.of(isolated);
+    public BatchRunner getIsolatedRunner() {
+        return new ThreadBatchRunner(worker.processor, new ScorerAdapter(isolated), ScorerLimits.UNDECLARED);
     }
 
     @Override
@@ -81,11 +79,6 @@ final class SimulatedSandbox implements ScorerSandbox {
     @Override
     public boolean prepareIsolatedProcess() {
         return getNowNanos() >= isolated.readyAtNanos;
-    }
-
-    @Override
-    public void close() {
-        throw new UnsupportedOperationException("a worker never closes its sandbox");
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.Action;
+import io.shunt.api.BatchScorer;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleMatcher.Match;
@@ -73,8 +74,11 @@ import io.shunt.worker.StandInScorer;
 import io.shunt.worker.ThrottledProcessor;
 import io.shunt.worker.Worker;
 import io.shunt.worker.WorkerSettings;
+import io.shunt.worker.scoring.LoadedScorer;
+import io.shunt.worker.scoring.ScorerAdapter;
+import io.shunt.worker.scoring.ScorerLimits;
 import io.shunt.worker.scoring.ScorerSandbox;
-import io.shunt.worker.scoring.ScorerSource;
+import io.shunt.worker.scoring.ThreadBatchRunner;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -88,6 +92,7 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -98,6 +103,12 @@ final class TestCluster {
     static final Instant NOW = Instant.ofEpochMilli(VirtualScheduler.START_EPOCH_MILLIS);
     static final List<String> INTAKE_IDS = List.of("intake-0", "intake-1", "intake-2", "intake-3");
     static final List<String> JOIN_IDS = List.of("rule-0", "rule-1", "rule-2", "mixed-0");
+
+    /** A worker reads it when it scores its first row. */
+    ScorerLimits scorerLimits = ScorerLimits.UNDECLARED;
+
+    BiFunction<Scorer, Processor, BatchScorer> scorerAdapter = (scorer, _) -> new ScorerAdapter(scorer);
+
     static final long MAX_HEAP_BYTES = 256 << 20;
 
     private static final ByteString TOKEN_HASH = ByteString.copyFromUtf8("token");
@@ -430,20 +441,20 @@ final class TestCluster {
         };
         worker.scorerByDigest.put(0L, scorer);
         WorkerSettings settings = new WorkerSettings(
-                new ScorerSource() {
-                    @Override
-                    public List<Scorer> findScorers(long digest) {
-                        return worker.scorerByDigest.containsKey(digest)
-                                ? List.of(scan ->
-                                        worker.scorerByDigest.get(digest).score(scan))
-                                : null;
-                    }
-
-                    @Override
-                    public ScorerSandbox findSandbox(long digest) {
-                        return worker.sandbox;
-                    }
-                },
+                digest -> worker.scorerByDigest.containsKey(digest)
+                        ? List.of(new LoadedScorer(
+                                "risk",
+                                scorerLimits,
+                                new ThreadBatchRunner(
+                                        processor,
+                                        scorerAdapter.apply(
+                                                scan -> worker.scorerByDigest
+                                                        .get(digest)
+                                                        .score(scan),
+                                                processor),
+                                        scorerLimits),
+                                worker.sandbox))
+                        : null,
                 2 * scoreCostNanos,
                 cores);
         worker.component = new Worker(

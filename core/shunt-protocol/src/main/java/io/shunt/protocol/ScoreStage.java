@@ -1,8 +1,10 @@
 package io.shunt.protocol;
 
+import java.util.List;
+
 /**
- * Consecutive scorers of one digest that run together on a row.
+ * The scorers of one digest that a request runs on its rows.
  *
- * @param firstScorerIndex in the topology's scorer names
+ * @param scorerIndexes in the topology's scorer names, in the order of the scores
  */
-public record ScoreStage(long scorerDigest, int firstScorerIndex, int scorerCount) {}
+public record ScoreStage(long scorerDigest, List<Integer> scorerIndexes) {}

@@ -18,6 +18,7 @@ final class LoadEstimator {
     private long utilizationAtNanos;
     private long loopBusyNanos;
     private int scoringTaskCount;
+    private boolean scorersWait;
     private long scoringChangedAtNanos;
     private long unrecordedScoringNanos;
     private double unrecordedScoreWorkNanos;
@@ -37,7 +38,8 @@ final class LoadEstimator {
 
     /** Changes the number of tasks that wait for scores. Scorers that block share threads, so that time is the sample. */
     void addScoringTasks(int count, long nowNanos) {
-        unrecordedScoringNanos += Math.min(parallelism, scoringTaskCount) * (nowNanos - scoringChangedAtNanos);
+        unrecordedScoringNanos +=
+                scorersWait ? 0 : Math.min(parallelism, scoringTaskCount) * (nowNanos - scoringChangedAtNanos);
         scoringChangedAtNanos = nowNanos;
         scoringTaskCount += count;
     }
@@ -46,15 +48,25 @@ final class LoadEstimator {
         unrecordedScoreWorkNanos += (double) workNanos;
     }
 
-    /** Follows the rows of one run of the scorers. {@code runnableNanos} excludes the time in which they blocked. */
-    void recordScoreRun(long cpuNanos, long runnableNanos, long nowNanos) {
+    /** Sets {@code Task.scorers_wait}. One worker cannot tell a scorer's wait from a wait for a core, but a coordinator compares workers. */
+    void setScorersWait(boolean newScorersWait) {
+        scorersWait = newScorersWait;
+    }
+
+    /** See {@link io.shunt.worker.scoring.ScorerExecutor.BatchObserver}. */
+    void recordScoreBatch(long cpuNanos, long runnableNanos, long capacityNanos) {
+        long nowNanos = loop.nanoTime();
         addScoringTasks(0, nowNanos);
+        // Waits overlap, so a batch costs only its share of the scorer's concurrency, or else its CPU time.
+        long busyNanos =
+                scorersWait ? Math.max(capacityNanos * parallelism, (long) (cpuNanos / nominalSpeed)) : runnableNanos;
+        unrecordedScoringNanos += scorersWait ? busyNanos : 0;
         if (unrecordedScoreWorkNanos > 0) {
             scoreSpeed.record(unrecordedScoreWorkNanos, unrecordedScoringNanos, nowNanos);
             unrecordedScoreWorkNanos = 0;
             unrecordedScoringNanos = 0;
         }
-        recordBusyTime(cpuNanos, runnableNanos, 0, nowNanos);
+        recordBusyTime(cpuNanos, busyNanos, 0, nowNanos);
     }
 
     /** Under a CPU quota, short work runs faster than the worker can sustain. */

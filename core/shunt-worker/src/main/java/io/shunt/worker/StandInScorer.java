@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
-import io.shunt.protocol.runtime.Processor;
+import io.shunt.protocol.runtime.ThreadOperations;
 import java.util.zip.CRC32;
 
 /** Blocks and burns CPU time for each row as configured, and returns {@code CRC32(UTF-8(name + ":" + parcel)) mod 1000}. */
@@ -12,13 +12,13 @@ public final class StandInScorer implements Scorer {
     private final byte[] prefix;
     private final long costNanos;
     private final long waitNanos;
-    private final Processor processor;
+    private final ThreadOperations processor;
 
-    public StandInScorer(String name, long costNanos, Processor processor) {
+    public StandInScorer(String name, long costNanos, ThreadOperations processor) {
         this(name, costNanos, 0, processor);
     }
 
-    public StandInScorer(String name, long costNanos, long waitNanos, Processor processor) {
+    public StandInScorer(String name, long costNanos, long waitNanos, ThreadOperations processor) {
         this.prefix = (name + ":").getBytes(UTF_8);
         this.costNanos = costNanos;
         this.waitNanos = waitNanos;
@@ -48,12 +48,12 @@ public final class StandInScorer implements Scorer {
     }
 
     /** Burns {@code costNanos} times the scan's cost factor. */
-    public static void burnRowCost(Processor processor, long costNanos, Scan scan) {
+    public static void burnRowCost(ThreadOperations processor, long costNanos, Scan scan) {
         Double costFactor = scan.costFactor();
         burnRowCost(processor, costNanos, costFactor == null ? 1 : costFactor);
     }
 
-    static void burnRowCost(Processor processor, long costNanos, double costFactor) {
+    static void burnRowCost(ThreadOperations processor, long costNanos, double costFactor) {
         if (costNanos > 0) {
             processor.burn(Math.round(costNanos * costFactor));
         }

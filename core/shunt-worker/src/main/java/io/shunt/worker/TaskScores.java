@@ -51,14 +51,14 @@ final class TaskScores implements ScoreListener {
 
     void start(ScorerExecutor executor) {
         Task request = task.request;
-        var stage =
-                new ScoreStage(request.getScorerDigest(), request.getScorerIndexes(0), request.getScorerIndexesCount());
+        var stage = new ScoreStage(request.getScorerDigest(), request.getScorerIndexesList());
+        estimator.setScorersWait(request.getScorersWait());
         estimator.addScoringTasks(1, loop.nanoTime());
         job = executor.submit(stage, task.payloads, this::getQueryHash, task.dueNanos, task.deadlineNanos, this);
         scheduleCheck();
     }
 
-    /** Returns 0 for a coordinator of 0.2.0, which sends no hashes. */
+    /** Returns 0 if the task has no hashes. */
     private int getQueryHash(int rowIndex) {
         Task request = task.request;
         int queryIndex = 0;

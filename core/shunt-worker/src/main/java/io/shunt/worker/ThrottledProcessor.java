@@ -56,6 +56,26 @@ public final class ThrottledProcessor extends ForwardingProcessor {
         };
     }
 
+    @Override
+    public void chargeChildCpu(long startNanos, long cpuNanos, Runnable onCharged) {
+        if (isLimited()) {
+            delayCompletion(startNanos - MAX_CARRY_NANOS, cpuNanos, coreLimit.getAsDouble(), onCharged);
+        } else {
+            onCharged.run();
+        }
+    }
+
+    private void delayCompletion(long startNanos, long cpuNanos, double cores, Runnable onFinished) {
+        long chargeNanos = cpuNanos > MAX_CHARGED_CPU_NANOS ? 0 : (long) (cpuNanos / cores);
+        throttledUntilNanos = Math.max(throttledUntilNanos, startNanos) + chargeNanos;
+        long delayNanos = Math.max(throttledUntilNanos, startNanos + chargeNanos * getParallelism()) - loop.nanoTime();
+        if (delayNanos > MAX_CARRY_NANOS) {
+            loop.schedule(delayNanos, onFinished);
+        } else {
+            onFinished.run();
+        }
+    }
+
     private boolean isLimited() {
         return coreLimit.getAsDouble() <= getParallelism();
     }
@@ -87,18 +107,7 @@ public final class ThrottledProcessor extends ForwardingProcessor {
         }
 
         void chargeCpu() {
-            long delayNanos = isExempt || cpuNanos > MAX_CHARGED_CPU_NANOS ? 0 : (long) (cpuNanos / cores);
-            throttledUntilNanos = Math.max(throttledUntilNanos, startNanos) + delayNanos;
-            finishAt(Math.max(throttledUntilNanos, startNanos + delayNanos * getParallelism()));
-        }
-
-        private void finishAt(long finishNanos) {
-            long delayNanos = finishNanos - loop.nanoTime();
-            if (delayNanos > MAX_CARRY_NANOS) {
-                loop.schedule(delayNanos, onFinished);
-            } else {
-                onFinished.run();
-            }
+            delayCompletion(startNanos, isExempt ? 0 : cpuNanos, cores, onFinished);
         }
     }
 }

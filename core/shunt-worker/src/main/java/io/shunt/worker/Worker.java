@@ -77,9 +77,8 @@ public final class Worker implements Component {
         this.scanSource = scanSource;
         this.ruleVersions = ruleVersions;
         estimator = new LoadEstimator(loop, settings.cpuCores(), processor.getParallelism());
-        scorerExecutor = new ScorerExecutor(context, processor, settings.scorers(), settings.cpuCores());
-        scorerExecutor.setRunObserver(
-                (cpuNanos, runnableNanos) -> estimator.recordScoreRun(cpuNanos, runnableNanos, loop.nanoTime()));
+        scorerExecutor =
+                new ScorerExecutor(context, settings.scorers(), settings.cpuCores(), estimator::recordScoreBatch);
         scoreRequestServer = new ScoreRequestServer(context, scorerExecutor);
         joinExecutor = new JoinExecutor(
                 loop, processor, estimator, settings.joinCostNanos(), this::isActive, this::sendOutput);
@@ -104,6 +103,7 @@ public final class Worker implements Component {
         WorkerLoad.Builder load = estimator
                 .describeLoad(loop.nanoTime())
                 .setDraining(draining)
+                .addAllScorers(scorerExecutor.describeStatistics(loop.nanoTime()))
                 .setCannotScore(!scorerExecutor.canScore());
         if (ruleVersions != null) {
             load.setNewestRuleVersion(ruleVersions.getNewestVersion())

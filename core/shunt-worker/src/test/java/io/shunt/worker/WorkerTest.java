@@ -24,6 +24,9 @@ import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.TimerProcessor;
 import io.shunt.testkit.VirtualScheduler;
+import io.shunt.worker.scoring.LoadedScorer;
+import io.shunt.worker.scoring.ScorerAdapter;
+import io.shunt.worker.scoring.ScorerLimits;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -63,7 +66,13 @@ class WorkerTest {
         };
         worker = new Worker(
                 node.getContext(),
-                new WorkerSettings(digest -> digest == 0 ? List.of(scorer) : null, 0, 1),
+                new WorkerSettings(
+                        digest -> digest == 0
+                                ? List.of(LoadedScorer.createInWorker(
+                                        "risk", new ScorerAdapter(scorer), ScorerLimits.UNDECLARED, processor))
+                                : null,
+                        0,
+                        1),
                 processor,
                 new FilteredScanSource(
                         (_, onPage) -> onPage.accept(createPage()),

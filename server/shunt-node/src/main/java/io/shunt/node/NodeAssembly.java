@@ -1,6 +1,5 @@
 package io.shunt.node;
 
-import io.shunt.api.Scorer;
 import io.shunt.catalog.CatalogClient;
 import io.shunt.catalog.CatalogReplica;
 import io.shunt.catalog.ReplicatedLog;
@@ -18,7 +17,9 @@ import io.shunt.coordinator.admin.StatusReporter;
 import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.MemberConfig;
+import io.shunt.node.config.ScorerConfig;
 import io.shunt.node.fault.FaultDecorators;
+import io.shunt.node.sandbox.ProcessSandbox;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.LoopGroup;
@@ -42,14 +43,15 @@ import io.shunt.worker.FilteredScanSource;
 import io.shunt.worker.SliceReader;
 import io.shunt.worker.Worker;
 import io.shunt.worker.WorkerSettings;
-import io.shunt.worker.scoring.ScorerSandbox;
+import io.shunt.worker.scoring.LoadedScorer;
+import io.shunt.worker.scoring.ScorerAdapter;
+import io.shunt.worker.scoring.ScorerLimits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -207,7 +209,7 @@ public final class NodeAssembly implements Component {
         ClusterConfig config = clusterFile.config();
         double cores = getCores(member);
         Processor processor = faults.decorateProcessor(resources.createProcessor(cores), cores, context);
-        ScorerVersions scorers = createScorerVersions(processor);
+        ScorerVersions scorers = createScorerVersions(processor, cores);
         var settings = new WorkerSettings(scorers, Math.round(config.joinCostUs() * 1_000), cores);
         Worker worker = add(new Worker(context, settings, processor, scans, rules));
         drainAction = worker::drain;
@@ -219,14 +221,14 @@ public final class NodeAssembly implements Component {
         return worker;
     }
 
-    private ScorerVersions createScorerVersions(Processor processor) throws IOException {
+    private ScorerVersions createScorerVersions(Processor processor, double cores) throws IOException {
         ScorerArchive archive = resources.getScorerArchive();
         var versions = add(new ScorerVersions(
                 context,
                 archive,
                 archive.addVersion(
                         clusterFile.config().scorers(), clusterFile.path().resolveSibling("")),
-                version -> loadScorers(version, processor),
+                version -> loadScorers(version, processor, cores),
                 resources.createExecutor("scorer-load")));
         if (versions.hasConfiguredScorers()) {
             add(new ScorerRegistration(context, versions.describeScorers()));
@@ -234,18 +236,22 @@ public final class NodeAssembly implements Component {
         return versions;
     }
 
-    private ScorerVersions.LoadedScorers loadScorers(ScorerArchive.Version version, Processor processor)
+    private ScorerVersions.LoadedScorers loadScorers(ScorerArchive.Version version, Processor processor, double cores)
             throws IOException {
-        UnaryOperator<Scorer> decorator = scorer -> faults.decorateScorer(scorer, processor);
-        ScorerSandbox sandbox = resources.openSandbox(version, processor, decorator);
-        return new ScorerVersions.LoadedScorers(
-                version,
-                sandbox != null
-                        ? sandbox.getSharedScorers()
-                        : Scorers.createAll(version.scorers(), version.baseDirectory(), processor).stream()
-                                .map(decorator)
-                                .toList(),
-                sandbox);
+        ProcessSandbox sandbox = resources.openSandbox(version);
+        List<LoadedScorer> scorers = new ArrayList<>();
+        for (ScorerConfig config : version.scorers()) {
+            scorers.add(
+                    sandbox != null && config.needsChildProcess()
+                            ? sandbox.connectScorer(config, cores, context, processor, faults)
+                            : LoadedScorer.createInWorker(
+                                    config.name(),
+                                    new ScorerAdapter(
+                                            faults.decorateScorer(Scorers.createStandIn(config, processor), processor)),
+                                    Scorers.resolveLimits(config, ScorerLimits.UNDECLARED, cores),
+                                    processor));
+        }
+        return new ScorerVersions.LoadedScorers(version, scorers, sandbox == null ? () -> {} : sandbox::close);
     }
 
     /** Adds a component, before {@link #start}. */

@@ -1,19 +1,17 @@
 package io.shunt.node;
 
-import io.shunt.api.Scorer;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.distribution.IndexCache;
 import io.shunt.catalog.witness.WitnessStore;
+import io.shunt.node.sandbox.ProcessSandbox;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Processor;
 import io.shunt.query.execution.DecisionRecorder;
 import io.shunt.query.execution.QueryObserver;
 import io.shunt.storage.disk.Disk;
-import io.shunt.worker.scoring.ScorerSandbox;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What a server or the simulator supplies to a {@link NodeAssembly}, which asks only for what its role needs. */
@@ -49,9 +47,8 @@ public interface NodeResources {
         return ScorerArchive.NONE;
     }
 
-    /** Starts the processes for the scorer classes of {@code version}, or returns null if they run in this one. It blocks. */
-    default @Nullable ScorerSandbox openSandbox(
-            ScorerArchive.Version version, Processor processor, UnaryOperator<Scorer> decorator) throws IOException {
+    /** Starts the child processes of {@code version}, or returns null if its scorers run in this one. It blocks. */
+    default @Nullable ProcessSandbox openSandbox(ScorerArchive.Version version) throws IOException {
         return null;
     }
 

@@ -3,7 +3,6 @@ package io.shunt.node;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
-import io.shunt.api.Scorer;
 import io.shunt.catalog.CatalogMessages;
 import io.shunt.catalog.scorer.ScorerRegistration;
 import io.shunt.node.config.ScorerConfig;
@@ -21,7 +20,7 @@ import io.shunt.protocol.wire.LegacySettings;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeReport;
 import io.shunt.protocol.wire.ScorerReport;
-import io.shunt.worker.scoring.ScorerSandbox;
+import io.shunt.worker.scoring.LoadedScorer;
 import io.shunt.worker.scoring.ScorerSource;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -53,10 +52,7 @@ final class ScorerVersions implements Component, ScorerSource {
         LoadedScorers loadScorers(ScorerArchive.Version version) throws IOException;
     }
 
-    record LoadedScorers(
-            ScorerArchive.Version version,
-            List<Scorer> scorers,
-            @Nullable ScorerSandbox sandbox) {
+    record LoadedScorers(ScorerArchive.Version version, List<LoadedScorer> scorers, Runnable processKiller) {
         List<String> listNames() {
             return version.scorers().stream().map(ScorerConfig::name).toList();
         }
@@ -128,7 +124,7 @@ final class ScorerVersions implements Component, ScorerSource {
             return false;
         }
         try {
-            Optional.ofNullable(loader.loadScorers(legacyVersion).sandbox()).ifPresent(ScorerSandbox::close);
+            loader.loadScorers(legacyVersion).processKiller().run();
             return true;
         } catch (IOException _) {
             return false;
@@ -136,15 +132,9 @@ final class ScorerVersions implements Component, ScorerSource {
     }
 
     @Override
-    public @Nullable List<Scorer> findScorers(long scorerDigest) {
+    public @Nullable List<LoadedScorer> findScorers(long scorerDigest) {
         LoadedScorers loaded = scorersByDigest.get(scorerDigest);
         return loaded == null ? null : loaded.scorers();
-    }
-
-    @Override
-    public @Nullable ScorerSandbox findSandbox(long scorerDigest) {
-        LoadedScorers loaded = scorersByDigest.get(scorerDigest);
-        return loaded == null ? null : loaded.sandbox();
     }
 
     boolean hasConfiguredScorers() {

@@ -3,7 +3,6 @@ package io.shunt.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Scan;
-import io.shunt.api.Scorer;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.node.sandbox.ProcessSandbox;
 import java.io.IOException;
@@ -93,10 +92,11 @@ class ScorerClassLoaderTest {
     }
 
     private List<Integer> computeScores(ScorerArchive.Version loadedVersion) throws IOException {
-        try (var sandbox = new ProcessSandbox(loadedVersion, null, scorer -> scorer, directory.resolve("crash.log"))) {
-            Scorer scorer = sandbox.getSharedScorers().getFirst();
+        try (var sandbox = new ProcessSandbox(loadedVersion, directory.resolve("crash.log"))) {
+
             return List.of("class", "resource", "constructor", "call", "other providers").stream()
-                    .map(parcel -> scorer.score(
+                    .map(parcel -> sandbox.computeScore(
+                            "risk",
                             Scan.builder("intake-0", "1", Instant.EPOCH, parcel).build()))
                     .toList();
         }

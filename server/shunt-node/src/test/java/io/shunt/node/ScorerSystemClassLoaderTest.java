@@ -107,6 +107,8 @@ class ScorerSystemClassLoaderTest {
     @TempDir
     private Path directory;
 
+    private List<ScorerConfig> scorers;
+
     @Test
     void poolThreadsUseTheClassPathOfTheOnlyScorer() throws Exception {
         try (ProcessSandbox sandbox = openSandbox(describeVersion(compileScorer("Model", 1)))) {
@@ -167,13 +169,14 @@ class ScorerSystemClassLoaderTest {
     }
 
     private ProcessSandbox openSandbox(ScorerArchive.Version version) throws IOException {
-        return ProcessSandbox.openWithoutStandIns(version, directory.resolve("crash.log"));
+        scorers = version.scorers();
+        return new ProcessSandbox(version, directory.resolve("crash.log"));
     }
 
-    private static List<Integer> computeScores(ProcessSandbox sandbox, String poolName) {
+    private List<Integer> computeScores(ProcessSandbox sandbox, String poolName) {
         Scan scan = Scan.builder("intake-0", "1", Instant.EPOCH, poolName).build();
-        return sandbox.getSharedScorers().stream()
-                .map(scorer -> scorer.score(scan))
+        return scorers.stream()
+                .map(scorer -> sandbox.computeScore(scorer.name(), scan))
                 .toList();
     }
 }

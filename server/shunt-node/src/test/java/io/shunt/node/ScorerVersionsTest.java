@@ -14,6 +14,10 @@ import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.VirtualScheduler;
+import io.shunt.worker.scoring.LoadedScorer;
+import io.shunt.worker.scoring.ScorerAdapter;
+import io.shunt.worker.scoring.ScorerLimits;
+import io.shunt.worker.scoring.ThreadBatchRunner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,10 +129,7 @@ class ScorerVersionsTest {
 
         assertThat(computeActiveScore(versions)).isEqualTo(100);
         assertThat(createReport(versions).getScorerDigest()).isNotEqualTo(LEGACY_DIGEST);
-        assertThat(versions.findScorers(computeDigest(SPLIT_SETTINGS))
-                        .getFirst()
-                        .score(null))
-                .isEqualTo(900);
+        assertThat(computeScore(versions, computeDigest(SPLIT_SETTINGS))).isEqualTo(900);
     }
 
     @Test
@@ -221,15 +222,22 @@ class ScorerVersionsTest {
         lastLoadedVersion = version;
         return new ScorerVersions.LoadedScorers(
                 version,
-                List.of(_ ->
-                        Integer.parseInt(version.scorers().getFirst().settings().getOrDefault("weight", "100"))),
-                null);
+                List.of(LoadedScorer.createInWorker(
+                        "risk",
+                        new ScorerAdapter(_ -> Integer.parseInt(
+                                version.scorers().getFirst().settings().getOrDefault("weight", "100"))),
+                        ScorerLimits.UNDECLARED,
+                        null)),
+                () -> {});
     }
 
     private static int computeActiveScore(ScorerVersions versions) {
-        return versions.findScorers(HexFormat.fromHexDigitsToLong(LEGACY_DIGEST))
-                .getFirst()
-                .score(null);
+        return computeScore(versions, HexFormat.fromHexDigitsToLong(LEGACY_DIGEST));
+    }
+
+    private static int computeScore(ScorerVersions versions, long digest) {
+        var runner = (ThreadBatchRunner) versions.findScorers(digest).getFirst().runner();
+        return ((ScorerAdapter) runner.scorer()).scorer().score(null);
     }
 
     private static NodeReport createReport(ScorerVersions versions) {

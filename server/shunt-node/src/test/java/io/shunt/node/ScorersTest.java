@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
 import io.shunt.node.config.ScorerConfig;
+import io.shunt.worker.scoring.ScorerAdapter;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -53,10 +53,7 @@ class ScorersTest {
     }
 
     private static Scorer createScorer(String className, Map<String, String> settings) throws IOException {
-        return Scorers.createAll(
-                        List.of(ScorerConfig.createForClass("model", className, List.of(), settings)),
-                        Path.of(""),
-                        null)
-                .getFirst();
+        ScorerConfig config = ScorerConfig.createForClass("model", className, List.of(), settings);
+        return ((ScorerAdapter) Scorers.createInstance(config, ScorersTest.class.getClassLoader())).scorer();
     }
 }

@@ -16,7 +16,7 @@ public abstract class SimulatedProcessor implements Processor {
     private final VirtualScheduler scheduler;
     protected final SimulatedEventLoop loop;
     private long totalCpuNanos;
-    private boolean reportsBlockedTime;
+
     private @Nullable SimulatedThread currentThread;
 
     protected SimulatedProcessor(VirtualScheduler scheduler, SimulatedEventLoop loop) {
@@ -57,16 +57,6 @@ public abstract class SimulatedProcessor implements Processor {
         return currentThread == null ? totalCpuNanos : currentThread.cpuNanos;
     }
 
-    /** Makes this processor report its threads' sleeps as blocked time, as a scorer process on Linux does. */
-    public void enableBlockedTime() {
-        reportsBlockedTime = true;
-    }
-
-    @Override
-    public long getBlockedTimeNanos() {
-        return reportsBlockedTime && currentThread != null ? currentThread.totalSleepNanos : 0;
-    }
-
     @Override
     public void burn(long cpuNanos) {
         totalCpuNanos += cpuNanos;
@@ -77,9 +67,7 @@ public abstract class SimulatedProcessor implements Processor {
 
     @Override
     public void sleep(long durationNanos) {
-        SimulatedThread thread = requireNonNull(currentThread);
-        thread.sleepNanos += durationNanos;
-        thread.totalSleepNanos += durationNanos;
+        requireNonNull(currentThread).sleepNanos += durationNanos;
     }
 
     @Override
@@ -92,7 +80,7 @@ public abstract class SimulatedProcessor implements Processor {
         private final Runnable onFinished;
         private long cpuNanos;
         private long sleepNanos;
-        private long totalSleepNanos;
+
         private long spinEndNanos;
         private boolean throttled;
         private boolean finished;

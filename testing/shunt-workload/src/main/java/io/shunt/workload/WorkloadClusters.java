@@ -3,7 +3,6 @@ package io.shunt.workload;
 import io.shunt.api.Conditions;
 import io.shunt.node.config.ClusterSpec;
 import io.shunt.node.config.ScorerConfig;
-import io.shunt.node.fault.ProcessStandIn;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.workload.Workload.SecondScorer;
 import java.util.ArrayList;
@@ -54,9 +53,8 @@ public final class WorkloadClusters {
     }
 
     private static ScorerConfig createStandIn(String name, long costNanos, long waitNanos, boolean usesProcess) {
-        return usesProcess
-                ? ProcessStandIn.createConfig(name, costNanos, waitNanos)
-                : new ScorerConfig(
-                        name, costNanos / 1e3, waitNanos == 0 ? null : waitNanos / 1e3, null, List.of(), Map.of());
+        var config = new ScorerConfig(
+                name, costNanos / 1e3, waitNanos == 0 ? null : waitNanos / 1e3, null, List.of(), Map.of());
+        return usesProcess ? config.withChildProcess() : config;
     }
 }

@@ -1,5 +1,7 @@
 package io.shunt.cli.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleMatcher.Match;
@@ -25,7 +27,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -136,7 +137,7 @@ final class TestCommand implements Callable<Integer> {
         }
         ScorerArchive.Version configured =
                 ScorerDigests.describeVersion(configs, file.path().resolveSibling(""));
-        return ProcessSandbox.openWithoutStandIns(
+        return new ProcessSandbox(
                 configured.resolveDigest(isParentFirst ? configured.legacyDigest() : configured.digest()),
                 file.path().resolveSibling("scorer-crash.log"));
     }
@@ -144,16 +145,14 @@ final class TestCommand implements Callable<Integer> {
     private Map<String, Scorer> createScorers(@Nullable ProcessSandbox sandbox) throws IOException {
         Map<String, Scorer> scorers = new LinkedHashMap<>();
         if (connection.getDirectory() != null) {
-            Iterator<Scorer> classScorers = sandbox == null
-                    ? Collections.emptyIterator()
-                    : sandbox.getSharedScorers().iterator();
+
             for (ScorerConfig config :
                     ClusterDirectory.open(connection.getDirectory()).getConfig().scorers()) {
                 scorers.put(
                         config.name(),
                         config.className() == null
                                 ? StandInScorer.createWithoutCost(config.name())
-                                : classScorers.next());
+                                : scan -> requireNonNull(sandbox).computeScore(config.name(), scan));
             }
         }
         fixedScores.forEach((name, score) -> scorers.put(name, _ -> score));

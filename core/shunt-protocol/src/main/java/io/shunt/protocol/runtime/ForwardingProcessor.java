@@ -29,8 +29,8 @@ public abstract class ForwardingProcessor implements Processor {
     }
 
     @Override
-    public long getBlockedTimeNanos() {
-        return delegate.getBlockedTimeNanos();
+    public void chargeChildCpu(long startNanos, long cpuNanos, Runnable onCharged) {
+        delegate.chargeChildCpu(startNanos, cpuNanos, onCharged);
     }
 
     @Override

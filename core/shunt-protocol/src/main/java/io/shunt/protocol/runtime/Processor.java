@@ -1,7 +1,7 @@
 package io.shunt.protocol.runtime;
 
 /** The CPU on which a worker runs its stages: real threads in a server, and a virtual CPU in the simulator. */
-public interface Processor {
+public interface Processor extends ThreadOperations {
     /** Work in steps, so that a simulator can let time pass between them. */
     @FunctionalInterface
     interface Steps {
@@ -33,20 +33,8 @@ public interface Processor {
      */
     IsolatedThread runIsolated(Steps steps, Runnable onFinished);
 
-    /** Returns the CPU time of the calling thread. Only differences within one slice are meaningful. */
-    long getCpuTimeNanos();
-
-    /** Like {@link #getCpuTimeNanos}, for the time in which scorers are known to have blocked. Waiting for a core is not blocking. */
-    default long getBlockedTimeNanos() {
-        return 0;
+    /** Counts the CPU time that a child process has used since {@code startNanos} against any limit, and runs {@code onCharged} once that allows it. Only the event loop calls it. */
+    default void chargeChildCpu(long startNanos, long cpuNanos, Runnable onCharged) {
+        onCharged.run();
     }
-
-    /** Consumes CPU time on the calling thread. The stand-in operators call it from within a slice. */
-    void burn(long cpuNanos);
-
-    /** Blocks an isolated thread without using CPU time, and ignores interrupts. For stand-ins. */
-    void sleep(long durationNanos);
-
-    /** Uses all the CPU time that an isolated thread gets within {@code durationNanos}. For stand-ins. */
-    void spin(long durationNanos);
 }

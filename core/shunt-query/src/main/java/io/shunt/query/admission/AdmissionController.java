@@ -4,7 +4,6 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.SchedulerConfig;
-import io.shunt.query.cost.Work;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -111,9 +110,8 @@ public final class AdmissionController {
 
     /** Approximates {@link #selectVictims} for one query. If the victim is another, the next review sheds it. */
     private boolean isVictimInSnapshot(Candidate newcomer, long nowNanos) {
-        BacklogSnapshot.LatenessTest test = (query, rowCount) -> predictDrainNanos(rowCount)
-                > getUsableShare()
-                        * computeCapacityNanos(query.getDeadlineNanos() - nowNanos - getMarginNanos(query), getShare());
+        BacklogSnapshot.LatenessTest test = (query, rowCount) ->
+                predictDrainNanos(rowCount) > computeUsableNanos(query, getUsableShare(), getShare(), nowNanos);
         if (snapshot == null) {
             snapshot = new BacklogSnapshot(sortByDeadline(), test);
             rowCountSinceSnapshot = 0;
@@ -130,6 +128,13 @@ public final class AdmissionController {
     /** The last rows of a query wait on their workers, and may need a replacement. */
     private long getMarginNanos(Candidate query) {
         return Math.min(config.getStepNanos(query.getTimeoutNanos()), 4 * config.maxBatchNanos);
+    }
+
+    /** Returns the longest drain time that {@code query} allows. It always covers the rows that wait in scorers, and some to replace them. */
+    private double computeUsableNanos(Candidate query, double usableShare, double share, long nowNanos) {
+        long horizonNanos = query.getDeadlineNanos() - nowNanos - getMarginNanos(query);
+        long waitNanos = Math.clamp(horizonNanos, 0, 3 * model.getScoreWaitNanos() / 2);
+        return waitNanos + usableShare * computeCapacityNanos(horizonNanos - waitNanos, share);
     }
 
     private double getShedShare() {
@@ -182,7 +187,7 @@ public final class AdmissionController {
         double sample = wasSaturated ? getRowNanos() * finishedRowCount / elapsedNanos : model.getWorkerShare();
         double weight = elapsedNanos / (elapsedNanos + config.memoryNanos);
         measuredShare += (sample - measuredShare) * weight;
-        meanRowNanos = getRowNanos() + (predictRowNanos() - getRowNanos()) * weight;
+        meanRowNanos = getRowNanos() + (model.predictBottleneckRowNanos() - getRowNanos()) * weight;
         finishedRowCount = 0;
         sampledAtNanos = nowNanos;
     }
@@ -203,7 +208,7 @@ public final class AdmissionController {
         double shedShare = getShedShare();
         for (Candidate query : sortByDeadline()) {
             long stepNanos = config.getStepNanos(query.getTimeoutNanos());
-            long marginNanos = getMarginNanos(query);
+
             // An estimate can be many times too high, so it takes a burst or an overload to refuse an unread query.
             double unreadNanos = Math.min(
                     query.estimateUnreadRowCount() * rowNanos, stepNanos + shedShare * query.getTimeoutNanos());
@@ -213,6 +218,7 @@ public final class AdmissionController {
             entries.add(
                     new Entry(query, ownNanos, query.equals(newcomer) ? NEWCOMER_SAVING_RATIO * ownNanos : ownNanos));
             usableShare = query.equals(newcomer) ? getUsableShare() : usableShare;
+
             totalNanos += unreadNanos;
             queuedNanos += ownNanos;
             // Nothing is shed for a query that is nearly done, or that is most of the queue and may be misjudged.
@@ -220,7 +226,7 @@ public final class AdmissionController {
             if (!query.isMostlyFinished()
                     && entries.element().drainNanos() > 0
                     && 2 * ownNanos < totalNanos
-                    && queuedNanos > usableShare * computeCapacityNanos(slackNanos - marginNanos, share)) {
+                    && queuedNanos > computeUsableNanos(query, usableShare, share, nowNanos)) {
                 Entry victim = entries.remove();
                 victims.add(victim.query());
                 queuedNanos -= victim.drainNanos();
@@ -247,12 +253,7 @@ public final class AdmissionController {
     }
 
     private double getRowNanos() {
-        return meanRowNanos > 0 ? meanRowNanos : predictRowNanos();
-    }
-
-    private double predictRowNanos() {
-        return model.getJoinPool()
-                .predictDrainNanos(new Work(0, model.getJoinCosts().getMeanCpuNanos()));
+        return meanRowNanos > 0 ? meanRowNanos : model.predictBottleneckRowNanos();
     }
 
     private long countUnfinishedRows() {

@@ -1,5 +1,6 @@
 package io.shunt.query.cost;
 
+import io.shunt.protocol.wire.ScorerStatistics;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ public final class CostModel {
     private final NodePool joinPool = new NodePool();
 
     private double workerShare = 1;
+    private long scoreWaitNanos;
 
     public CostModel(SchedulerConfig config) {
         this.config = config;
@@ -45,6 +47,33 @@ public final class CostModel {
     public void refresh() {
         intakePool.refresh();
         joinPool.refresh();
+        long[] waitNanos = Stream.concat(intakePool.getNodes().stream(), joinPool.getNodes().stream())
+                .flatMapToLong(node ->
+                        node.getLoad().getScorersList().stream()
+                                .mapToLong(ScorerStatistics::getWaitNanos)
+                                .max()
+                                .stream())
+                .sorted()
+                .toArray();
+        long medianNanos = waitNanos.length == 0 ? 0 : waitNanos[(waitNanos.length - 1) / 2];
+        // A worker's window covers a shorter wait.
+        scoreWaitNanos = 2 * medianNanos > config.maxBatchNanos ? medianNanos : 0;
+    }
+
+    /** Returns for how long a batch waits for its scorers on most workers, whatever its size, or 0 if that is short. Other batches run meanwhile. */
+    public long getScoreWaitNanos() {
+        return scoreWaitNanos;
+    }
+
+    /** Predicts the time that a row takes of all workers together, in the join or in scorers that wait. */
+    public double predictBottleneckRowNanos() {
+        double joinNanos = joinPool.predictDrainNanos(new Work(0, joinCosts.getMeanCpuNanos()));
+        var scoring = new Work(scoreCosts.getMeanCpuNanos(), 0);
+        return scoreWaitNanos == 0
+                ? joinNanos
+                : Math.max(
+                        joinNanos,
+                        1 / (1 / intakePool.predictDrainNanos(scoring) + 1 / joinPool.predictDrainNanos(scoring)));
     }
 
     /** Returns the cost of one call of a scorer. */
@@ -101,9 +130,11 @@ public final class CostModel {
         return computeCost(intakePool, row, 0, slackNanos) <= computeCost(joinPool, row, 0, slackNanos);
     }
 
-    /** Returns whether a full batch of scoring takes more CPU time than its exchange. */
+    /** Returns whether a full batch of scoring takes more CPU time than its exchange, or needs every worker's concurrency. */
     public boolean isScoringWorthAnExchange() {
-        return scoreCosts.getMeanCpuNanos() * config.maxBatchRowCount > getPrice(intakePool) * config.exchangeCpuNanos;
+        return scoreWaitNanos > 0
+                || scoreCosts.getMeanCpuNanos() * config.maxBatchRowCount
+                        > getPrice(intakePool) * config.exchangeCpuNanos;
     }
 
     /** Returns whether at least half of the usable join workers hold newer versions only, after an eviction or a restart. */

@@ -75,11 +75,12 @@ final class BatchTask extends WorkerTask {
     }
 
     /** The worker returns the unfinished rows once it has run for {@code overrunNanos} more than predicted. */
-    void send(long overrunNanos) {
+    void send(long overrunNanos, long scoreWaitNanos) {
         double runNanos = getRunNanos();
         Task.Builder task = getFragment()
                 .createTask()
-                .setTimeLimitNanos((long) runNanos + overrunNanos)
+                .setTimeLimitNanos((long) runNanos + scoreWaitNanos + overrunNanos)
+                .setScorersWait(scoreWaitNanos > 0)
                 .setRowScoreWorkNanos((long) (scoreWorkNanos / rowCount))
                 .setRowJoinWorkNanos((long) (joinWorkNanos / rowCount));
         long deadlineNanos = 0;

@@ -51,6 +51,9 @@ public final class NodeSelector {
         // If every scorer is broken, rows must still be tried in order to fail with that cause.
         boolean needsScorer =
                 fragment.getScorerCount() > 0 && model.hasWorkingScorer(snapshot.scorerDigest(), nowNanos);
+        // Calls that contend inside a scorer wait longer as the window grows, so the deadline bounds it.
+        long scoreWaitNanos =
+                Math.min(model.getScoreWaitNanos(), 2 * config.getStepNanos(pipeline.getDeadlineNanos() - nowNanos));
         List<NodeModel> nodes = pool.getNodes();
         int firstIndex = random.nextInt(Math.max(1, nodes.size()));
         NodeModel bestNode = null;
@@ -62,7 +65,7 @@ public final class NodeSelector {
             double queuedNanos = node.getQueuedNanos(pipeline.getLane(), pipeline.getDueNanos(nowNanos), nowNanos);
             if (queuedNanos
                             >= (parallelism - 1 + config.windowBatchCount * model.getWorkerShare())
-                                    * pipeline.getMaxBatchNanos()
+                                    * (pipeline.getMaxBatchNanos() + scoreWaitNanos)
                     || node.isSuspect()) {
                 continue;
             }

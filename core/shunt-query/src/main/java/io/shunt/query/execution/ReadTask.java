@@ -32,11 +32,12 @@ final class ReadTask extends WorkerTask {
         this.attempt = pipeline.startAttempt(this, 0, replacedAttempt);
     }
 
-    void send(ScanRange range, long timeLimitNanos, double scorerWorkNanos) {
+    void send(ScanRange range, long timeLimitNanos, double scorerWorkNanos, long scoreWaitNanos) {
         Task.Builder task = getFragment()
                 .createTask()
                 .setRange(range)
-                .setTimeLimitNanos(timeLimitNanos)
+                .setTimeLimitNanos(timeLimitNanos + scoreWaitNanos)
+                .setScorersWait(scoreWaitNanos > 0)
                 .setRowScoreWorkNanos((long) (scorerWorkNanos * getFragment().getScorerCount()));
         if (getFragment().getScorerCount() > 0) {
             task.addQueryHashes(attempt.pipeline.queryHash);

@@ -173,7 +173,7 @@ public final class RowScheduler {
                         || task.takeRows(stage, batchNanos, config.maxBatchRowCount))) {
             stage = queue.getStages().higher(stage);
         }
-        task.send(config.batchOverrunNanos);
+        task.send(config.batchOverrunNanos, fragment.getScorerCount() == 0 ? 0 : model.getScoreWaitNanos());
         return Outcome.SENT;
     }
 

@@ -131,7 +131,7 @@ final class ScanExecution implements PartInput {
             @Nullable Attempt replacedAttempt,
             long nowNanos) {
         var task = new ReadTask(tasks, pipeline, replica, scores, replacedAttempt, nowNanos);
-        task.send(range, config.batchOverrunNanos, model.getScoreCosts().getMeanCpuNanos());
+        task.send(range, config.batchOverrunNanos, model.getScoreCosts().getMeanCpuNanos(), model.getScoreWaitNanos());
         if (!range.getCursor().isEmpty()) {
             pageReads.add(task);
         }

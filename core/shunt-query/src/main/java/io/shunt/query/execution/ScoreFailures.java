@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.stream.IntStream;
 
 /**
  * The rows of one query that a worker could not score. Each returns to the pipeline with scores, or fails. A query with
@@ -228,7 +229,11 @@ final class ScoreFailures {
 
     private UnscoredRow describeRow(Row row) {
         return new UnscoredRow(
-                new ScoreStage(getScorerDigest(), row.stageIndex, row.scores.length - row.stageIndex),
+                new ScoreStage(
+                        getScorerDigest(),
+                        IntStream.range(row.stageIndex, row.scores.length)
+                                .boxed()
+                                .toList()),
                 row.getKey(),
                 row.payload,
                 pipeline.queryHash);

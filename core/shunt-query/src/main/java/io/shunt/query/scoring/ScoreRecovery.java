@@ -300,8 +300,7 @@ public final class ScoreRecovery implements Component {
                     .setId(id)
                     .setTimeoutNanos(Math.max(0, deadlineNanos - loop.nanoTime()))
                     .setScorerDigest(row.stage().scorerDigest())
-                    .setFirstScorerIndex(row.stage().firstScorerIndex())
-                    .setScorerCount(row.stage().scorerCount())
+                    .addAllScorerIndexes(row.stage().scorerIndexes())
                     .setPayload(row.payload())
                     .setQueryHash(row.queryHash())
                     .setIsIsolated(isIsolated);

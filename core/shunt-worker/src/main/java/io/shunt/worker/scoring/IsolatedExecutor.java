@@ -4,15 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.ScoreStage;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
-import io.shunt.protocol.runtime.Processor;
 import io.shunt.protocol.wire.ScoreFailure;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +29,9 @@ final class IsolatedExecutor {
     private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
     private final EventLoop loop;
-    private final Processor processor;
+
     private final ScorerSandbox sandbox;
-    private final Function<ScoreStage, ByteString> controlPayloads;
+    private final Supplier<ByteString> controlPayloads;
     private final NavigableSet<ScoreJob> queue = new TreeSet<>(ScoreJob.EARLIEST_DUE_FIRST);
     private @Nullable Call call;
     private Cancellable timer = () -> {};
@@ -42,13 +40,10 @@ final class IsolatedExecutor {
     /** The wall time of the last control row that was scored. */
     private long controlNanos;
 
-    IsolatedExecutor(
-            EventLoop loop,
-            Processor processor,
-            ScorerSandbox sandbox,
-            Function<ScoreStage, ByteString> controlPayloads) {
+    IsolatedExecutor(EventLoop loop, ScorerSandbox sandbox, Supplier<ByteString> controlPayloads) {
+
         this.loop = loop;
-        this.processor = processor;
+
         this.sandbox = sandbox;
         this.controlPayloads = controlPayloads;
     }
@@ -80,7 +75,7 @@ final class IsolatedExecutor {
             return;
         } else if (sandbox.prepareIsolatedProcess()) {
             call = new Call(followsSuccess ? queue.removeFirst() : queue.first(), !followsSuccess);
-            processor.runIsolated(call.run, call::finish);
+
         } else {
             isProcessNew = true;
         }
@@ -97,7 +92,7 @@ final class IsolatedExecutor {
         private final ScoreJob job;
         private final boolean isControl;
         private final boolean isMadeUp;
-        private final ScoreRun run;
+        private final BatchRunner.RunningBatch batch;
         private final long startNanos = loop.nanoTime();
         private final boolean isFirstOfProcess = isProcessNew;
         private boolean isReported;
@@ -106,17 +101,15 @@ final class IsolatedExecutor {
         Call(ScoreJob job, boolean isControl) {
             this.job = job;
             this.isControl = isControl;
-            isMadeUp = isControl && controlPayloads.apply(job.stage).equals(StageProfile.INITIAL_CONTROL_PAYLOAD);
-            run = new ScoreRun(
-                    processor,
-                    new StageProfile(job.stage, sandbox.getIsolatedScorers()),
-                    isControl ? List.of(controlPayloads.apply(job.stage)) : job.payloads,
-                    Long.MAX_VALUE);
+            isMadeUp = isControl && controlPayloads.get().equals(ScorerProfile.INITIAL_CONTROL_PAYLOAD);
+            batch = sandbox.getIsolatedRunner()
+                    .startBatch(
+                            isControl ? List.of(controlPayloads.get()) : job.payloads, Long.MAX_VALUE, this::finish);
         }
 
         void checkProgress() {
             long nowNanos = loop.nanoTime();
-            ScoreRun.RunningCall overdueCall = run.truncateIfStartedBy(nowNanos
+            BatchRunner.RunningCall overdueCall = batch.truncateIfStartedBy(nowNanos
                     - (isControl ? CONTROL_OVERDUE_NANOS : MIN_OVERDUE_NANOS)
                     - OVERDUE_MULTIPLE * controlNanos);
             if (overdueCall == null || isKilled) {
@@ -125,13 +118,14 @@ final class IsolatedExecutor {
             if (!isControl) {
                 if (!isReported) {
                     isReported = true;
-                    job.listener.onFailure(0, overdueCall.failure());
+                    job.listener.onFailure(0, ScoreException.OVERDUE_FAILURE);
                 }
                 isKilled = job.cancelled || nowNanos >= job.deadlineNanos || hasUsedTimeSlice(nowNanos);
             } else if (isFirstOfProcess && nowNanos - startNanos < FIRST_CONTROL_TIMEOUT_NANOS) {
                 for (ScoreJob queued = queue.pollFirst(); queued != null; queued = queue.pollFirst()) {
                     queued.listener.onFailure(
-                            0, queued.createFailure(ScoreFailure.Cause.UNAVAILABLE, "the control row is overdue"));
+                            0,
+                            ScoreException.createFailure(ScoreFailure.Cause.UNAVAILABLE, "the control row is overdue"));
                 }
             } else {
                 // An earlier row may have left a lock held.
@@ -148,18 +142,18 @@ final class IsolatedExecutor {
                     && nowNanos - startNanos >= (queue.first().deadlineNanos - nowNanos) / (queue.size() + 1);
         }
 
-        void finish() {
+        void finish(BatchResult result) {
             call = null;
             isProcessNew = false;
-            ScoreFailure failure = run.findFailure(0);
+            ScoreFailure failure = result.findFirstRowFailure();
             if (isMadeUp && failure != null && failure.getCause() == ScoreFailure.Cause.THREW) {
                 // A scorer may reject the made-up row, and its answer shows that the process works.
                 failure = null;
             }
             if (failure == null && isControl) {
-                controlNanos = run.getWallNanos();
+                controlNanos = result.wallNanos;
             } else if (failure == null) {
-                job.listener.onScores(0, run.getScores(0), run.getRowCpuNanos(0));
+                job.listener.onScores(0, new int[] {result.getScore(0)}, result.getCpuNanos());
             } else if (!isKilled) {
                 reportFailure(failure);
             }

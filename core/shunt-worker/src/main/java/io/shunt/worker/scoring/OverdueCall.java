@@ -1,11 +1,9 @@
 package io.shunt.worker.scoring;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.ScoreStage;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.Processor;
-import io.shunt.protocol.wire.ScoreFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +13,7 @@ import org.jspecify.annotations.Nullable;
  * thread. Once the last waiting row's deadline has passed, its thread is throttled.
  */
 final class OverdueCall {
-    /** Identifies the calls that have equal outcomes. */
-    record Key(ScoreStage stage, ByteString payload) {}
-
-    final Key key;
-    final ScoreFailure failure;
+    final ByteString payload;
     final int queryHash;
     final long startNanos;
     final long overdueSinceNanos;
@@ -37,12 +31,11 @@ final class OverdueCall {
     private boolean isAbandoned;
     private boolean isExempt;
 
-    OverdueCall(EventLoop loop, Key key, int queryHash, ScoreRun.RunningCall call, Processor.IsolatedThread thread) {
+    OverdueCall(EventLoop loop, ByteString payload, int queryHash, long startNanos, Processor.IsolatedThread thread) {
         this.loop = loop;
-        this.key = key;
+        this.payload = payload;
         this.queryHash = queryHash;
-        failure = call.failure();
-        startNanos = call.startNanos();
+        this.startNanos = startNanos;
         this.thread = thread;
         overdueSinceNanos = loop.nanoTime();
     }

@@ -21,14 +21,16 @@ final class PausedQueries {
         pauseByQueryHash.put(queryHash, new Pause(sandbox, nowNanos + MIN_DURATION_NANOS));
     }
 
-    /** Removes the pauses that have ended, and returns whether any remain. */
-    boolean hasQueries(long nowNanos) {
+    void removeEndedPauses(long nowNanos) {
         if (!pauseByQueryHash.isEmpty()) {
             pauseByQueryHash
                     .values()
                     .removeIf(pause ->
                             nowNanos >= pause.minEndNanos() && !pause.sandbox().isStandbyPending());
         }
+    }
+
+    boolean hasQueries() {
         return !pauseByQueryHash.isEmpty();
     }
 

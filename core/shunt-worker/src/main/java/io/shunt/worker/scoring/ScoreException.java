@@ -1,11 +1,17 @@
 package io.shunt.worker.scoring;
 
 import io.shunt.protocol.wire.ScoreFailure;
+import java.util.concurrent.CompletionException;
 
 /** A call of a scorer that produced no score. */
 public final class ScoreException extends RuntimeException {
     private static final long serialVersionUID = 1;
     private static final int MAX_MESSAGE_LENGTH = 200;
+
+    public static final ScoreFailure UNAVAILABLE_FAILURE =
+            createFailure(ScoreFailure.Cause.UNAVAILABLE, "the scorer process is restarting");
+    static final ScoreFailure OVERDUE_FAILURE =
+            createFailure(ScoreFailure.Cause.OVERDUE, "the scorer did not return within the deadline");
 
     private final ScoreFailure failure;
 
@@ -33,8 +39,13 @@ public final class ScoreException extends RuntimeException {
         if (exception instanceof ScoreException described) {
             return described.failure;
         }
+        if (exception.getClass() == CompletionException.class && exception.getCause() != null) {
+            return describeException(exception.getCause());
+        }
         String className = exception.getClass().getName();
-        ScoreFailure.Builder failure = createFailure(ScoreFailure.Cause.THREW, className).toBuilder();
+        ScoreFailure.Builder failure = createFailure(
+                exception instanceof OutOfMemoryError ? ScoreFailure.Cause.FATAL : ScoreFailure.Cause.THREW, className)
+                .toBuilder();
         try {
             String text = exception.toString();
             failure.setMessage(text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH))

@@ -1,14 +1,12 @@
 package io.shunt.worker.scoring;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.ScoreStage;
-import io.shunt.protocol.wire.ScoreFailure;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 
-/** The rows of one call of {@link ScorerExecutor#submit}. Only the event loop uses it, but any thread may read a row's payload. */
+/** The rows of one call of {@link ScorerExecutor#submit}, for one scorer. Only the event loop uses it, but any thread may read a row's payload. */
 final class ScoreJob {
     static final Comparator<ScoreJob> EARLIEST_DUE_FIRST =
             Comparator.<ScoreJob>comparingLong(job -> job.dueNanos).thenComparingLong(job -> job.sequence);
@@ -24,7 +22,6 @@ final class ScoreJob {
         }
     }
 
-    final ScoreStage stage;
     final List<ByteString> payloads;
     final long deadlineNanos;
     final ScoreListener listener;
@@ -37,14 +34,13 @@ final class ScoreJob {
     private final long sequence;
 
     ScoreJob(
-            ScoreStage stage,
             List<ByteString> payloads,
             IntUnaryOperator queryHashes,
             long dueNanos,
             long deadlineNanos,
             ScoreListener listener,
             long sequence) {
-        this.stage = stage;
+
         this.payloads = payloads;
         this.queryHashes = queryHashes;
         this.dueNanos = dueNanos;
@@ -58,11 +54,5 @@ final class ScoreJob {
         int index = unstartedRows.nextSetBit(0);
         unstartedRows.clear(index);
         return new Row(this, index);
-    }
-
-    ScoreFailure createFailure(ScoreFailure.Cause cause, String message) {
-        return ScoreException.createFailure(cause, message).toBuilder()
-                .setScorerIndex(stage.firstScorerIndex())
-                .build();
     }
 }

@@ -13,9 +13,6 @@ public interface ScoreListener {
 
     void onFailure(int rowIndex, ScoreFailure failure);
 
-    /** The job's deadline has passed, and its rows that had not started are dropped. */
-    default void onExpired() {}
-
     /** Follows the outcomes that became known together. */
     default void flush() {}
 }

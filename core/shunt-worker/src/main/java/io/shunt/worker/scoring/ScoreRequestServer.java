@@ -43,7 +43,7 @@ public final class ScoreRequestServer implements Component {
         // The rest of the time is for further attempts and for the join.
         long dueNanos = sentAtNanos + request.getTimeoutNanos() / 4;
         long deadlineNanos = sentAtNanos + request.getTimeoutNanos();
-        var stage = new ScoreStage(request.getScorerDigest(), request.getFirstScorerIndex(), request.getScorerCount());
+        var stage = new ScoreStage(request.getScorerDigest(), request.getScorerIndexesList());
         var key = new RequestKey(sender, request.getId(), request.getIsIsolated());
         if (key.isIsolated() && jobByKey.containsKey(key)) {
             return;

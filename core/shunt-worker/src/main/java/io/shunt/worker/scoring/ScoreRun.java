@@ -1,6 +1,5 @@
 package io.shunt.worker.scoring;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -8,168 +7,133 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.Scan;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.runtime.Processor;
+import io.shunt.protocol.runtime.ThreadOperations;
 import io.shunt.protocol.wire.ScoreFailure;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rows that one thread scores in sequence, so that they share one hand-off. It ends early when it has used its time, or
- * when the event loop truncates it behind an overdue call. The event loop may read the outcomes of the rows before
- * {@link #getFinishedRowCount}.
+ * The calls that one thread makes for a batch: one for all rows, or one for each row in sequence. It ends early when it has used
+ * its time, or when it is truncated behind an overdue call.
  */
-final class ScoreRun implements Processor.Steps {
-    /** More urgent rows wait this long for a thread. */
-    static final long MAX_WALL_NANOS = MILLISECONDS.toNanos(5);
+public final class ScoreRun implements Processor.Steps {
+    /** No call starts after this time, so more urgent rows wait no longer for a thread. */
+    public static final long MAX_WALL_NANOS = MILLISECONDS.toNanos(5);
 
     /** Cheaper rows are timed together, because reading CPU time is a system call. */
     private static final long MIN_TIMED_NANOS = MICROSECONDS.toNanos(30);
 
-    private final Processor processor;
-    private final StageProfile profile;
+    private final ThreadOperations thread;
+    private final Function<List<Scan>, CompletionStage<int[]>> scorer;
+    private final int callRowCount;
     private final List<ByteString> payloads;
     private final long maxCpuNanos;
     private final ScanParser parser = new ScanParser();
-    /** Row by row. The event loop reads them from another core, so they share cache lines. */
-    private final int[] scores;
 
-    private final @Nullable ScoreFailure[] failures;
-    private final long[] rowCpuNanos;
+    /** Its end index, and the next two fields, change only under the lock. */
+    private final BatchResult result;
 
-    // The position of the thread, which it changes only under the lock.
-    private int rowIndex;
-    private int scorerIndex = -1;
-    private int endRowIndex;
+    private boolean isTruncated;
     private long callStartNanos = Long.MAX_VALUE;
 
-    private @Nullable Scan scan;
-    private long startNanos = -1;
-    private long startCpuNanos;
+    private int startedRowCount;
     private int timedRowCount;
-    private long timedNanos;
-    private long timedCpuNanos;
-    private long startBlockedNanos;
-    private long timedBlockedNanos;
+    private long startNanos;
+    private long startCpuNanos;
 
-    ScoreRun(Processor processor, StageProfile profile, List<ByteString> payloads, long maxCpuNanos) {
-        this.processor = processor;
-        this.profile = profile;
+    public ScoreRun(
+            ThreadOperations thread,
+            Function<List<Scan>, CompletionStage<int[]>> scorer,
+            ScorerLimits limits,
+            List<ByteString> payloads,
+            long maxCpuNanos) {
+        this.thread = thread;
+        this.scorer = scorer;
         this.payloads = payloads;
         this.maxCpuNanos = maxCpuNanos;
-        endRowIndex = payloads.size();
-        scores = new int[endRowIndex * profile.scorers.size()];
-        failures = new ScoreFailure[endRowIndex];
-        rowCpuNanos = new long[endRowIndex];
+        callRowCount = limits.maxCallRowCount() == 1 ? 1 : payloads.size();
+        result = new BatchResult(payloads.size());
     }
 
-    /** Makes one call of one scorer. */
+    /** Makes one call. */
     @Override
     public boolean runStep(long nowNanos) {
-        if (startNanos < 0) {
-            startNanos = nowNanos;
-            timedNanos = nowNanos;
-            startCpuNanos = processor.getCpuTimeNanos();
-            timedCpuNanos = startCpuNanos;
-            startBlockedNanos = processor.getBlockedTimeNanos();
-            timedBlockedNanos = startBlockedNanos;
-        }
         if (!advancePosition(nowNanos)) {
             return false;
         }
-        try {
-            if (scorerIndex == 0) {
-                scan = parser.decode(payloads.get(rowIndex));
-            }
-            scores[rowIndex * profile.scorers.size() + scorerIndex] =
-                    profile.scorers.get(scorerIndex).score(requireNonNull(scan));
-        } catch (Throwable e) {
-            failures[rowIndex] = describeCall(ScoreException.describeException(e));
-        }
-        // An interrupt status that the scorer left would fail the next row.
-        var _ = Thread.interrupted();
+        callScorer();
         return true;
     }
 
-    /** Publishes the outcome of the previous call, and returns whether another follows. */
-    private synchronized boolean advancePosition(long nowNanos) {
-        if (++scorerIndex == profile.scorers.size() || failures[rowIndex] != null) {
-            scorerIndex = 0;
-            if (++rowIndex == endRowIndex || nowNanos - timedNanos >= MIN_TIMED_NANOS) {
-                timeFinishedRows(nowNanos);
-            }
-            ScoreFailure failure = failures[rowIndex - 1];
-            if (getCpuNanos() >= maxCpuNanos
-                    || getWallNanos() >= MAX_WALL_NANOS
-                    || (failure != null && failure.getCause() == ScoreFailure.Cause.FATAL)) {
-                endRowIndex = rowIndex;
-            }
+    /** Publishes the outcome of the previous call, and returns whether {@link #callScorer} must follow. */
+    public synchronized boolean advancePosition(long nowNanos) {
+        if (startedRowCount == 0) {
+            startNanos = nowNanos;
+            startCpuNanos = thread.getCpuTimeNanos();
         }
-        callStartNanos = rowIndex < endRowIndex ? nowNanos : Long.MAX_VALUE;
-        return rowIndex < endRowIndex;
+        result.endIndex = startedRowCount;
+        boolean isLast = isTruncated || startedRowCount == payloads.size() || result.isFatal();
+        if (isLast || nowNanos - startNanos - result.wallNanos >= MIN_TIMED_NANOS) {
+            timeFinishedRows(nowNanos);
+        }
+        if (isLast || result.cpuNanos >= maxCpuNanos || result.wallNanos >= MAX_WALL_NANOS) {
+            callStartNanos = Long.MAX_VALUE;
+            return false;
+        }
+        callStartNanos = nowNanos;
+        startedRowCount += callRowCount;
+        return true;
     }
 
     private void timeFinishedRows(long nowNanos) {
-        long cpuNanos = processor.getCpuTimeNanos();
-        Arrays.fill(rowCpuNanos, timedRowCount, rowIndex, (cpuNanos - timedCpuNanos) / (rowIndex - timedRowCount));
-        timedRowCount = rowIndex;
-        timedNanos = nowNanos;
-        timedCpuNanos = cpuNanos;
-        timedBlockedNanos = processor.getBlockedTimeNanos();
+        long cpuNanos = thread.getCpuTimeNanos() - startCpuNanos;
+        Arrays.fill(
+                result.rowCpuNanos,
+                timedRowCount,
+                startedRowCount,
+                (cpuNanos - result.cpuNanos) / (startedRowCount - timedRowCount));
+        timedRowCount = startedRowCount;
+        result.cpuNanos = cpuNanos;
+        result.wallNanos = nowNanos - startNanos;
     }
 
-    /** Returns {@link Long#MAX_VALUE} if no call is running. */
+    /** Scores the rows from the result's end index. */
+    public void callScorer() {
+        int rowIndex = startedRowCount - callRowCount;
+        try {
+            var scans = new Scan[callRowCount];
+            Arrays.setAll(scans, index -> parser.decode(payloads.get(rowIndex + index)));
+            int[] scores = scorer.apply(List.of(scans)).toCompletableFuture().join();
+            if (scores.length != callRowCount) {
+                throw new ScoreException(
+                        ScoreFailure.Cause.THREW,
+                        "scoreBatch returned score_count=%d, expected %d".formatted(scores.length, callRowCount));
+            }
+            System.arraycopy(scores, 0, result.scores, rowIndex, callRowCount);
+        } catch (Throwable e) {
+            Arrays.fill(result.failures, rowIndex, startedRowCount, ScoreException.describeException(e));
+        }
+        // An interrupt status that the scorer left would fail the next row.
+        var _ = Thread.interrupted();
+    }
+
+    /** Only the run's thread may use it before the run has ended. */
+    public BatchResult getResult() {
+        return result;
+    }
+
     synchronized long getCallStartNanos() {
         return callStartNanos;
     }
 
-    /** A call that has not returned. */
-    record RunningCall(int rowIndex, long startNanos, ScoreFailure failure) {}
-
-    /** If the running call started by {@code maxStartNanos}, makes its row the last one and returns it. */
-    synchronized @Nullable RunningCall truncateIfStartedBy(long maxStartNanos) {
+    synchronized BatchRunner.@Nullable RunningCall truncateIfStartedBy(long maxStartNanos) {
         if (callStartNanos > maxStartNanos) {
             return null;
         }
-        endRowIndex = rowIndex + 1;
-        return new RunningCall(
-                rowIndex,
-                callStartNanos,
-                describeCall(ScoreException.createFailure(
-                        ScoreFailure.Cause.OVERDUE, "the scorer did not return within the deadline")));
-    }
-
-    synchronized int getFinishedRowCount() {
-        return rowIndex;
-    }
-
-    int[] getScores(int index) {
-        return Arrays.copyOfRange(scores, index * profile.scorers.size(), (index + 1) * profile.scorers.size());
-    }
-
-    @Nullable
-    ScoreFailure findFailure(int index) {
-        return failures[index];
-    }
-
-    long getRowCpuNanos(int index) {
-        return rowCpuNanos[index];
-    }
-
-    long getCpuNanos() {
-        return timedCpuNanos - startCpuNanos;
-    }
-
-    long getBlockedNanos() {
-        return timedBlockedNanos - startBlockedNanos;
-    }
-
-    long getWallNanos() {
-        return timedNanos - startNanos;
-    }
-
-    private ScoreFailure describeCall(ScoreFailure failure) {
-        return failure.toBuilder()
-                .setScorerIndex(profile.stage.firstScorerIndex() + scorerIndex)
-                .build();
+        isTruncated = true;
+        return new BatchRunner.RunningCall(callStartNanos, result.copyOutcomes());
     }
 }

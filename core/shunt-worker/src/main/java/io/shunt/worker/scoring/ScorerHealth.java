@@ -9,7 +9,7 @@ import io.shunt.protocol.wire.ScoreFailure;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Whether the scorers work on this worker, according to the latest row that shows it. Only the event loop calls it. */
+/** Whether one scorer works on this worker, according to the latest row that shows it. Only the event loop calls it. */
 final class ScorerHealth {
     private static final Logger LOG = LoggerFactory.getLogger(ScorerHealth.class);
     private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);

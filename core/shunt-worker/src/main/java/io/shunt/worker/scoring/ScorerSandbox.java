@@ -1,22 +1,16 @@
 package io.shunt.worker.scoring;
 
 import com.google.protobuf.ByteString;
-import io.shunt.api.Scorer;
-import java.util.List;
 
 /**
- * The child processes that run one version of the scorers. All rows share one, except those that may harm it, which run one
+ * The child processes that run one scorer. All rows share one, except those that may harm it, which run one
  * at a time in the isolated process. A standby process takes over when the shared one fails. No method blocks.
  */
 public interface ScorerSandbox {
     /** An encoded scan with which a process can be tested before any row was scored. */
-    ByteString MADE_UP_PAYLOAD = StageProfile.INITIAL_CONTROL_PAYLOAD;
+    ByteString MADE_UP_PAYLOAD = ScorerProfile.INITIAL_CONTROL_PAYLOAD;
 
-    /** Returns scorers that call the shared process. They throw {@link ScoreException}. */
-    List<Scorer> getSharedScorers();
-
-    /** Like {@link #getSharedScorers}, for the isolated process. */
-    List<Scorer> getIsolatedScorers();
+    BatchRunner getIsolatedRunner();
 
     /**
      * Sends later calls to the standby process, as soon as one is ready. The current one is killed when only throttled calls
@@ -37,7 +31,4 @@ public interface ScorerSandbox {
     boolean prepareIsolatedProcess();
 
     void killIsolatedProcess();
-
-    /** Kills all processes. */
-    void close();
 }

@@ -1,6 +1,5 @@
 package io.shunt.worker.scoring;
 
-import io.shunt.api.Scorer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,10 +8,5 @@ import org.jspecify.annotations.Nullable;
 public interface ScorerSource {
     /** Returns the scorers in the order of the topology's scorer names, or null if the worker lacks this digest. */
     @Nullable
-    List<Scorer> findScorers(long scorerDigest);
-
-    /** Returns null if the worker lacks this digest, or if its scorers are stand-ins, which run in the worker's process. */
-    default @Nullable ScorerSandbox findSandbox(long scorerDigest) {
-        return null;
-    }
+    List<LoadedScorer> findScorers(long scorerDigest);
 }

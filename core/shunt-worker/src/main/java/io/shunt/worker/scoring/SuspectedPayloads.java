@@ -26,15 +26,13 @@ final class SuspectedPayloads {
         }
     }
 
-    /** Removes the expired rows, and returns whether any remain. */
-    boolean hasRows(long nowNanos) {
+    void removeExpiredRows(long nowNanos) {
         while (!expiryNanosByHash.isEmpty() && expiryNanosByHash.firstEntry().getValue() <= nowNanos) {
             expiryNanosByHash.pollFirstEntry();
         }
-        return !expiryNanosByHash.isEmpty();
     }
 
     boolean containsPayload(ByteString payload) {
-        return expiryNanosByHash.containsKey(payload.hashCode());
+        return !expiryNanosByHash.isEmpty() && expiryNanosByHash.containsKey(payload.hashCode());
     }
 }

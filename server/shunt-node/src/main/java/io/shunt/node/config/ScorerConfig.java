@@ -1,6 +1,7 @@
 package io.shunt.node.config;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.BatchScorer;
 import io.shunt.protocol.codec.Sha256;
 import java.util.List;
 import java.util.Map;
@@ -9,11 +10,13 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One scorer: a stand-in with a cost, or a class that implements {@link io.shunt.api.Scorer}.
+ * One scorer: a stand-in with a cost, or a class that implements {@link io.shunt.api.Scorer} or {@link BatchScorer}.
  *
  * @param standInWaitUs the time for which a stand-in blocks on each row, without using CPU time
  * @param classPath jars and directories, relative to the cluster file
  * @param settings passed to the constructor of the class
+ * @param maxConcurrency the most unfinished calls on one worker, in place of what the class declares
+ * @param standInProcess whether a stand-in runs in child processes, as a class does
  */
 public record ScorerConfig(
         String name,
@@ -21,12 +24,30 @@ public record ScorerConfig(
         @Nullable Double standInWaitUs,
         @Nullable String className,
         List<String> classPath,
-        Map<String, String> settings) {
+        Map<String, String> settings,
+        @Nullable Integer maxConcurrency,
+        @Nullable Boolean standInProcess) {
+    public ScorerConfig(
+            String name,
+            @Nullable Double standInCostUs,
+            @Nullable Double standInWaitUs,
+            @Nullable String className,
+            List<String> classPath,
+            Map<String, String> settings) {
+        this(name, standInCostUs, standInWaitUs, className, classPath, settings, null, null);
+    }
+
     public ScorerConfig {
         Validation.checkName("name", name);
         Validation.check(
                 (standInCostUs == null) != (className == null),
                 () -> "scorer " + name + " needs exactly one of stand_in_cost_us and class_name");
+        if (maxConcurrency != null) {
+            Validation.checkRange("max_concurrency", maxConcurrency, 1, BatchScorer.CONCURRENCY_LIMIT);
+        }
+        Validation.check(
+                standInProcess == null || className == null,
+                () -> "scorer " + name + " is no stand-in, so it takes no stand_in_process");
         if (standInWaitUs != null) {
             Validation.check(
                     className == null, () -> "scorer " + name + " is no stand-in, so it takes no stand_in_wait_us");
@@ -51,7 +72,18 @@ public record ScorerConfig(
     }
 
     public ScorerConfig withClassPath(List<String> newClassPath) {
-        return new ScorerConfig(name, standInCostUs, standInWaitUs, className, newClassPath, settings);
+        return new ScorerConfig(
+                name, standInCostUs, standInWaitUs, className, newClassPath, settings, maxConcurrency, standInProcess);
+    }
+
+    /** Returns this stand-in with {@code standInProcess}. */
+    public ScorerConfig withChildProcess() {
+        return new ScorerConfig(
+                name, standInCostUs, standInWaitUs, className, classPath, settings, maxConcurrency, true);
+    }
+
+    public boolean needsChildProcess() {
+        return className != null || Boolean.TRUE.equals(standInProcess);
     }
 
     public static ScorerConfig createStandIn(String name, double costUs) {

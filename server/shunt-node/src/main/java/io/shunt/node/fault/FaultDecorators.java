@@ -9,9 +9,11 @@ import io.shunt.worker.ThrottledProcessor;
 import java.lang.management.ManagementFactory;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The points at which faults enter a node's components. Each default method returns its argument unchanged. */
 public interface FaultDecorators {
+
     FaultDecorators NONE = new FaultDecorators() {};
 
     /**
@@ -32,21 +34,22 @@ public interface FaultDecorators {
 
             @Override
             public Processor decorateProcessor(Processor processor, double cores, NodeContext context) {
-                var metered = new MeteredProcessor(processor, threadCpuClock, context.metrics(), settings);
+                var metered =
+                        new MeteredProcessor(processor, threadCpuClock, context.metrics(), this::findScorerFaults);
                 return new ThrottledProcessor(
                         metered, context.loop(), () -> settings.get().computeCoreLimit(cores));
             }
 
             @Override
+            public ScorerFaults findScorerFaults() {
+                FaultSettings current = settings.get();
+                return new ScorerFaults(current.scorerThrows(), current.instructionSlowdown());
+            }
+
+            @Override
             public Scorer decorateScorer(Scorer scorer, Processor processor) {
                 return scan -> {
-                    if (settings.get().scorerThrows()) {
-                        throw new IllegalStateException("injected scorer_error");
-                    }
-                    PoisonRow poison = PoisonRow.parse(scan.id());
-                    if (poison != null) {
-                        poison.stallThread(processor);
-                    }
+                    findScorerFaults().injectFault(scan, processor);
                     return ScopedValue.where(MeteredProcessor.IS_SCORING, true).call(() -> scorer.score(scan));
                 };
             }
@@ -64,6 +67,11 @@ public interface FaultDecorators {
 
     default Processor decorateProcessor(Processor processor, double cores, NodeContext context) {
         return processor;
+    }
+
+    /** Returns null on a node without fault injection. */
+    default @Nullable ScorerFaults findScorerFaults() {
+        return null;
     }
 
     default Scorer decorateScorer(Scorer scorer, Processor processor) {

@@ -15,16 +15,15 @@ final class MeteredProcessor extends ForwardingProcessor {
     private final LongSupplier threadCpuClock;
     private final LongAdder burnedNanos;
     private final LongAdder scoreNanos;
-    private final Supplier<FaultSettings> settings;
+    private final Supplier<ScorerFaults> faults;
 
     /** {@code threadCpuClock} is the calling thread's CPU time, from another source than {@code delegate}'s own readings. */
-    MeteredProcessor(
-            Processor delegate, LongSupplier threadCpuClock, Metrics metrics, Supplier<FaultSettings> settings) {
+    MeteredProcessor(Processor delegate, LongSupplier threadCpuClock, Metrics metrics, Supplier<ScorerFaults> faults) {
         super(delegate);
         this.threadCpuClock = threadCpuClock;
         this.burnedNanos = metrics.getCounter("stand_in_cpu_nanos_total");
         this.scoreNanos = metrics.getCounter("stand_in_score_cpu_nanos_total");
-        this.settings = settings;
+        this.faults = faults;
     }
 
     /** Also burns the extra time of {@code slow_instructions}, which the work ratio excludes. */
@@ -37,7 +36,7 @@ final class MeteredProcessor extends ForwardingProcessor {
         if (IS_SCORING.isBound()) {
             scoreNanos.add(elapsedNanos);
         }
-        long extraNanos = Math.round(cpuNanos * (settings.get().instructionSlowdown() - 1));
+        long extraNanos = faults.get().computeExtraNanos(cpuNanos);
         if (extraNanos > 0) {
             super.burn(extraNanos);
         }

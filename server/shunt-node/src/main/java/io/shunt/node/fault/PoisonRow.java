@@ -1,6 +1,6 @@
 package io.shunt.node.fault;
 
-import io.shunt.protocol.runtime.Processor;
+import io.shunt.protocol.runtime.ThreadOperations;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ public record PoisonRow(boolean spins, long durationNanos) {
         return PREFIX + (spins ? "SPIN-" : "SLEEP-") + durationNanos;
     }
 
-    void stallThread(Processor processor) {
+    void stallThread(ThreadOperations processor) {
         if (spins) {
             processor.spin(durationNanos);
         } else {

@@ -1,42 +1,72 @@
 package io.shunt.node.sandbox;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shunt.worker.SuspendableThread;
 import io.shunt.worker.ThreadThrottle;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * In a scorer process, keeps calls that spin from taking the CPU time of the others. Of the long calls that a query waits
  * for, those with the least CPU time run, one for each processor. A call that only blocks is never suspended.
  */
 final class CallThrottle {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long INTERVAL_MILLIS = 20;
     private static final long LONG_CALL_CPU_NANOS = MILLISECONDS.toNanos(10);
 
     private final ThreadThrottle throttle = new ThreadThrottle();
-    private final Map<Integer, CallServer> serverByIndex = new ConcurrentHashMap<>();
+    private final Map<Integer, Entry> entryBySlot = new ConcurrentHashMap<>();
 
-    private record Sample(CallServer server, long cpuNanos) {}
+    /** One batch. Its calls before the running one take far less than {@link #LONG_CALL_CPU_NANOS}. */
+    final class Entry {
+        private final ThreadThrottle.Lease lease = throttle.new Lease();
+        private volatile @Nullable SuspendableThread thread;
+        private long startCpuNanos;
 
-    ThreadThrottle.Lease createLease() {
-        return throttle.new Lease();
+        /** Whether no query waits for the running call. */
+        private volatile boolean isAbandoned;
+
+        /** The batch's thread calls it with its CPU time. */
+        void open(long cpuNanos) {
+            var currentThread = (SuspendableThread) Thread.currentThread();
+            lease.open(currentThread);
+            startCpuNanos = cpuNanos;
+            thread = currentThread;
+        }
+
+        /** Returns the CPU time of the batch, or 0 if its thread is not runnable. */
+        private long getRunnableCpuNanos() {
+            Thread batchThread = thread;
+            return batchThread != null && batchThread.getState() == Thread.State.RUNNABLE
+                    ? THREADS.getThreadCpuTime(batchThread.threadId()) - startCpuNanos
+                    : 0;
+        }
     }
 
-    void addServer(CallServer server) {
-        serverByIndex.put(server.connection.index, server);
+    private record Sample(Entry entry, long cpuNanos) {}
+
+    Entry addEntry(int slotIndex) {
+        var entry = new Entry();
+        entryBySlot.put(slotIndex, entry);
+        return entry;
     }
 
-    void removeServer(CallServer server) {
-        serverByIndex.remove(server.connection.index);
+    void removeEntry(int slotIndex) {
+        requireNonNull(entryBySlot.remove(slotIndex)).lease.close();
     }
 
-    void setAbandoned(int connectionIndex, boolean isAbandoned) {
-        CallServer server = serverByIndex.get(connectionIndex);
-        if (server != null) {
-            server.isAbandoned = isAbandoned;
+    void setAbandoned(int slotIndex, boolean isAbandoned) {
+        Entry entry = entryBySlot.get(slotIndex);
+        if (entry != null) {
+            entry.isAbandoned = isAbandoned;
         }
     }
 
@@ -45,16 +75,16 @@ final class CallThrottle {
         int processorCount = Runtime.getRuntime().availableProcessors();
         while (true) {
             Thread.sleep(INTERVAL_MILLIS);
-            List<Sample> samples = serverByIndex.values().stream()
-                    .map(server -> new Sample(server, server.getRunnableCpuNanos()))
+            List<Sample> samples = entryBySlot.values().stream()
+                    .map(entry -> new Sample(entry, entry.getRunnableCpuNanos()))
                     .sorted(Comparator.comparingLong(Sample::cpuNanos))
                     .toList();
             int awaitedCallCount = 0;
             for (Sample sample : samples) {
-                sample.server()
+                sample.entry()
                         .lease
                         .setThrottled(sample.cpuNanos() >= LONG_CALL_CPU_NANOS
-                                && (sample.server().isAbandoned || ++awaitedCallCount > processorCount));
+                                && (sample.entry().isAbandoned || ++awaitedCallCount > processorCount));
             }
         }
     }

@@ -1,5 +1,8 @@
 package io.shunt.node.sandbox;
 
+import static java.util.Objects.requireNonNull;
+
+import io.shunt.node.config.ScorerConfig;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -15,21 +18,22 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** A blocking connection between a worker and its scorer process. */
 final class Connection implements Closeable {
-    /** Both ends number a process's connections in the order in which they were opened. */
-    final int index;
+
+    private static final int BUFFER_BYTES = 64 << 10;
 
     final DataInputStream input;
     final DataOutputStream output;
     private final SocketChannel channel;
 
-    Connection(SocketChannel channel, int index) {
+    Connection(SocketChannel channel) {
         this.channel = channel;
-        this.index = index;
-        input = new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel)));
-        output = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel)));
+
+        input = new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel), BUFFER_BYTES));
+        output = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES));
     }
 
     /** Unlike {@link DataOutputStream#writeUTF}, it takes strings of any length. */
@@ -64,13 +68,22 @@ final class Connection implements Closeable {
         return map;
     }
 
-    /** Throws if the other end has stopped reading. The streams cannot be used afterwards. */
-    void writeWithoutBlocking(ByteBuffer message) throws IOException {
-        channel.configureBlocking(false);
-        channel.write(message);
-        if (message.hasRemaining()) {
-            throw new IOException("the send buffer is full");
+    void writeConfig(ScorerConfig config) throws IOException {
+        writeStrings(List.of(config.name(), Objects.toString(config.className(), "")));
+        if (config.className() == null) {
+            output.writeDouble(requireNonNull(config.standInCostUs()));
+            output.writeDouble(Objects.requireNonNullElse(config.standInWaitUs(), 0.0));
+        } else {
+            writeStrings(config.classPath());
+            writeMap(config.settings());
         }
+    }
+
+    ScorerConfig readConfig() throws IOException {
+        List<String> names = readStrings();
+        return names.getLast().isEmpty()
+                ? new ScorerConfig(names.getFirst(), input.readDouble(), input.readDouble(), null, List.of(), Map.of())
+                : ScorerConfig.createForClass(names.getFirst(), names.getLast(), readStrings(), readMap());
     }
 
     @Override

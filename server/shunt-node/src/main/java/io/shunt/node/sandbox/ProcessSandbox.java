@@ -2,51 +2,36 @@ package io.shunt.node.sandbox;
 
 import static java.util.Objects.requireNonNull;
 
-import io.shunt.api.Scorer;
+import io.shunt.api.Scan;
 import io.shunt.node.ScorerArchive;
 import io.shunt.node.Scorers;
 import io.shunt.node.config.ScorerConfig;
+import io.shunt.node.fault.FaultDecorators;
+import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Processor;
-import io.shunt.worker.scoring.ScorerSandbox;
+import io.shunt.worker.scoring.LoadedScorer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
-/** Runs each scorer class of one version in processes of its own, from a sealed copy of its files. Stand-ins stay in the worker. */
-public final class ProcessSandbox implements ScorerSandbox, Closeable {
+/** Runs each scorer of one version that needs it in processes of its own, from a sealed copy of its files. */
+public final class ProcessSandbox implements Closeable {
     private final SealedScorers files;
-    private final List<ScorerSupervisor> supervisors = new ArrayList<>();
-    private final List<Scorer> sharedScorers = new ArrayList<>();
-    private final List<Scorer> isolatedScorers = new ArrayList<>();
+    private final Map<String, ScorerSupervisor> supervisorByName = new LinkedHashMap<>();
 
-    /**
-     * Blocks until the shared processes have created the scorers.
-     *
-     * @param processor must forward to a {@link SandboxProcessor}; may be null if {@code version} has no stand-in
-     */
-    public ProcessSandbox(
-            ScorerArchive.Version version,
-            @Nullable Processor processor,
-            UnaryOperator<Scorer> decorator,
-            Path crashReportFile)
-            throws IOException {
+    /** Blocks until the shared processes have created the scorers. */
+    public ProcessSandbox(ScorerArchive.Version version, Path crashReportFile) throws IOException {
         files = new SealedScorers(version);
         try {
             for (int index = 0; index < version.scorers().size(); index++) {
                 ScorerConfig config = files.getScorer(index);
-                if (config.className() == null) {
-                    sharedScorers.add(decorator.apply(Scorers.createStandIn(config, requireNonNull(processor))));
-                    isolatedScorers.add(sharedScorers.getLast());
-                } else {
-                    var supervisor = new ScorerSupervisor(files, config, version.isParentFirst(), crashReportFile);
-                    supervisors.add(supervisor);
-                    sharedScorers.add(decorator.apply(supervisor.getSharedScorer()));
-                    isolatedScorers.add(decorator.apply(supervisor.getIsolatedScorer()));
+                if (config.needsChildProcess()) {
+                    supervisorByName.put(
+                            config.name(),
+                            new ScorerSupervisor(files, config, version.isParentFirst(), crashReportFile));
                 }
             }
         } catch (IOException e) {
@@ -55,55 +40,30 @@ public final class ProcessSandbox implements ScorerSandbox, Closeable {
         }
     }
 
-    /** Starts {@code version}, which has only scorer classes, for use outside a worker. */
-    public static ProcessSandbox openWithoutStandIns(ScorerArchive.Version version, Path crashReportFile)
-            throws IOException {
-        return new ProcessSandbox(version, null, UnaryOperator.identity(), crashReportFile);
+    /** Returns the scorer of {@code config} for use on the event loop of {@code context}. */
+    public LoadedScorer connectScorer(
+            ScorerConfig config, double cpuCores, NodeContext context, Processor processor, FaultDecorators faults) {
+        ScorerSupervisor supervisor = getSupervisor(config.name());
+        var link = new ScorerLink(supervisor, context, processor, faults);
+        return new LoadedScorer(
+                config.name(),
+                Scorers.resolveLimits(config, supervisor.getDeclaredLimits(), cpuCores),
+                link.getSharedRunner(),
+                link);
     }
 
-    @Override
-    public List<Scorer> getSharedScorers() {
-        return sharedScorers;
+    /** Blocks until the shared process has scored {@code scan}, for use outside a worker. Throws {@link ScoreException}. */
+    public int computeScore(String scorerName, Scan scan) {
+        return getSupervisor(scorerName).selectSharedProcess().computeScore(ScanCodec.encode(scan));
     }
 
-    @Override
-    public List<Scorer> getIsolatedScorers() {
-        return isolatedScorers;
-    }
-
-    @Override
-    public void replaceSharedProcess() {
-        supervisors.forEach(ScorerSupervisor::replaceSharedProcess);
-    }
-
-    @Override
-    public boolean failOver() {
-        return applyToAll(ScorerSupervisor::failOver);
-    }
-
-    @Override
-    public boolean isStandbyPending() {
-        return supervisors.stream().anyMatch(ScorerSupervisor::isStandbyPending);
-    }
-
-    @Override
-    public boolean prepareIsolatedProcess() {
-        return applyToAll(ScorerSupervisor::prepareIsolatedProcess);
-    }
-
-    /** Returns whether {@code action} returned true for every scorer. */
-    private boolean applyToAll(Predicate<ScorerSupervisor> action) {
-        return supervisors.stream().filter(action).count() == supervisors.size();
-    }
-
-    @Override
-    public void killIsolatedProcess() {
-        supervisors.forEach(ScorerSupervisor::killIsolatedProcess);
+    ScorerSupervisor getSupervisor(String scorerName) {
+        return requireNonNull(supervisorByName.get(scorerName));
     }
 
     @Override
     public void close() {
-        supervisors.forEach(ScorerSupervisor::close);
+        supervisorByName.values().forEach(ScorerSupervisor::close);
         files.close();
     }
 }

@@ -20,7 +20,7 @@ final class ScorerCommandLine {
     private ScorerCommandLine() {}
 
     /** {@code usesScorerSystemLoader} selects {@link ScorerSystemClassLoader}, with which the JVM cannot use an AOT cache. */
-    static ProcessBuilder createBuilder(Path socketPath, Path crashReportFile, boolean usesScorerSystemLoader) {
+    static ProcessBuilder createBuilder(Path processDirectory, Path crashReportFile, boolean usesScorerSystemLoader) {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseSerialGC",
@@ -42,7 +42,7 @@ final class ScorerCommandLine {
                     "-Xlog:cds=off,aot=off"));
         }
         command.addAll(List.of(
-                "-cp", System.getProperty("java.class.path"), ScorerMain.class.getName(), socketPath.toString()));
+                "-cp", System.getProperty("java.class.path"), ScorerMain.class.getName(), processDirectory.toString()));
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectOutput(ProcessBuilder.Redirect.INHERIT)
                 .redirectError(ProcessBuilder.Redirect.INHERIT);

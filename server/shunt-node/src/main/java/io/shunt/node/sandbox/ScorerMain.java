@@ -1,14 +1,13 @@
 package io.shunt.node.sandbox;
 
-import static java.util.Objects.requireNonNull;
-
-import io.shunt.api.Scan;
-import io.shunt.api.Scorer;
+import io.shunt.api.BatchScorer;
 import io.shunt.node.Scorers;
 import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.config.ScorerConfig;
-import io.shunt.protocol.codec.ScanCodec;
-import io.shunt.worker.SuspendableThread;
+import io.shunt.worker.scoring.ScoreRun;
+import io.shunt.worker.scoring.ScorerAdapter;
+import io.shunt.worker.scoring.ScorerLimits;
+import io.shunt.worker.scoring.ScorerSandbox;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -16,15 +15,16 @@ import java.io.OutputStream;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 
 /**
- * The entry point of a scorer process. Its first connection configures it and marks abandoned calls; each further one
- * carries one call at a time. It ends with its worker, which holds its standard input open.
+ * The entry point of a scorer process. Its first connection configures it and then carries batches, and the second
+ * carries their results. It ends with its worker, which holds its standard input open.
  */
 public final class ScorerMain {
     /** {@link Runtime#exit} logs here, on the calling thread, before the shutdown begins. */
@@ -37,17 +37,21 @@ public final class ScorerMain {
 
     private ScorerMain() {}
 
-    /** The only argument is the path of the socket to listen on, in the directory that has the class path. */
+    /** The only argument is the directory that has the class path, the {@link ProgressTable} and the socket to listen on. */
     public static void main(String[] arguments) {
-        Path socketPath = Path.of(arguments[0]);
-        startService("parent-watcher", socketPath, () -> System.in.transferTo(OutputStream.nullOutputStream()));
-        startService("acceptor", socketPath, () -> serveConnections(socketPath));
+        Path directory = Path.of(arguments[0]);
+        startService("parent-watcher", directory, () -> System.in.transferTo(OutputStream.nullOutputStream()));
+        startService("batch-receiver", directory, () -> serveWorker(directory));
+    }
+
+    static Path getSocketPath(Path directory) {
+        return directory.resolve("socket");
     }
 
     /** The process is of no use without any one of its services, and the worker replaces it when it halts. */
-    private static void startService(String name, Path socketPath, Service service) {
+    private static void startService(String name, Path directory, Service service) {
         Thread.ofPlatform().name(name).start(() -> {
-            try (Closeable _ = () -> DirectoryTrees.delete(requireNonNull(socketPath.getParent()))) {
+            try (Closeable _ = () -> DirectoryTrees.delete(directory)) {
                 service.run();
             } catch (EOFException _) {
                 // The worker has ended.
@@ -59,50 +63,54 @@ public final class ScorerMain {
         });
     }
 
-    private static void serveConnections(Path socketPath) throws IOException {
-        try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
-            server.bind(UnixDomainSocketAddress.of(socketPath));
-
-            var control = new Connection(server.accept(), 0);
-            Scorer scorer = loadScorer(control, requireNonNull(socketPath.getParent()));
+    private static void serveWorker(Path directory) throws IOException {
+        ProgressTable progress = ProgressTable.attachTable(directory);
+        try (ServerSocketChannel listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+            listener.bind(UnixDomainSocketAddress.of(getSocketPath(directory)));
+            var requests = new Connection(listener.accept());
             var throttle = new CallThrottle();
-            startService("call-throttle", socketPath, throttle::throttleCalls);
-            startService("control", socketPath, () -> {
-                while (true) {
-                    throttle.setAbandoned(control.input.readInt(), control.input.readBoolean());
-                }
-            });
-            for (int index = 1; ; index++) {
-                new CallServer(new Connection(server.accept(), index), scorer, throttle).start();
-            }
+            BatchServer server = createServer(requests, listener.accept(), directory, progress, throttle);
+            startService("call-throttle", directory, throttle::throttleCalls);
+            server.serveMessages(requests.input);
         }
     }
 
-    /** Answers with a list of errors, which is empty after a success. */
-    private static Scorer loadScorer(Connection control, Path linkDirectory) throws IOException {
-        control.readMap().forEach(System::setProperty);
-        boolean isParentFirst = control.input.readBoolean();
-        List<String> names = control.readStrings();
-        ScorerConfig config = ScorerConfig.createForClass(
-                names.getFirst(), names.getLast(), control.readStrings(), control.readMap());
+    /** Answers with a list of errors. After a success it is empty, and the scorer's limits follow. */
+    private static BatchServer createServer(
+            Connection requests, SocketChannel results, Path directory, ProgressTable progress, CallThrottle throttle)
+            throws IOException {
+        requests.readMap().forEach(System::setProperty);
+        boolean isParentFirst = requests.input.readBoolean();
+        ScorerConfig config = requests.readConfig();
         try {
-            Scorer scorer = Scorers.loadSealedScorer(config, linkDirectory, isParentFirst);
+            var meter = new StandInMeter();
+            BatchScorer scorer = config.className() == null
+                    ? new ScorerAdapter(Scorers.createStandIn(config, meter))
+                    : Scorers.loadSealedScorer(config, directory, isParentFirst);
+            ScorerLimits limits = Scorers.readLimits(config, scorer);
             EXIT_LOGGER.setLevel(Level.FINE);
             EXIT_LOGGER.setFilter(_ -> {
-                CallServer.interceptExit();
+                BatchServer.interceptExit();
                 return false;
             });
-            // No row should wait for these classes to load.
-            var _ = ScanCodec.decode(ScanCodec.encode(
-                    Scan.builder("0", "0", Instant.EPOCH, "0").origin("GB").build()));
-            var _ = new SuspendableThread(() -> {}, "unused");
-            control.writeStrings(List.of());
-            return scorer;
+            // No row should wait for the classes of a run to load.
+            new ScoreRun(
+                            meter,
+                            _ -> CompletableFuture.completedFuture(new int[1]),
+                            limits,
+                            List.of(ScorerSandbox.MADE_UP_PAYLOAD),
+                            Long.MAX_VALUE)
+                    .runStep(0);
+            var server = new BatchServer(scorer, limits, meter, progress, throttle, results);
+            requests.writeStrings(List.of());
+            requests.output.writeInt(limits.maxConcurrency());
+            requests.output.writeInt(limits.maxCallRowCount());
+            return server;
         } catch (IOException e) {
-            control.writeStrings(List.of(String.valueOf(e.getMessage())));
+            requests.writeStrings(List.of(String.valueOf(e.getMessage())));
             throw e;
         } finally {
-            control.output.flush();
+            requests.output.flush();
         }
     }
 }

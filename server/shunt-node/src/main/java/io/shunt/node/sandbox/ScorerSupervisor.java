@@ -5,11 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import io.shunt.api.Scan;
-import io.shunt.api.Scorer;
 import io.shunt.node.config.ScorerConfig;
-import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.worker.scoring.ScoreException;
+import io.shunt.worker.scoring.ScorerLimits;
 import io.shunt.worker.scoring.ScorerSandbox;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,7 +42,7 @@ final class ScorerSupervisor {
 
     private static final int CROWDED_CALL_COUNT = 16;
 
-    /** The previous shared process finishes its runs in this time, and becomes the standby if its stall was only a delay. */
+    /** The previous shared process finishes its batches in this time, and becomes the standby if its stall was only a delay. */
     private static final long DRAINING_GRACE_NANOS = MILLISECONDS.toNanos(250);
 
     /** Each call that exits leaves a thread behind. */
@@ -53,6 +51,7 @@ final class ScorerSupervisor {
     private final SealedScorers files;
     private final ScorerConfig config;
     private final boolean isParentFirst;
+    private final ScorerLimits declaredLimits;
     private final Path crashReportFile;
     private final Slot shared = new Slot();
     private final Slot isolated = new Slot();
@@ -98,7 +97,7 @@ final class ScorerSupervisor {
         long startNanos = System.nanoTime();
         var process = startProcess();
         try {
-            process.loadScorer(config, isParentFirst);
+            declaredLimits = process.loadScorer(config, isParentFirst);
         } catch (IOException e) {
             process.kill();
             throw e;
@@ -109,12 +108,28 @@ final class ScorerSupervisor {
         supervisor.start();
     }
 
-    Scorer getSharedScorer() {
-        return shared::computeScore;
+    ScorerLimits getDeclaredLimits() {
+        return declaredLimits;
     }
 
-    Scorer getIsolatedScorer() {
-        return isolated::computeScore;
+    /** Returns the process for the next batch, which may have ended if no standby is ready. */
+    ScorerProcess selectSharedProcess() {
+        ScorerProcess process = Objects.requireNonNull(shared.current);
+        if (!process.isIntact() && !promoteStandby(process)) {
+            LockSupport.unpark(supervisor);
+        }
+        return Objects.requireNonNull(shared.current);
+    }
+
+    @Nullable
+    ScorerProcess findIsolatedProcess() {
+        return isolated.current;
+    }
+
+    /** Records that the shared process has scored {@code payload} in its usual time. */
+    void recordScoredRow(ByteString payload) {
+        warmUpPayload = payload;
+        isStalled = false;
     }
 
     void replaceSharedProcess() {
@@ -182,7 +197,7 @@ final class ScorerSupervisor {
 
     private void superviseShared() {
         ScorerProcess process = Objects.requireNonNull(shared.current);
-        long abandonedNanos = process.updateAbandonedCalls();
+        long abandonedNanos = process.getMaxAbandonedNanos();
         if (shared.isCurrent()
                 && abandonedNanos > crowdedTimeoutNanos
                 && process.countAbandonedCalls() >= CROWDED_CALL_COUNT) {
@@ -250,7 +265,7 @@ final class ScorerSupervisor {
         if (draining == null) {
             return false;
         }
-        draining.updateAbandonedCalls();
+
         if (System.nanoTime() - drainingSinceNanos < DRAINING_GRACE_NANOS) {
             boolean isReusable = draining.isIntact() && !draining.equals(shared.obsolete) && shared.starting == null;
             if (isReusable && !draining.hasCalls() && standby.compareAndSet(null, draining)) {
@@ -316,34 +331,6 @@ final class ScorerSupervisor {
             return process != null && process.isUsable() && !process.equals(obsolete);
         }
 
-        int computeScore(Scan scan) {
-            SandboxProcessor.Caller caller = SandboxProcessor.getCurrentCaller();
-            caller.usesSandbox = true;
-            ScorerProcess process = caller.isRun
-                    ? caller.processByScorer.computeIfAbsent(ScorerSupervisor.this, _ -> selectProcess())
-                    : selectProcess();
-            if (process == null || !process.isUsable()) {
-                LockSupport.unpark(supervisor);
-                throw ScorerProcess.createUnavailableException();
-            }
-            ByteString payload = ScanCodec.encode(scan);
-            boolean isFirstOfRun = caller.cpuNanos == 0;
-            int score = process.computeScore(payload, caller);
-            if (isFirstOfRun && equals(shared) && !caller.wasThrottled) {
-                warmUpPayload = payload;
-                isStalled = false;
-            }
-            return score;
-        }
-
-        private @Nullable ScorerProcess selectProcess() {
-            ScorerProcess process = current;
-            if (process != null && equals(shared) && !process.isIntact()) {
-                promoteStandby(process);
-            }
-            return current;
-        }
-
         void shortenBackoff() {
             retryAtNanos = System.nanoTime();
             backoffExponent = Math.min(backoffExponent, 1);
@@ -375,7 +362,7 @@ final class ScorerSupervisor {
                 // If a call ends the process or never returns, the next start does without it.
                 warmUpPayload = null;
                 try {
-                    process.computeScore(payload, new SandboxProcessor.Caller());
+                    process.computeScore(payload);
                 } catch (ScoreException _) {
                     // Control rows decide whether the scorers work.
                 }

@@ -2,7 +2,6 @@ package io.shunt.node.server;
 
 import static java.util.Objects.requireNonNull;
 
-import io.shunt.node.fault.StandInChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,9 +42,7 @@ public record NodeOptions(
         addIfPresent.accept("log", logFile);
         addIfPresent.accept("status", statusFile);
         addIfPresent.accept("faults", faultFile);
-        if (faultFile != null) {
-            arguments.add("-D" + StandInChannel.FILE_PROPERTY + "=" + faultFile + ".stand-in");
-        }
+
         addIfPresent.accept("exitWithParent", exitsWithParent);
         addIfPresent.accept("trustCatalogDisk", trustsCatalogDisk);
         return arguments;

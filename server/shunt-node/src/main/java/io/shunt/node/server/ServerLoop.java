@@ -13,7 +13,6 @@ import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.fault.FaultDecorators;
 import io.shunt.node.fault.FaultSettings;
-import io.shunt.node.fault.StandInChannel;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.TokenLease;
 import io.shunt.protocol.metrics.Metrics;
@@ -39,7 +38,6 @@ final class ServerLoop implements AutoCloseable {
     private final NettyNetwork network;
     private final NodeContext context;
     private final NodeAssembly assembly;
-    private final StandInChannel standIns = StandInChannel.open();
 
     /** Builds the loop that follows {@code earlierLoops}. */
     ServerLoop(ClusterFile clusterFile, NodeOptions options, NodeCredentials credentials, List<ServerLoop> earlierLoops)
@@ -50,9 +48,6 @@ final class ServerLoop implements AutoCloseable {
         faults = options.faultFile() == null
                 ? null
                 : new FaultInjector(config, config.getMember(options.nodeId()), loop);
-        if (faults != null) {
-            standIns.registerCounter(metrics);
-        }
         TransportFaults transportFaults = faults == null ? null : faults.getTransportFaults();
         FaultDecorators decorators =
                 faults == null ? FaultDecorators.NONE : FaultDecorators.create(faults::getSettings);
@@ -108,7 +103,6 @@ final class ServerLoop implements AutoCloseable {
 
     void applyFaults(FaultSettings settings) {
         requireNonNull(faults).applySettings(settings);
-        standIns.setInstructionSlowdown(settings.instructionSlowdown());
     }
 
     CompletableFuture<Map<String, Double>> collectMetrics() {

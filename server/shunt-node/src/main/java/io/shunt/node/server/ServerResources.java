@@ -2,7 +2,6 @@ package io.shunt.node.server;
 
 import static java.util.Objects.requireNonNull;
 
-import io.shunt.api.Scorer;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.witness.WitnessFile;
 import io.shunt.catalog.witness.WitnessStore;
@@ -13,9 +12,9 @@ import io.shunt.decisionlog.SearchScheduler;
 import io.shunt.node.FileScorerArchive;
 import io.shunt.node.ScorerArchive;
 import io.shunt.node.config.ClusterConfig;
+import io.shunt.node.config.ScorerConfig;
 import io.shunt.node.fault.SlowDisk;
 import io.shunt.node.sandbox.ProcessSandbox;
-import io.shunt.node.sandbox.SandboxProcessor;
 import io.shunt.protocol.file.DurableFiles;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.EventLoop;
@@ -28,12 +27,10 @@ import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.FileDisk;
 import io.shunt.transport.BackgroundThread;
 import io.shunt.worker.ThreadProcessor;
-import io.shunt.worker.scoring.ScorerSandbox;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The threads and files of one event loop of a real node. */
@@ -65,16 +62,14 @@ final class ServerResources extends ThreadResources {
     /** With one core or less, a thread for joins would add hand-offs and no parallelism. */
     @Override
     public Processor createProcessor(double cores) {
-        return new SandboxProcessor(new ThreadProcessor(loop, cores <= 1 ? 0 : (int) Math.ceil(cores)));
+        return new ThreadProcessor(loop, cores <= 1 ? 0 : (int) Math.ceil(cores));
     }
 
     @Override
-    public @Nullable ScorerSandbox openSandbox(
-            ScorerArchive.Version version, Processor processor, UnaryOperator<Scorer> decorator) throws IOException {
-        return version.scorers().stream().allMatch(scorer -> scorer.className() == null)
+    public @Nullable ProcessSandbox openSandbox(ScorerArchive.Version version) throws IOException {
+        return version.scorers().stream().noneMatch(ScorerConfig::needsChildProcess)
                 ? null
-                : register(new ProcessSandbox(
-                        version, processor, decorator, options.dataDirectory().resolve("scorer-crash.log")));
+                : register(new ProcessSandbox(version, options.dataDirectory().resolve("scorer-crash.log")));
     }
 
     @Override

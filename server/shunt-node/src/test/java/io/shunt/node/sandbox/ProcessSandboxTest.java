@@ -1,18 +1,21 @@
-package io.shunt.node;
+package io.shunt.node.sandbox;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
+import com.google.protobuf.ByteString;
+import io.shunt.api.BatchScorer;
 import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
+import io.shunt.node.ScorerArchive;
+import io.shunt.node.ScorerDigests;
 import io.shunt.node.config.ScorerConfig;
-import io.shunt.node.sandbox.ProcessSandbox;
-import io.shunt.node.sandbox.SandboxProcessor;
-import io.shunt.testkit.SimulatedNetwork;
-import io.shunt.testkit.TimerProcessor;
-import io.shunt.testkit.VirtualScheduler;
+import io.shunt.node.fault.ScorerFaults;
+import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.worker.StandInScorer;
+import io.shunt.worker.scoring.BatchResult;
+import io.shunt.worker.scoring.ScorerLimits;
 import java.io.IOException;
 import java.net.URL;
 import java.nio.file.Files;
@@ -24,9 +27,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -139,7 +144,7 @@ class ProcessSandboxTest {
             List<Integer> processIds = new ArrayList<>();
             for (int count = 0; count < 3; count++) {
                 waitForStandby(sandbox);
-                assertThat(sandbox.failOver()).isTrue();
+                assertThat(sandbox.getSupervisor("risk").failOver()).isTrue();
                 processIds.add(computeScore(sandbox, "sound"));
             }
 
@@ -152,7 +157,8 @@ class ProcessSandboxTest {
     }
 
     private static void waitForStandby(ProcessSandbox sandbox) {
-        assertThat(waitUntil(() -> !sandbox.isStandbyPending(), TIMEOUT)).isTrue();
+        assertThat(waitUntil(() -> !sandbox.getSupervisor("risk").isStandbyPending(), TIMEOUT))
+                .isTrue();
     }
 
     @Test
@@ -162,7 +168,7 @@ class ProcessSandboxTest {
                 ScorerDigests.describeVersion(List.of(createModelConfig(ModelScorer.class)), directory);
         Files.write(model, new byte[] {0});
 
-        assertThatThrownBy(() -> ProcessSandbox.openWithoutStandIns(version, directory.resolve("crash.log")))
+        assertThatThrownBy(() -> new ProcessSandbox(version, directory.resolve("crash.log")))
                 .hasMessageContaining("does not match its digest");
     }
 
@@ -174,11 +180,9 @@ class ProcessSandboxTest {
             Files.write(model, new byte[] {0});
 
             assertThat(computeScore(sandbox, "parcel")).isEqualTo(100);
-            assertThat(waitUntil(sandbox::prepareIsolatedProcess, TIMEOUT)).isTrue();
-            assertThat(sandbox.getIsolatedScorers()
-                            .getFirst()
-                            .score(Scan.builder("intake-0", "1", Instant.EPOCH, "parcel")
-                                    .build()))
+            assertThat(waitUntil(sandbox.getSupervisor("risk")::prepareIsolatedProcess, TIMEOUT))
+                    .isTrue();
+            assertThat(sandbox.getSupervisor("risk").findIsolatedProcess().computeScore(encodeScan("parcel")))
                     .isEqualTo(100);
         }
     }
@@ -197,37 +201,121 @@ class ProcessSandboxTest {
     }
 
     @Test
-    void letsOneAbandonedCallFinish() throws IOException {
-        var scheduler = new VirtualScheduler(1);
-        var processor = new SandboxProcessor(new TimerProcessor(
-                scheduler, new SimulatedNetwork(scheduler).addNode("rule-0").getLoop()));
-        var score = new AtomicInteger();
+    void letsOneAbandonedCallFinishAndAnswersLaterBatchesFirst() throws IOException {
         try (ProcessSandbox sandbox = openSandbox()) {
-            processor
-                    .runIsolated(
-                            _ -> {
-                                score.set(computeScore(sandbox, "12"));
-                                return false;
-                            },
-                            () -> {})
-                    .setThrottled(true);
-            scheduler.runFor(Duration.ofSeconds(1));
-        }
+            var result = new CompletableFuture<BatchResult>();
+            sendBatch(sandbox, result, "12").setAbandoned(true);
 
-        assertThat(score).hasValue(7);
+            assertThat(computeScore(sandbox, "0")).isEqualTo(7);
+            assertThat(result).isNotDone();
+            assertThat(result.join().getScore(0)).isEqualTo(7);
+        }
     }
 
     @Test
-    void reportsTheTimeForWhichACallBlocked() throws IOException {
-        assumeThat(Path.of("/proc/thread-self/schedstat")).exists();
-        var processor = new SandboxProcessor(null);
-        try (ProcessSandbox sandbox = openSandbox()) {
-            long startNanos = processor.getBlockedTimeNanos();
+    void crashNamesTheRowThatWasRunning() throws IOException {
+        try (ProcessSandbox sandbox = openHaltingSandbox()) {
+            BatchResult result;
+            // A batch on a cold or starved thread ends before its third row.
+            do {
+                result = computeBatch(sandbox, "sound", "sound", "halts", "sound");
+            } while (result.getEndIndex() < 3 && result.findFirstRowFailure() == null);
 
-            computeScore(sandbox, "1");
-
-            assertThat(processor.getBlockedTimeNanos() - startNanos).isGreaterThan(SECONDS.toNanos(1) / 2);
+            assertThat(result.isFatal()).isTrue();
+            assertThat(List.of(result.getStartIndex(), result.getEndIndex())).containsExactly(2, 3);
         }
+    }
+
+    /** On another thread, returns each parcel's number. It omits the score of parcel 0. */
+    public static final class NumberScorer implements BatchScorer {
+        private final int maxConcurrency;
+
+        public NumberScorer(Map<String, String> settings) {
+            maxConcurrency = Integer.parseInt(settings.get("concurrency"));
+        }
+
+        @Override
+        public CompletionStage<int[]> scoreBatch(List<Scan> scans) {
+            Thread.currentThread().interrupt();
+            return CompletableFuture.supplyAsync(() -> scans.stream()
+                    .mapToInt(scan -> Integer.parseInt(scan.parcel()))
+                    .filter(score -> score != 0)
+                    .toArray());
+        }
+
+        @Override
+        public int getMaxConcurrency() {
+            return maxConcurrency;
+        }
+    }
+
+    @Test
+    void batchScorerGetsAllRowsInOneCall() throws IOException {
+        try (ProcessSandbox sandbox = openNumberSandbox(3)) {
+            assertThat(sandbox.getSupervisor("risk").getDeclaredLimits()).isEqualTo(new ScorerLimits(3, 64));
+            BatchResult result = computeBatch(sandbox, "5", "6", "7");
+            assertThat(IntStream.range(0, result.getEndIndex()).map(result::getScore))
+                    .containsExactly(5, 6, 7);
+
+            assertThat(computeBatch(sandbox, "5", "text").findFailure(0).getMessage())
+                    .startsWith("java.lang.NumberFormatException");
+            assertThat(computeBatch(sandbox, "0", "5").findFailure(0).getMessage())
+                    .contains("score_count=1, expected 2");
+        }
+    }
+
+    @Test
+    void refusesABatchScorerWithoutConcurrency() {
+        assertThatThrownBy(() -> openNumberSandbox(0)).hasMessageContaining("scorer risk declares max_concurrency=0");
+    }
+
+    private ProcessSandbox openNumberSandbox(int maxConcurrency) throws IOException {
+        return openSandbox(ScorerConfig.createForClass(
+                "risk",
+                NumberScorer.class.getName(),
+                List.of(),
+                Map.of("concurrency", String.valueOf(maxConcurrency))));
+    }
+
+    @Test
+    void standInBurnsItsCostAndTakesFaultsInAChildProcess() throws IOException {
+        try (ProcessSandbox sandbox =
+                openSandbox(ScorerConfig.createStandIn("risk", 2_000).withChildProcess())) {
+            ScorerProcess process = sandbox.getSupervisor("risk").selectSharedProcess();
+            List<ByteString> payloads = List.of(encodeScan("parcel"));
+            var burnedNanos = new CompletableFuture<Long>();
+            var faultyResult = new CompletableFuture<BatchResult>();
+
+            process.trySendBatch(
+                    new BatchRequest(payloads, Long.MAX_VALUE, null), (_, nanos) -> burnedNanos.complete(nanos));
+            assertThat(burnedNanos.join()).isGreaterThan(1_800_000);
+            process.trySendBatch(
+                    new BatchRequest(payloads, Long.MAX_VALUE, new ScorerFaults(true, 1)),
+                    (result, _) -> faultyResult.complete(result));
+            assertThat(faultyResult.join().findFailure(0).getMessage()).contains("injected scorer_error");
+            assertThat(computeScore(sandbox, "parcel"))
+                    .isEqualTo(StandInScorer.createWithoutCost("risk").score(ScanCodec.decode(payloads.getFirst())));
+        }
+    }
+
+    private static BatchResult computeBatch(ProcessSandbox sandbox, String... parcels) {
+        var result = new CompletableFuture<BatchResult>();
+        sendBatch(sandbox, result, parcels);
+        return result.join();
+    }
+
+    private static ScorerProcess.PendingBatch sendBatch(
+            ProcessSandbox sandbox, CompletableFuture<BatchResult> result, String... parcels) {
+        var request = new BatchRequest(
+                Stream.of(parcels).map(ProcessSandboxTest::encodeScan).toList(), Long.MAX_VALUE, null);
+        return sandbox.getSupervisor("risk")
+                .selectSharedProcess()
+                .trySendBatch(request, (received, _) -> result.complete(received));
+    }
+
+    private static ByteString encodeScan(String parcel) {
+        return ScanCodec.encode(
+                Scan.builder("intake-0", "1", Instant.EPOCH, parcel).build());
     }
 
     @Test
@@ -259,15 +347,11 @@ class ProcessSandboxTest {
 
     private ProcessSandbox openSandbox(ScorerConfig config) throws IOException {
         return new ProcessSandbox(
-                ScorerDigests.describeVersion(List.of(config), directory),
-                null,
-                scorer -> scorer,
-                directory.resolve("crash.log"));
+                ScorerDigests.describeVersion(List.of(config), directory), directory.resolve("crash.log"));
     }
 
     private static int computeScore(ProcessSandbox sandbox, String parcel) {
-        return sandbox.getSharedScorers()
-                .getFirst()
-                .score(Scan.builder("intake-0", "1", Instant.EPOCH, parcel).build());
+        return sandbox.computeScore(
+                "risk", Scan.builder("intake-0", "1", Instant.EPOCH, parcel).build());
     }
 }

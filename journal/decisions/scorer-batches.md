@@ -1,0 +1,43 @@
+# Batches and a declared concurrency for scorers
+
+**Problem.** Each row and scorer cost a [socket round trip](scorer-processes.md) and a blocked thread in the worker. A scorer that [waited 30 ms](../bugs/long-scorer-waits.md) collapsed beside idle cores,
+with 504 and no 429. All scorers shared one cost estimate, and a meter read `/proc` and counted monitor waits to guess whether a call had blocked.
+
+## Design
+
+- **Protocol.** A worker sends numbered batches on one socket, and results return in any order on another. The child runs the same `ScoreRun` as a stand-in in the worker, so every policy stays on the event loop and runs on the virtual clock.
+- **Progress.** The child writes each batch's running row to shared memory, so a crash or hang of a `Scorer` still names one row. A request for the progress was rejected: a stalled or dead process does not answer.
+- **One queue for each scorer.** A request names any list of scorers. Each has its own limits, health, processes and `ScorerStatistics`.
+- **Splitting.** A call that throws is bisected. Bisecting a hang would cost a timeout at each step, and bisecting a crash a process start, so those rows run singly, after a crash in isolation.
+- **Waits.** One worker cannot tell a wait in the scorer from a wait for a core, but a coordinator can take the median of all workers. Above 7.5 ms, it widens each worker's window and time limit by that wait,
+  and admission counts the scorers' capacity. The worker then measures its speed from each batch's share of the concurrency.
+- **Concurrency.** A default of one call for each core was rejected, because 0.3.0 promises that a `Scorer` may block. Without a declaration, the highest recent share of a core still sets it, and up to 16 small batches for each core may always overlap.
+
+## Steps
+
+On the virtual clock, with eight workers of one core, screens of four scans and a deadline of 500 ms unless noted. Each figure is one run, in scans answered each second.
+
+| Scorer, with a wait of 30 ms | Offered | Before | First version | With the three fixes below |
+| --- | --- | --- | --- | --- |
+| Every row; deadline 150 ms | 5,000 | 0 | 5,000 | 5,000 |
+| Every row; capacity 17,067 | 34,000 | 193 | 16,272 | 17,109 |
+| Every row; `max_concurrency` 8, capacity 2,133 | 4,266 | 0 | 1,061 | 2,148 |
+| A quarter of the rows, on an undeclared pool of four | 2,500 | 2,048 | 464 | 2,298 |
+| The same, beside a sweep | 1,500 | 1,500 | 341 | 1,494 |
+| The same pool, declared | 2,500 | 2,048 | 2,500 | 2,500 |
+| Every row, on an undeclared pool of four; capacity 1,067 | 700 | 0 | 557 | 472 |
+
+1. Half of the capacity was unused: rows did not spill to intake nodes, because their CPU time was not worth an exchange. A wait now always is.
+2. Calls that queued for the hidden pool became overdue, and each was retried on two more workers. The threshold now follows the 90th percentile of the wait, not its mean.
+3. Small batches were limited to 64 for each core, all of which could queue inside the pool. They are limited to 16.
+
+An undeclared pool remains worse than a declared one. A limit that follows the latency was not built, because it would be another guess.
+
+## What remains
+
+`BLOCKED_CALL_LAG_NANOS` stays. After a stall it selects which calls are suspected; suspecting all of them would send every sound row in the process to isolation.
+
+The known issues about many crashing rows follow from the promise that no sound row is blamed: a row must end a process alone, twice, and each costs a start.
+A sound row that runs at a crash could be spared its wait only by a third idle JVM for each scorer.
+
+**Test.** `BatchScorerTest`, `BlockingScorerTest`, `ScorerExecutorTest` and `ProcessSandboxTest`.
