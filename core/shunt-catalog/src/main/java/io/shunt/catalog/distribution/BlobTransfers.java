@@ -180,7 +180,7 @@ public final class BlobTransfers {
         renewOffer(request.getBlobId(), offer.content());
         Upload upload = new Upload(receiver, request.getBlobId());
         if (request.equals(requestByUpload.put(upload, request))) {
-            sendChunk(upload, offset, ByteString.EMPTY);
+            sendChunk(receiver, request.getBlobId(), offset, ByteString.EMPTY);
         }
         sendQueuedChunks();
     }
@@ -197,7 +197,7 @@ public final class BlobTransfers {
             int byteCount = maxBytes > 0 ? Math.min(maxBytes, chunkBytes) : chunkBytes;
             ByteString data =
                     offer.content().substring(offset, Math.min(offer.content().size(), offset + byteCount));
-            sendChunk(request.getKey(), offset, data);
+            sendChunk(request.getKey().receiver(), request.getKey().blobId(), offset, data);
             if (intervalSentBytes == 0) {
                 loop.schedule(SEND_INTERVAL_NANOS, () -> {
                     intervalSentBytes = 0;
@@ -208,13 +208,12 @@ public final class BlobTransfers {
         }
     }
 
-    private static void sendChunk(Upload upload, int offset, ByteString data) {
-        if (upload.receiver().isWritable()) {
+    static void sendChunk(Peer receiver, long blobId, int offset, ByteString data) { if (receiver.isWritable()) {
             Chunk.Builder chunk = Chunk.newBuilder()
-                    .setBlobId(upload.blobId())
+                    .setBlobId(blobId)
                     .setOffset(offset)
                     .setData(data);
-            CatalogMessages.send(upload.receiver(), CatalogMessage.newBuilder().setChunk(chunk));
+            CatalogMessages.send(receiver, CatalogMessage.newBuilder().setChunk(chunk));
         }
     }
 

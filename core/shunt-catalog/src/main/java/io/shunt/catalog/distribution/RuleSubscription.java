@@ -47,6 +47,7 @@ public final class RuleSubscription implements Component, RuleVersions {
     private final BackgroundExecutor background;
     private final IndexCache indexCache;
     private final BlobTransfers blobs;
+private final ChunkRelay relay;
     private final HeldVersions held = new HeldVersions();
 
     /** The offers of deltas that arrived before the worker held their base. */
@@ -71,7 +72,7 @@ public final class RuleSubscription implements Component, RuleVersions {
     /** The version that is being downloaded or built, or 0. */
     private long installingVersion;
 
-    /** After a failure, the worker fetches the delta, in case its compiled form is damaged on every replica. */
+    /** After a failure, the worker fetches the delta, and from a replica, in case the compiled form or an ancestor's copy is damaged. */
     private boolean hasInstallFailed;
 
     private record Offer(Peer source, VersionTransfer transfer) {}
@@ -80,7 +81,7 @@ public final class RuleSubscription implements Component, RuleVersions {
         this.indexCache = indexCache;
         this.context = context;
         this.background = background;
-        blobs = new BlobTransfers(context.loop());
+        blobs = new BlobTransfers(context.loop()); relay = new ChunkRelay(context);
         context.metrics().registerGauge("rule_version", () -> (double) getNewestVersion());
     }
 
@@ -125,7 +126,7 @@ public final class RuleSubscription implements Component, RuleVersions {
 
     @Override
     public void onTopology(Topology newTopology) {
-        topology = newTopology;
+        topology = newTopology; relay.onTopology(newTopology);
         replicaIds = CatalogMessages.getReplicaIds(newTopology);
     }
 
@@ -135,7 +136,7 @@ public final class RuleSubscription implements Component, RuleVersions {
         switch (message.getKindCase()) {
             case ANNOUNCEMENT -> onAnnouncement(sender, message.getAnnouncement());
             case VERSION_TRANSFER -> onTransfer(sender, message.getVersionTransfer());
-            default -> blobs.onMessage(sender, message);
+            default -> { relay.onMessage(sender, message); blobs.onMessage(sender, message); }
         }
     }
 
@@ -229,10 +230,11 @@ public final class RuleSubscription implements Component, RuleVersions {
                 entry -> install(source, entry, load),
                 exception -> {
                     LOG.warn("cannot install rule version={} from {}", version, source.getId(), exception);
-                    hasInstallFailed = true;
+                    hasInstallFailed = true; relay.evictBlob(transfer.getDelta().getId());
                     retry(source, MAX_FETCH_TIMEOUT_NANOS);
                 });
-        blobs.download(source, transfer.getDelta(), build, () -> retry(source, MIN_FETCH_TIMEOUT_NANOS));
+        Runnable onFailure = () -> retry(source, MIN_FETCH_TIMEOUT_NANOS);
+if (hasInstallFailed) { blobs.download(source, transfer.getDelta(), build, onFailure); } else { relay.download(source, transfer.getDelta(), build, onFailure); }
     }
 
     /** The build itself has lowered the measured speed, so the leader gets {@code loadBeforeBuild}. */
