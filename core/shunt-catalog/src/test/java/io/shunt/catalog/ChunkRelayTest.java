@@ -1,14 +1,15 @@
 package io.shunt.catalog;
 
-import io.shunt.protocol.wire.CatalogMessage;
-import java.util.Set;
-import java.util.List;
-import io.shunt.protocol.wire.Chunk;
-import org.junit.jupiter.api.Test;
-import com.google.protobuf.ByteString;
-import io.shunt.catalog.CatalogMessages;
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.Chunk;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
 /** Publishes a version of several chunks to 100 workers. rule-0 to rule-15 are the roots, and rule-0 is the parent of rule-16. */
 class ChunkRelayTest {
     private final TestCluster cluster = new TestCluster(3, 100);
@@ -43,7 +44,8 @@ class ChunkRelayTest {
 
     @Test
     void parentRelaysAVersionThatItWasNotOffered() {
-        cluster.network.drop((_, receiver, envelope) -> receiver.equals("rule-0") && envelope.getCatalog().hasVersionTransfer());
+        cluster.network.drop((_, receiver, envelope) ->
+                receiver.equals("rule-0") && envelope.getCatalog().hasVersionTransfer());
         cluster.workerById.remove("rule-0");
 
         publishVersion();
@@ -56,10 +58,16 @@ class ChunkRelayTest {
         cluster.network.drop((sender, receiver, envelope) -> {
             Chunk chunk = envelope.getCatalog().getChunk();
             ByteString zeros = ByteString.copyFrom(new byte[chunk.getData().size()]);
-            if (!receiver.equals("rule-16") || !sender.equals("rule-0") || chunk.getData().equals(zeros)) {
+            if (!receiver.equals("rule-16")
+                    || !sender.equals("rule-0")
+                    || chunk.getData().equals(zeros)) {
                 return false;
             }
-            cluster.getLoop(sender).execute(() -> CatalogMessages.send(cluster.nodeById.get(sender).getPeer(receiver), CatalogMessage.newBuilder().setChunk(chunk.toBuilder().setData(zeros))));
+            cluster.getLoop(sender)
+                    .execute(() -> CatalogMessages.send(
+                            cluster.nodeById.get(sender).getPeer(receiver),
+                            CatalogMessage.newBuilder()
+                                    .setChunk(chunk.toBuilder().setData(zeros))));
             return true;
         });
 
@@ -75,6 +83,7 @@ class ChunkRelayTest {
             }
         });
         long version = cluster.change(TestCluster.createRules("rule", 30_000), List.of());
-        cluster.runUntil(() -> cluster.workerById.values().stream().allMatch(worker -> worker.getNewestVersion() == version));
+        cluster.runUntil(
+                () -> cluster.workerById.values().stream().allMatch(worker -> worker.getNewestVersion() == version));
     }
 }

@@ -208,11 +208,10 @@ public final class BlobTransfers {
         }
     }
 
-    static void sendChunk(Peer receiver, long blobId, int offset, ByteString data) { if (receiver.isWritable()) {
-            Chunk.Builder chunk = Chunk.newBuilder()
-                    .setBlobId(blobId)
-                    .setOffset(offset)
-                    .setData(data);
+    static void sendChunk(Peer receiver, long blobId, int offset, ByteString data) {
+        if (receiver.isWritable()) {
+            Chunk.Builder chunk =
+                    Chunk.newBuilder().setBlobId(blobId).setOffset(offset).setData(data);
             CatalogMessages.send(receiver, CatalogMessage.newBuilder().setChunk(chunk));
         }
     }

@@ -1,30 +1,32 @@
 package io.shunt.catalog.distribution;
 
-import io.shunt.protocol.wire.Member;
-import java.util.HashMap;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.shunt.catalog.CatalogMessages;
+import io.shunt.catalog.TopologyChanges;
+import io.shunt.catalog.pin.Positions;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.Blob;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.ChunkRequest;
-import java.util.function.Consumer;
-import io.shunt.protocol.runtime.EventLoop;
-import java.util.Set;
-import io.shunt.catalog.CatalogMessages;
-import io.shunt.protocol.runtime.Cancellable;
-import io.shunt.protocol.Topology;
-import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.wire.Member;
 import java.util.ArrayDeque;
-import io.shunt.catalog.TopologyChanges;
-import java.util.List;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
-import io.shunt.catalog.pin.Positions;
-import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
-import io.shunt.protocol.wire.Blob;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 /**
  * Downloads a join worker's rule versions through a {@link FanoutTree} of those workers. Each is a caching proxy for its
  * children: it requests a chunk from its parent once, whoever needs it first, and passes it on as soon as it arrives. It
@@ -78,7 +80,9 @@ final class ChunkRelay {
             useBlob(request.getBlobId()).serveChild(sender, request);
         } else if (message.hasChunk()) {
             CachedBlob blob = blobById.get(message.getChunk().getBlobId());
-            PendingChunk pending = blob == null ? null : blob.pendingByOffset.get(message.getChunk().getOffset());
+            PendingChunk pending = blob == null
+                    ? null
+                    : blob.pendingByOffset.get(message.getChunk().getOffset());
             if (pending != null) {
                 pending.onData(message.getChunk().getData());
             }
@@ -100,14 +104,17 @@ final class ChunkRelay {
         return new FanoutTree(workerIds, ROOT_COUNT, CHILD_COUNT).listAncestors(context.nodeId());
     }
 
-    private record Download(Peer origin, Blob blob, ByteString content, Consumer<ByteString> onContent, Runnable onFailure) {
+    private record Download(
+            Peer origin, Blob blob, ByteString content, Consumer<ByteString> onContent, Runnable onFailure) {
         void resume(ChunkRelay relay) {
             ByteString received = content;
             while (received.size() < blob.getSize()) {
                 CachedBlob cached = relay.useBlob(blob.getId());
                 ByteString data = cached.dataByOffset.get(received.size());
                 if (data == null) {
-                    cached.requestChunk(received.size(), origin).downloads.add(new Download(origin, blob, received, onContent, onFailure));
+                    cached.requestChunk(received.size(), origin)
+                            .downloads
+                            .add(new Download(origin, blob, received, onContent, onFailure));
                     return;
                 }
                 received = received.concat(data);
@@ -134,7 +141,10 @@ final class ChunkRelay {
         void serveChild(Peer child, ChunkRequest request) {
             int offset = request.getOffset();
             ByteString data = dataByOffset.getOrDefault(offset, ByteString.EMPTY);
-            if (!data.isEmpty() || !requestChunk(offset, context.network().getPeer(request.getOriginId())).children.add(child)) {
+            if (!data.isEmpty()
+                    || !requestChunk(offset, context.network().getPeer(request.getOriginId()))
+                            .children
+                            .add(child)) {
                 sendChunk(child, offset, data);
             }
         }
@@ -195,13 +205,19 @@ final class ChunkRelay {
         private void sendPoll() {
             useBlob(blob.id);
             unansweredPollCount++;
-            CatalogMessages.send(ancestorId == null ? origin : context.network().getPeer(ancestorId),
-                    CatalogMessage.newBuilder().setChunkRequest(ChunkRequest.newBuilder().setBlobId(blob.id).setOffset(offset).setOriginId(origin.getId())));
+            CatalogMessages.send(
+                    ancestorId == null ? origin : context.network().getPeer(ancestorId),
+                    CatalogMessage.newBuilder()
+                            .setChunkRequest(ChunkRequest.newBuilder()
+                                    .setBlobId(blob.id)
+                                    .setOffset(offset)
+                                    .setOriginId(origin.getId())));
             pollTimer = loop.schedule(POLL_INTERVAL_NANOS, this::onPollTimeout);
         }
 
         private void onPollTimeout() {
-            if (ancestorId != null && (unansweredPollCount >= MAX_ANCESTOR_POLL_COUNT || loop.nanoTime() >= stallDeadlineNanos)) {
+            if (ancestorId != null
+                    && (unansweredPollCount >= MAX_ANCESTOR_POLL_COUNT || loop.nanoTime() >= stallDeadlineNanos)) {
                 blob.ancestorIds.remove(ancestorId);
                 selectSource();
             } else if (unansweredPollCount < MAX_ORIGIN_POLL_COUNT) {

@@ -47,7 +47,7 @@ public final class RuleSubscription implements Component, RuleVersions {
     private final BackgroundExecutor background;
     private final IndexCache indexCache;
     private final BlobTransfers blobs;
-private final ChunkRelay relay;
+    private final ChunkRelay relay;
     private final HeldVersions held = new HeldVersions();
 
     /** The offers of deltas that arrived before the worker held their base. */
@@ -81,7 +81,8 @@ private final ChunkRelay relay;
         this.indexCache = indexCache;
         this.context = context;
         this.background = background;
-        blobs = new BlobTransfers(context.loop()); relay = new ChunkRelay(context);
+        blobs = new BlobTransfers(context.loop());
+        relay = new ChunkRelay(context);
         context.metrics().registerGauge("rule_version", () -> (double) getNewestVersion());
     }
 
@@ -126,7 +127,8 @@ private final ChunkRelay relay;
 
     @Override
     public void onTopology(Topology newTopology) {
-        topology = newTopology; relay.onTopology(newTopology);
+        topology = newTopology;
+        relay.onTopology(newTopology);
         replicaIds = CatalogMessages.getReplicaIds(newTopology);
     }
 
@@ -136,7 +138,10 @@ private final ChunkRelay relay;
         switch (message.getKindCase()) {
             case ANNOUNCEMENT -> onAnnouncement(sender, message.getAnnouncement());
             case VERSION_TRANSFER -> onTransfer(sender, message.getVersionTransfer());
-            default -> { relay.onMessage(sender, message); blobs.onMessage(sender, message); }
+            default -> {
+                relay.onMessage(sender, message);
+                blobs.onMessage(sender, message);
+            }
         }
     }
 
@@ -230,11 +235,16 @@ private final ChunkRelay relay;
                 entry -> install(source, entry, load),
                 exception -> {
                     LOG.warn("cannot install rule version={} from {}", version, source.getId(), exception);
-                    hasInstallFailed = true; relay.evictBlob(transfer.getDelta().getId());
+                    hasInstallFailed = true;
+                    relay.evictBlob(transfer.getDelta().getId());
                     retry(source, MAX_FETCH_TIMEOUT_NANOS);
                 });
         Runnable onFailure = () -> retry(source, MIN_FETCH_TIMEOUT_NANOS);
-if (hasInstallFailed) { blobs.download(source, transfer.getDelta(), build, onFailure); } else { relay.download(source, transfer.getDelta(), build, onFailure); }
+        if (hasInstallFailed) {
+            blobs.download(source, transfer.getDelta(), build, onFailure);
+        } else {
+            relay.download(source, transfer.getDelta(), build, onFailure);
+        }
     }
 
     /** The build itself has lowered the measured speed, so the leader gets {@code loadBeforeBuild}. */

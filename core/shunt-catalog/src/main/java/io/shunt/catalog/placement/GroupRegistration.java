@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class GroupRegistration implements Component {
     private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
+    /** At a first start all intake nodes report, so each unstarted group adds this much to the interval. */
+    private static final long INTERVAL_PER_UNSTARTED_GROUP_NANOS = MILLISECONDS.toNanos(4);
+
     private final NodeContext context;
     private final IntPredicate isGroupReady;
     private final Supplier<List<GroupCopyProgress>> listCopies;
@@ -51,7 +54,12 @@ public final class GroupRegistration implements Component {
                 .toList();
         timer.cancel();
         if (topology.getEpoch() > 0 && !pendingGroupIds.isEmpty()) {
-            sendReport();
+            long maxJitterNanos = getReportIntervalNanos() - REPORT_INTERVAL_NANOS;
+            if (maxJitterNanos == 0) {
+                sendReport();
+            } else {
+                timer = context.loop().schedule(context.loop().random().nextLong(maxJitterNanos), this::sendReport);
+            }
         }
     }
 
@@ -86,6 +94,12 @@ public final class GroupRegistration implements Component {
                         CatalogMessage.newBuilder().setGroupReport(report));
             }
         }
-        timer = context.loop().schedule(REPORT_INTERVAL_NANOS, this::sendReport);
+        timer = context.loop().schedule(getReportIntervalNanos(), this::sendReport);
+    }
+
+    private long getReportIntervalNanos() {
+        int unstartedCount =
+                topology.getState().getGroupsCount() - topology.getState().getStartedGroupIdsCount();
+        return Math.max(REPORT_INTERVAL_NANOS, unstartedCount * INTERVAL_PER_UNSTARTED_GROUP_NANOS);
     }
 }
