@@ -191,9 +191,10 @@ final class GroupReplica implements Merge.Owner {
         history.initialize(group, ownId);
         long storedEpoch = store.state.getEpoch(group.getId());
         if (storedEpoch != group.getEpoch()) {
-            boolean isNextEpoch = group.hasChange() && group.getChange().getPreviousEpoch() == storedEpoch;
+            boolean wasInPreviousEpoch = group.getChange().getSourcesList().contains(ownId)
+                    && group.getChange().getPreviousEpoch() == storedEpoch;
             peerIds.stream()
-                    .filter(id -> !isNextEpoch || GroupChanges.isJoining(group, id))
+                    .filter(id -> !wasInPreviousEpoch || GroupChanges.isJoining(group, id))
                     .forEach(history::forgetPeer);
         }
         rollbacks.initialize(group, ownId);

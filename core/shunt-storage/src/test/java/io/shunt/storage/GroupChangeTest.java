@@ -386,6 +386,23 @@ class GroupChangeTest {
         });
     }
 
+    /** C remembers incarnations that D had before it left and was emptied. */
+    @Test
+    void suspectsNoMemberWhenAFormerPeerJoinsAgain() {
+        cluster.restartAll();
+        announceChange(3, A, B, E, F);
+        cluster.waitUntil(cluster.restart(D, new MemoryDisk())::isReady);
+        announceChange(3, A, B, D, E);
+
+        cluster.startChange(3, A, B, C, D);
+        cluster.announceTopology();
+
+        cluster.waitUntil(() -> {
+            assertThat(cluster.get(D).isReady()).isTrue();
+            return !cluster.getGroup().hasChange();
+        });
+    }
+
     /** A forced recovery of the catalog has lost the change. Only A, B and E have the row. */
     @Test
     void refusesReadsAndKeepsItsRowsUnderAnEarlierConfigurationUntilTheLossIsAccepted() throws IOException {
