@@ -9,6 +9,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 
 - [Admission and shedding](decisions/admission-estimates.md)
 - [The baseline](decisions/baseline.md)
+- [Catalog generations](decisions/catalog-generations.md)
 - [Recovering a lost catalog](decisions/catalog-recovery.md)
 - [Catalog replicas on old disks](decisions/catalog-rejoin.md)
 - [Restarting a catalog majority without its dead replicas](decisions/catalog-witnesses.md)

@@ -95,6 +95,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
             relayedPinner = new RelayedPinner(context, pinner);
         }
         requireNonNull(relayedPinner).onTopology(topology);
+        requireNonNull(forwarder).setReplicaIds(CatalogMessages.getReplicaIds(topology));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.shunt.catalog;
 
+import io.shunt.api.ErrorCode;
 import io.shunt.catalog.distribution.Activator;
 import io.shunt.catalog.distribution.BlobTransfers;
 import io.shunt.catalog.distribution.Subscribers;
@@ -28,10 +29,16 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.PinReply;
 import io.shunt.protocol.wire.PinRequest;
+import io.shunt.protocol.wire.RecoveryRequest;
+import io.shunt.protocol.wire.RecoveryResult;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +55,7 @@ public final class CatalogReplica implements Component {
     private final Activator activator;
     private final MatcherUpgrade matcherUpgrade;
     private final SlowLeaderDetector slowLeaderDetector;
-    private final LostStateDetector lostStateDetector;
+    private final CatalogRecovery recovery;
 
     /** Learns the addresses of replaced replicas while the log cannot reach them. */
     private final TopologySubscription subscription;
@@ -63,7 +70,10 @@ public final class CatalogReplica implements Component {
     private int addressHash;
     private boolean isCurrent;
 
-    /** The only disk of a catalog may have lost the activation of its newest version, after the acknowledgement. */
+    /** Whether this replica was current at a seal, so that {@link #known} stays valid while the next log starts. */
+    private boolean isCrossingSeal;
+
+    /** Witnesses record no activation, so old disks may lack that of their newest version. */
     private long minPinnedVersion;
 
     private long announcedEpoch;
@@ -95,6 +105,9 @@ public final class CatalogReplica implements Component {
         this.onNewTopology = onNewTopology;
         CatalogStateMachine stateMachine =
                 new CatalogStateMachine(() -> context.loop().execute(this::update));
+        var generations = new GenerationSwitch(context, log, stateMachine, background, new SwitchListener());
+        var barrier = new WitnessBarrier(context, log, stateMachine, this::update);
+        recovery = new CatalogRecovery(context, log, stateMachine, generations);
         replica = new ReplicaContext(
                 context,
                 log,
@@ -102,10 +115,10 @@ public final class CatalogReplica implements Component {
                 background,
                 new RuleTable(),
                 new BlobTransfers(context.loop()),
-                new CatalogRecovery(context, log, stateMachine, this::update),
+                generations,
+                new LostStateDetector(context, log, stateMachine, barrier.getWitnesses(), this::update),
                 new DivergenceDetector(context, log, stateMachine, this::update),
-                new WitnessBarrier(context, log, stateMachine));
-        lostStateDetector = new LostStateDetector(replica);
+                barrier);
         requestServer = new RequestServer(replica, compileExecutor, maxHeapBytes);
         versionServer = new VersionServer(replica);
         activator = new Activator(replica);
@@ -131,8 +144,9 @@ public final class CatalogReplica implements Component {
         }
         exchange.addTopology(known.topology().getState());
         activator.onTopology(topology);
-        lostStateDetector.onTopology(topology);
-        replica.barrier().onTopology(topology);
+        replica.lostState().onTopology(topology);
+        replica.divergence().setReplicaIds(CatalogMessages.getReplicaIds(topology));
+        replica.barrier().getWitnesses().onTopology(topology);
         subscription.onTopology(topology);
         log.onTopology(topology);
         for (Member member : topology.getMembers(NodeRole.CATALOG)) {
@@ -149,10 +163,10 @@ public final class CatalogReplica implements Component {
         addressHash = CatalogMessages.getAddress(
                         known.topology(), replica.node().nodeId())
                 .hashCode();
-        replica.recovery().setClusterFile(known.topology());
+        recovery.setClusterFile(known.topology());
         subscription.start();
-        replica.divergence().start(CatalogMessages.getReplicaIds(known.topology()));
         log.start();
+        replica.generations().start(known.topology());
     }
 
     @Override
@@ -170,14 +184,13 @@ public final class CatalogReplica implements Component {
             }
 
             case FORWARDED_REQUEST -> requestServer.onRequest(sender, message.getForwardedRequest());
-            case FETCH_VERSION -> {
-                // The recovery may yet discard the last version on a trusted disk.
-                if (isCurrent || !replica.recovery().isLogOverridden()) {
-                    versionServer.onFetch(sender, message.getFetchVersion());
-                }
-            }
-            case STATE_COMPARISON_REQUEST ->
+            case FETCH_VERSION -> versionServer.onFetch(sender, message.getFetchVersion());
+            case GENERATION_PROBE -> replica.generations().onProbe(sender, message.getGenerationProbe());
+            case LATER_GENERATION -> replica.generations().onLaterGeneration(message.getLaterGeneration());
+            case STATE_COMPARISON_REQUEST -> {
+                replica.generations().recordHeartbeat(sender);
                 replica.divergence().onRequest(sender, message.getStateComparisonRequest());
+            }
             case STATE_COMPARISON_REPLY ->
                 replica.divergence().onReply(sender.getId(), message.getStateComparisonReply());
             case READINESS -> activator.onReadiness(sender.getId(), message.getReadiness());
@@ -194,13 +207,12 @@ public final class CatalogReplica implements Component {
             }
             default -> {
                 if (envelope.getWitness().hasSurveyReply()) {
-                    replica.recovery()
-                            .onSurveyReply(sender, envelope.getWitness().getSurveyReply());
+                    recovery.onSurveyReply(sender.getId(), envelope.getWitness().getSurveyReply());
                 }
-                lostStateDetector.onMessage(sender, envelope.getWitness());
-                replica.barrier().onMessage(sender, envelope, delayNanos);
                 exchange.onMessage(sender, message);
                 subscription.onMessage(sender, envelope, delayNanos);
+                replica.lostState().onMessage(sender, envelope.getWitness());
+                replica.barrier().getWitnesses().onMessage(sender, envelope, delayNanos);
                 replica.blobs().onMessage(sender, message);
                 requestServer.getResponseBlobs().onMessage(sender, message);
                 log.onMessage(sender, envelope, delayNanos);
@@ -220,21 +232,39 @@ public final class CatalogReplica implements Component {
     @Override
     public @Nullable String getUnreadyReason() {
         if (isCurrent) {
-            return null;
+            return known.ruleVersion() < minPinnedVersion
+                    ? "waiting for the activation of version=" + minPinnedVersion
+                    : null;
         }
         if (replica.divergence().hasDiverged()) {
             return DivergenceDetector.DIVERGED_REASON;
         }
-        return Objects.requireNonNullElse(
-                log.getUnreadyReason(),
-                replica.recovery().isFinished()
-                        ? "waiting for a majority of catalog replicas to confirm this replica's state"
-                        : replica.recovery().describeProgress());
+        return Stream.of(
+                        replica.generations().getUnreadyReason(),
+                        log.getUnreadyReason(),
+                        replica.getState().topology().getEpoch() == 0
+                                ? recovery.describeProgress()
+                                : replica.lostState().getUnreadyReason())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse("waiting for a majority of catalog replicas to confirm this replica's state");
     }
 
-    /** Returns whether this replica leads, with a state that neither a recovery nor its peers put in doubt. */
+    /** Returns whether this replica leads, with a state that its peers have confirmed and a topology that most witnesses have recorded. */
     public boolean canPropose() {
-        return replica.canPropose();
+        return replica.canPropose()
+                && replica.barrier()
+                        .hasRecordedEpoch(replica.getState().topology().getEpoch());
+    }
+
+    /** Starts a new generation from this replica's log, or refuses. */
+    public void recoverCatalog(RecoveryRequest request, Consumer<RecoveryResult> onResult) {
+        if (replica.divergence().hasDiverged()) {
+            onResult.accept(
+                    CatalogRecovery.createRefusal(ErrorCode.CATALOG_UNAVAILABLE, DivergenceDetector.DIVERGED_REASON));
+        } else {
+            recovery.recoverCatalog(request, onResult);
+        }
     }
 
     /** Runs {@code onIdle} when the node can stop without an election. */
@@ -248,7 +278,7 @@ public final class CatalogReplica implements Component {
 
     /** A write-back of an epoch that this replica lacks is answered once it has that topology. */
     private void onPinRequest(Peer coordinator, PinRequest request) {
-        if (isCurrent && request.getPosition().getEpoch() > known.topology().getEpoch()) {
+        if ((isCurrent || isCrossingSeal) && request.getPosition().getEpoch() > known.topology().getEpoch()) {
             exchange.resolveEpoch(
                     coordinator,
                     request.getPosition(),
@@ -262,11 +292,7 @@ public final class CatalogReplica implements Component {
     }
 
     private void answerPin(Peer coordinator, PinRequest request) {
-        if (!isCurrent) {
-            log.onUnansweredPin();
-            return;
-        }
-        if (known.ruleVersion() < minPinnedVersion) {
+        if (!(isCurrent || isCrossingSeal) || known.ruleVersion() < minPinnedVersion) {
             return;
         }
         pinCounter.increment();
@@ -290,39 +316,32 @@ public final class CatalogReplica implements Component {
     /** A topology from before this machine replaced another is older than its cluster file. */
     private boolean hasOwnAddress(ClusterState topology) {
         return CatalogMessages.getAddress(new Topology(topology), replica.node().nodeId())
-                                .hashCode()
-                        == addressHash
-                && !replica.recovery().hasSupersededAddress(topology);
+                        .hashCode()
+                == addressHash;
     }
 
     private void update() {
+        replica.generations().followSeal();
         replica.divergence().update();
-        replica.recovery().update(known.topology().getState());
+        replica.lostState().compareRecords();
+        recovery.initializeEmptyCatalog();
         // Readiness is read before the state, so that a current replica has merged everything that made it current.
         boolean wasCurrent = isCurrent;
         isCurrent = replica.isCurrent();
         CatalogState state = replica.getState();
-        CatalogPosition position = state.getPosition(known.topology().getEpoch());
-        if (!Positions.isSameCatalog(known.topology(), position) && (isCurrent || hasOwnAddress(state.topology()))) {
-            // A peer on the disk of an earlier catalog supplied the topology before the log did.
-            known = Positions.EMPTY;
-            position = state.getPosition(0);
+        if (!replica.generations().isSwitching()) {
+            mergeState(state);
         }
-        learn(
-                isCurrent || hasOwnAddress(position.getTopology())
-                        ? position
-                        : position.toBuilder().clearTopology().build());
-
         if (isCurrent && !wasCurrent) {
-            replica.barrier().onCurrent();
-            minPinnedVersion = replica.barrier().delaysActivation() ? state.getPublishedVersion() : 0;
+            minPinnedVersion = isCrossingSeal ? minPinnedVersion : state.getPublishedVersion();
+            isCrossingSeal = false;
         }
         if (isCurrent && (!wasCurrent || state.topology().getEpoch() > announcedEpoch)) {
             announcedEpoch = state.topology().getEpoch();
             subscribers.announceTopology(known.topology());
         }
-        lostStateDetector.update();
         matcherUpgrade.update();
+        replica.barrier().recordState(replica.canPropose());
         activator.update();
         slowLeaderDetector.update();
         requestServer.update();
@@ -340,5 +359,45 @@ public final class CatalogReplica implements Component {
         Announcement.Builder announcement =
                 replica.getState().createAnnouncement(replica.node().nodeId()).setIsCurrent(isCurrent);
         CatalogMessages.send(subscriber, CatalogMessage.newBuilder().setAnnouncement(announcement));
+    }
+
+    private void mergeState(CatalogState state) {
+        CatalogPosition position = state.getPosition(known.topology().getEpoch());
+        if (!Positions.isSameCatalog(known.topology(), position) && (isCurrent || hasOwnAddress(state.topology()))) {
+            // A peer on the disk of an earlier catalog supplied the topology before the log did.
+            known = Positions.EMPTY;
+            position = state.getPosition(0);
+        }
+        learn(
+                isCurrent || hasOwnAddress(position.getTopology())
+                        ? position
+                        : position.toBuilder().clearTopology().build());
+    }
+
+    private final class SwitchListener implements GenerationSwitch.Listener {
+        @Override
+        public Pin getKnownPin() {
+            return known;
+        }
+
+        @Override
+        public void onLaterGeneration(CatalogPosition position, boolean isSeal) {
+            isCrossingSeal = isSeal && (isCurrent || isCrossingSeal);
+            isCurrent = false;
+            if (!isSeal) {
+                known = Positions.EMPTY;
+            }
+            learn(position);
+        }
+
+        @Override
+        public boolean isCurrent() {
+            return isCurrent;
+        }
+
+        @Override
+        public void onSwitchChanged() {
+            update();
+        }
     }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.history.HistoryLimits;
-import io.shunt.catalog.recovery.VersionRanges;
 import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.Sha256;
@@ -36,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param restoring whether the versions are the first pages of a backup, which must not be served
  * @param recentChanges the newest requested changes of the topology
  * @param rejectedCommandCount the commands whose base state was no ancestor of this one
- * @param surveyedTerm the log's term at the last comparison with the other nodes' records
+ * @param isSealed whether the topology names the next generation, so that no later command has an effect
  */
 public record CatalogState(
         History history,
@@ -47,12 +46,13 @@ public record CatalogState(
         ByteString topologyHash,
         RecentTopologyChanges recentChanges,
         long rejectedCommandCount,
-        long surveyedTerm) {
+        boolean isSealed) {
     /**
-     * Format 2 adds gaps between versions and between epochs, and format 3 a command's base state and discarded versions. Data in an
+     * Format 2 adds gaps between versions and between epochs, and format 3 a command's base state and discarded versions.
+     * Format 4 adds generations. Data in an
      * earlier format is valid in each later one.
      */
-    public static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 4;
 
     /** Every version, by number and by request key. Thread-safe. */
     public static final class History {
@@ -132,7 +132,7 @@ public record CatalogState(
                 Sha256.hash(ByteString.EMPTY),
                 new RecentTopologyChanges(List.of()),
                 0,
-                0);
+                false);
     }
 
     public static CatalogCommand.Builder createCommand() {
@@ -176,7 +176,8 @@ public record CatalogState(
     }
 
     public boolean isAmbiguous(long version) {
-        return VersionRanges.containsVersion(topology.getAmbiguousVersionsList(), version);
+        return topology.getAmbiguousVersionsList().stream()
+                .anyMatch(range -> range.getFirstVersion() <= version && version <= range.getLastVersion());
     }
 
     public void checkNotSkipped(long version) {
@@ -264,9 +265,12 @@ public record CatalogState(
     }
 
     /** Returns this state if the command was planned against an older one. Only the newest state may be extended. */
-    CatalogState apply(CatalogCommand command) {
+    public CatalogState apply(CatalogCommand command) {
         checkFormatVersion(command.getFormatVersion());
         ProtocolVersions.RELEASE.checkClusterVersion(command.getTopology().getClusterVersion());
+        if (isSealed) {
+            return this;
+        }
         CatalogStateId base = command.getBaseState();
         if (command.hasBaseState()
                 && (base.getEpoch() > topology.getEpoch()
@@ -281,7 +285,7 @@ public record CatalogState(
                     topologyHash,
                     recentChanges,
                     rejectedCommandCount + 1,
-                    surveyedTerm);
+                    isSealed);
         }
         if (command.hasBaseHeadVersion() && command.getBaseHeadVersion() != headVersion) {
             return this;
@@ -309,7 +313,7 @@ public record CatalogState(
                 topologyHash,
                 recentChanges,
                 rejectedCommandCount,
-                surveyedTerm);
+                isSealed);
     }
 
     private CatalogState extend(CatalogCommand command) {
@@ -334,6 +338,42 @@ public record CatalogState(
                 command.hasTopology() ? identifyTopology(command.getTopology()).getTopologyHash() : topologyHash,
                 command.hasTopologyChange() ? recentChanges.append(command.getTopologyChange()) : recentChanges,
                 rejectedCommandCount,
-                Math.max(surveyedTerm, command.getSurveyedTerm()));
+                command.hasTopology() && !command.getTopology().getGeneration().equals(topology.getGeneration()));
+    }
+
+    /** Returns the state after {@code commands}, which may be uncommitted. It shares no history with this one. */
+    public CatalogState applyToCopy(List<ByteString> commands) {
+        History copy = new History();
+        listVersions(0, headVersion).forEach(copy::append);
+        CatalogState state = new CatalogState(
+                copy,
+                headVersion,
+                activeVersion,
+                restoring,
+                topology,
+                topologyHash,
+                recentChanges,
+                rejectedCommandCount,
+                isSealed);
+        for (ByteString command : commands) {
+            if (!command.isEmpty()) {
+                state = state.apply(CatalogCodec.parse(CatalogCommand.parser(), command));
+            }
+        }
+        return state;
+    }
+
+    /** Returns the first state of the generation of {@code nextTopology}, with the versions of this one. */
+    public CatalogState createSeed(ClusterState nextTopology) {
+        return new CatalogState(
+                history,
+                headVersion,
+                activeVersion,
+                restoring,
+                nextTopology,
+                identifyTopology(nextTopology).getTopologyHash(),
+                recentChanges,
+                0,
+                false);
     }
 }

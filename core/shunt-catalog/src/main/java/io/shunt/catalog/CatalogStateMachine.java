@@ -1,16 +1,15 @@
 package io.shunt.catalog;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.CatalogCommand;
-import io.shunt.protocol.wire.CatalogStateId;
 import io.shunt.protocol.wire.CompiledDelta;
+import io.shunt.protocol.wire.HistoryHead;
 import io.shunt.protocol.wire.SnapshotHeader;
-import io.shunt.protocol.wire.StateSummary;
 import io.shunt.protocol.wire.StoredVersion;
-import io.shunt.protocol.wire.VersionRange;
+import io.shunt.protocol.wire.VersionId;
+import io.shunt.protocol.wire.WitnessRequest;
 import java.util.AbstractList;
 import java.util.List;
 
@@ -57,40 +56,16 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
     }
 
     @Override
-    public long getHeadVersion() {
-        return state.getPublishedVersion();
-    }
-
-    @Override
-    public List<VersionRange> listVersionRanges(int maxCount) {
-        CatalogState current = getState();
-        return current.history().listRanges(current.activeVersion(), maxCount);
-    }
-
-    @Override
-    public ByteString summarizeState() {
-        CatalogState current = getState();
-        return StateSummary.newBuilder()
-                .setId(current.getId())
-                .addAllRevokedTokenIds(current.topology().getRevokedTokenIdsList())
-                .build()
-                .toByteString();
-    }
-
-    @Override
-    public boolean containsState(ByteString summary) {
-        CatalogState current = getState();
-        try {
-            StateSummary other = StateSummary.parseFrom(summary);
-            CatalogStateId id = other.getId();
-            long epoch = current.topology().getEpoch();
-            return id.getCatalogId() == current.topology().getCatalogId()
-                    && current.hasVersion(id.getHead())
-                    && (id.getEpoch() < epoch || id.getTopologyHash().equals(current.topologyHash()))
-                    && current.topology().getRevokedTokenIdsList().containsAll(other.getRevokedTokenIdsList());
-        } catch (InvalidProtocolBufferException _) {
-            return false;
-        }
+    public WitnessRequest.Builder createWitnessRequest() {
+        CatalogState current = state;
+        long version = current.getPublishedVersion();
+        return WitnessRequest.newBuilder()
+                .setEpoch(current.topology().getEpoch())
+                .setHead(HistoryHead.newBuilder()
+                        .setGenerationNumber(current.topology().getGeneration().getNumber())
+                        .setId(VersionId.newBuilder()
+                                .setVersion(version)
+                                .setContentHash(current.getContentHash(version))));
     }
 
     @Override
@@ -100,14 +75,17 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
 
     @Override
     public List<ByteString> createSnapshot() {
-        CatalogState snapshot = state;
+        return encodeSnapshot(state);
+    }
+
+    static List<ByteString> encodeSnapshot(CatalogState snapshot) {
         ByteString header = SnapshotHeader.newBuilder()
                 .setFormatVersion(CatalogState.FORMAT_VERSION)
                 .setTopology(snapshot.topology())
                 .setActiveVersion(snapshot.activeVersion())
                 .setRestoring(snapshot.restoring())
                 .setRejectedCommandCount(snapshot.rejectedCommandCount())
-                .setSurveyedTerm(snapshot.surveyedTerm())
+                .setIsSealed(snapshot.isSealed())
                 .addAllRecentTopologyChanges(snapshot.recentChanges().records())
                 .build()
                 .toByteString();
@@ -132,6 +110,10 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
 
     @Override
     public void restoreSnapshot(List<ByteString> records) {
+        if (records.isEmpty()) {
+            publish(CatalogState.createEmpty());
+            return;
+        }
         SnapshotHeader header = CatalogCodec.parse(SnapshotHeader.parser(), records.getFirst());
         CatalogState.checkFormatVersion(header.getFormatVersion());
         ProtocolVersions.RELEASE.checkClusterVersion(header.getTopology().getClusterVersion());
@@ -158,7 +140,7 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
                 CatalogState.identifyTopology(header.getTopology()).getTopologyHash(),
                 new RecentTopologyChanges(header.getRecentTopologyChangesList()),
                 header.getRejectedCommandCount(),
-                header.getSurveyedTerm()));
+                header.getIsSealed()));
     }
 
     private void publish(CatalogState newState) {

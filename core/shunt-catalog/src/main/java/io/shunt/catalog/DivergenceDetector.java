@@ -59,7 +59,7 @@ final class DivergenceDetector {
         this.onChanged = onChanged;
     }
 
-    void start(List<String> allReplicaIds) {
+    void setReplicaIds(List<String> allReplicaIds) {
         replicaIds = allReplicaIds;
     }
 

@@ -2,7 +2,7 @@ package io.shunt.catalog;
 
 import io.shunt.catalog.distribution.BlobTransfers;
 import io.shunt.catalog.history.RuleTable;
-import io.shunt.catalog.recovery.CatalogRecovery;
+import io.shunt.catalog.recovery.LostStateDetector;
 import io.shunt.catalog.witness.WitnessBarrier;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.EventLoop;
@@ -17,7 +17,8 @@ public record ReplicaContext(
         RuleTable table,
         BlobTransfers blobs,
 
-        CatalogRecovery recovery,
+        GenerationSwitch generations,
+        LostStateDetector lostState,
         DivergenceDetector divergence,
         WitnessBarrier barrier) {
     public EventLoop getLoop() {
@@ -30,7 +31,10 @@ public record ReplicaContext(
 
     /** Returns whether the state has every change that was committed before this process started. */
     public boolean isCurrent() {
-        return log.getUnreadyReason() == null && recovery.isFinished() && divergence.isVerified();
+        return log.getUnreadyReason() == null
+                && generations.getUnreadyReason() == null
+                && lostState.getUnreadyReason() == null
+                && divergence.isVerified();
     }
 
     /** Returns whether this replica leads, and a majority has had its state since the election. */

@@ -2,7 +2,10 @@ package io.shunt.catalog;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.runtime.Component;
-import io.shunt.protocol.wire.VersionRange;
+import io.shunt.protocol.wire.CatalogGeneration;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.LogPosition;
+import io.shunt.protocol.wire.WitnessRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * process started, and therefore every entry that was committed before.
  */
 public interface ReplicatedLog extends Component {
-    /** An ordinary election adds 1 to the term, and one under the override at least this. */
-    long MIN_OVERRIDE_TERM_INCREASE = 10_000;
-
     /** Called once, before any other method. {@code onStatusChanged} runs on the loop when leader or readiness change. */
     void attach(StateMachine stateMachine, Runnable onStatusChanged);
 
@@ -33,14 +33,30 @@ public interface ReplicatedLog extends Component {
      */
     void append(ByteString command, Consumer<Boolean> onFinished);
 
-    /** Returns whether the operator has overridden the check of this replica's disk, so that entries may be lost. */
-    default boolean isDiskTrusted() {
-        return false;
+    /** Returns the generation of this log. The first one has no id of its own, and uses {@code catalogId}. */
+    default CatalogGeneration getGeneration(long catalogId) {
+        return Generations.createGeneration(0, catalogId);
     }
 
-    /** Returns the term of the last applied entry. */
-    default long getAppliedTerm() {
-        return 0;
+    /**
+     * Replaces this log by that of the generation and the replicas of {@code topology}, and the state by {@code seed}.
+     * The log is unready from this call until it has caught up again.
+     *
+     * @param seed the snapshot at {@link Generations#SEED_POSITION}, or no records if a peer must supply it
+     * @param onStarted runs on the loop once the new log is durable, and the state is replaced
+     */
+    default void startGeneration(ClusterState topology, List<ByteString> seed, Runnable onStarted) {
+        throw new UnsupportedOperationException("this log has only one generation");
+    }
+
+    /** Returns the stored commands that the state machine has not applied, committed or not. It blocks; any thread may call it. */
+    default List<ByteString> readUnappliedCommands() throws IOException {
+        return List.of();
+    }
+
+    /** Returns a committed entry that is not behind the state machine, or null if there is none. */
+    default @Nullable LogPosition getCommittedPosition() {
+        return null;
     }
 
     /** Tries to hand the leadership to another replica, and then runs {@code onFinished} on the loop. */
@@ -51,58 +67,31 @@ public interface ReplicatedLog extends Component {
     /** Asks the leader to hand its leadership to this replica. It may ignore the request. */
     default void requestLeadership() {}
 
-    /** Reports that a coordinator waits for this replica, which is not ready. */
-    default void onUnansweredPin() {}
-
     /** Stores {@code token} durably where only an administrator of this machine can read it. It blocks. */
-    default void writeRecoveryToken(String token) throws IOException {
+    default void writeFirstToken(String token) throws IOException {
         throw new IOException("this log has no directory");
     }
 
-    /** Ends this replica's part in the log until the process restarts, so that it passes its state to no other. */
+    /** Ends this replica's part in the log until a restart or the next generation, so that it passes its state to no other. */
     default void halt(String reason) {}
-
-    /**
-     * Like {@link #halt}, because the log lacks a committed change. After a restart it yields to a replica with a current disk.
-     *
-     * @param hasOwnChanges whether the state has changed since this replica's start, so that no disk has every change
-     */
-    default void haltOldLog(String reason, boolean hasOwnChanges) {
-        halt(reason);
-    }
 
     /** The deterministic state of a replica. The log calls it from any one thread at a time. */
     interface StateMachine {
         /** Applies the next committed command. An empty command has no effect. */
         void apply(ByteString command);
 
-        /** Returns the newest rule version. Any thread may call it at any time. */
-        long getHeadVersion();
-
-        /** Returns the newest {@code maxCount} ranges of active versions. Any thread may call it at any time. */
-        default List<VersionRange> listVersionRanges(int maxCount) {
-            return List.of();
-        }
+        /** Returns a request with the head and the epoch of the state. Any thread may call it at any time. */
+        WitnessRequest.Builder createWitnessRequest();
 
         /** Returns 0 until the first topology is applied. Any thread may call it at any time. */
         default long getCatalogId() {
             return 0;
         }
 
-        /** Returns a short summary of the state for {@link #containsState}. Any thread may call it at any time. */
-        default ByteString summarizeState() {
-            return ByteString.EMPTY;
-        }
-
-        /** Returns false if {@code summary} shows a change that this state lacks. Any thread may call it at any time. */
-        default boolean containsState(ByteString summary) {
-            return true;
-        }
-
         /** Returns records from which {@link #restoreSnapshot} rebuilds the current state. */
         List<ByteString> createSnapshot();
 
-        /** Replaces the state. It keeps references into {@code records}, which may be mapped from a file. */
+        /** Replaces the state, by the empty one if there are no records. It keeps references into {@code records}, which may be mapped from a file. */
         void restoreSnapshot(List<ByteString> records);
     }
 }

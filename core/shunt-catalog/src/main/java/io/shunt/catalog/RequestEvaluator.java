@@ -12,7 +12,6 @@ import io.shunt.catalog.history.RuleChanges;
 import io.shunt.catalog.history.RuleTable;
 import io.shunt.catalog.history.VersionDeltaBuilder;
 import io.shunt.catalog.recovery.FirstTopology;
-import io.shunt.catalog.recovery.TokenCreators;
 import io.shunt.catalog.scorer.ScorerUsage;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.Tokens;
@@ -33,6 +32,7 @@ import io.shunt.protocol.wire.TopologyChangeRecord;
 import io.shunt.protocol.wire.VersionList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 
 /** Evaluates a request against one state. It runs on the background executor, and changes nothing. */
 final class RequestEvaluator {
@@ -45,7 +45,9 @@ final class RequestEvaluator {
     private final RuleTable table;
     private final EventLoop clock;
     private final HistoryLimits limits;
-    private final long writerId;
+
+    /** Throws unless a majority of the given replicas runs. */
+    private final Consumer<List<String>> checkMajorityRuns;
 
     sealed interface Decision {
         /** The request is a read, or a write that the state already has. */
@@ -58,11 +60,11 @@ final class RequestEvaluator {
         record Compile() implements Decision {}
     }
 
-    RequestEvaluator(RuleTable table, EventLoop clock, HistoryLimits limits) {
+    RequestEvaluator(RuleTable table, EventLoop clock, HistoryLimits limits, Consumer<List<String>> checkMajorityRuns) {
+        this.checkMajorityRuns = checkMajorityRuns;
         this.limits = limits;
         this.table = table;
         this.clock = clock;
-        writerId = Long.reverse(clock.wallTimeMillis()) ^ clock.nanoTime();
     }
 
     Decision evaluate(CatalogState state, Request request) {
@@ -92,6 +94,7 @@ final class RequestEvaluator {
                         RECONFIGURE_GROUP,
                         CREATE_TOKEN,
                         REVOKE_TOKEN,
+                        ACCEPT_LOSS,
                         CHANGE_SETTINGS,
                         FINALIZE_UPGRADE,
                         ACTIVATE_SCORERS -> changeTopology(state, request);
@@ -109,7 +112,7 @@ final class RequestEvaluator {
     Callable<Decision> createCompilation(CatalogState state, Request request) {
         request.getChangeCache().removeLimit();
         var evaluator = new RequestEvaluator(
-                table.getTable(state, getBaseVersion(state, request)).copy(), clock, limits);
+                table.getTable(state, getBaseVersion(state, request)).copy(), clock, limits, checkMajorityRuns);
         return () -> evaluator.evaluate(state, request);
     }
 
@@ -121,7 +124,6 @@ final class RequestEvaluator {
                 throw Failures.toException(evaluation.refusals().getFirst());
             }
             CatalogCommand.Builder command = evaluation.command().toBuilder();
-            command.getVersionsBuilder(0).setWriterId(writerId);
             limits.checkChange(state.history(), command.getVersions(0));
             return append(state, request, command);
         }
@@ -188,11 +190,12 @@ final class RequestEvaluator {
         topology = RemovedCoordinators.recordRemoval(
                 state.topology(), topology, request.getHeader(), clock.wallTimeMillis());
         topology = SettingChanges.recordRetentionIncrease(state.topology(), topology, clock.wallTimeMillis());
-        if (topology.getTokensCount() > state.topology().getTokensCount()) {
-            topology = TokenCreators.recordCreation(
-                    topology,
-                    request.getHeader().getCreateToken(),
-                    Tokens.requireGrant(new Topology(state.topology()), request.getTokenHash()));
+        List<String> replicaIds = CatalogMessages.getReplicaIds(new Topology(topology));
+        if (!replicaIds.equals(CatalogMessages.getReplicaIds(new Topology(state.topology())))) {
+            checkMajorityRuns.accept(replicaIds);
+            topology = topology.toBuilder()
+                    .setGeneration(Generations.createSealSuccessor(state.topology(), request.getId()))
+                    .build();
         }
         CatalogCommand.Builder command = CatalogState.createCommand();
         if (topology.getScorerNamesCount() < state.topology().getScorerNamesCount()) {

@@ -53,7 +53,7 @@ final class RequestForwarder {
     private final EventLoop loop;
     private final QuorumPinner pinner;
     private final BlobTransfers blobs;
-    private final List<String> replicaIds;
+    private List<String> replicaIds;
     private final Map<Long, Call> callById = new HashMap<>();
 
     /** The replica that last answered a write, which is probably the leader, or the next one if that was silent since. */
@@ -66,6 +66,10 @@ final class RequestForwarder {
         this.replicaIds = replicaIds;
         loop = context.loop();
         preferredReplicaId = replicaIds.get(loop.random().nextInt(replicaIds.size()));
+    }
+
+    void setReplicaIds(List<String> newReplicaIds) {
+        replicaIds = newReplicaIds;
     }
 
     /** {@code grant} is null for the coordinator's own request. Returns for how long the catalog has been silent. */
@@ -302,7 +306,7 @@ final class RequestForwarder {
 
         private String getNextReplicaId() {
             // Each follower redirects to the unreachable leader again, and the next one may be unable to take over.
-            int offset = forwarded.getUnreachableLeaderId().equals(replicaId)
+            int offset = forwarded.getUnreachableLeaderId().equals(replicaId) && replicaIds.size() > 1
                     ? loop.random().nextInt(1, replicaIds.size())
                     : 1;
             return replicaIds.get((replicaIds.indexOf(replicaId) + offset) % replicaIds.size());

@@ -13,7 +13,6 @@ import io.shunt.catalog.witness.WitnessBarrier;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.runtime.BackgroundExecutor;
-import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
@@ -96,9 +95,8 @@ final class RequestServer {
         long awaitedVersion;
         int overtakenCount;
 
-        /** Until it has ended, the response is held too. */
-        @Nullable
-        Cancellable barrierWait;
+        /** The response is also held until most witnesses have recorded this epoch. */
+        long awaitedEpoch;
 
         Call(ForwardedRequest forwarded, Peer coordinator) {
             this.forwarded = forwarded;
@@ -122,7 +120,11 @@ final class RequestServer {
     RequestServer(ReplicaContext replica, BackgroundExecutor compileExecutor, long maxHeapBytes) {
         this.compileExecutor = compileExecutor;
         this.replica = replica;
-        evaluator = new RequestEvaluator(replica.table(), replica.getLoop(), HistoryLimits.createForHeap(maxHeapBytes));
+        evaluator = new RequestEvaluator(
+                replica.table(),
+                replica.getLoop(),
+                HistoryLimits.createForHeap(maxHeapBytes),
+                replica.generations()::checkMajorityRuns);
         responseBlobs = new BlobTransfers(replica.getLoop(), maxHeapBytes / 8);
     }
 
@@ -165,12 +167,13 @@ final class RequestServer {
     /** Called after each change of the state or of the leader. */
     void update() {
         CatalogState state = replica.getState();
-        long activeVersion = state.activeVersion();
         for (Call call : List.copyOf(unfinishedCallById.values())) {
             if (call.heldResponse != null && !state.hasVersion(call.awaitedVersion)) {
                 // A recovery has discarded the version, so the coordinator's next poll starts the change again.
                 forget(call);
-            } else if (call.heldResponse != null && call.awaitedVersion <= activeVersion && call.barrierWait == null) {
+            } else if (call.heldResponse != null
+                    && call.awaitedVersion <= state.activeVersion()
+                    && replica.barrier().hasRecordedEpoch(call.awaitedEpoch)) {
                 finish(call, call.heldResponse);
             } else if (CatalogCodec.isWrite(call.forwarded.getRequest())
                     && !(replica.isLeader() && replica.isCurrent())) {
@@ -190,8 +193,9 @@ final class RequestServer {
         CatalogState state = replica.getState();
         boolean canPublish = state.getPublishedVersion() - state.activeVersion() < MAX_PENDING_VERSION_COUNT;
         Write next = writeQueue.stream()
-                .filter(write -> canPublish
-                        || CatalogCodec.isTopologyChange(write.request().getHeader()))
+                .filter(write -> CatalogCodec.isTopologyChange(write.request().getHeader())
+                        ? canChangeTopology(write.request())
+                        : canPublish)
                 .findFirst()
                 .orElse(null);
         if (next != null) {
@@ -199,6 +203,14 @@ final class RequestServer {
             isWriting = true;
             evaluateWrite(next, false);
         }
+    }
+
+    /** A revocation applies at once. The repetition of an applied request only fetches its response. */
+    private boolean canChangeTopology(Request request) {
+        CatalogState state = replica.getState();
+        return replica.barrier().hasRecordedEpoch(state.topology().getEpoch())
+                || request.getHeader().hasRevokeToken()
+                || state.recentChanges().containsRequest(request.getId());
     }
 
     boolean hasLargeRequest() {
@@ -223,7 +235,8 @@ final class RequestServer {
     /** A response that waits for the {@link WitnessBarrier} could otherwise hold its capacity until the nodes return. */
     private void forgetAbandonedTopologyChanges() {
         List.copyOf(unfinishedCallById.values()).stream()
-                .filter(call -> call.barrierWait != null
+                .filter(call -> !replica.barrier()
+                                .hasRecordedEpoch(replica.getState().topology().getEpoch())
                         && CatalogCodec.isTopologyChange(call.forwarded.getRequest())
                         && isAbandoned(call))
                 .forEach(this::forget);
@@ -353,7 +366,7 @@ final class RequestServer {
                     write.call().heldResponse = response;
                     write.call().awaitedVersion = getAwaitedVersion(response);
                     if (!response.hasFailure()) {
-                        awaitBarrier(write.call());
+                        awaitBarrier(write.call(), response);
                     }
                     endWrite();
                 }
@@ -361,14 +374,14 @@ final class RequestServer {
         });
     }
 
-    private void awaitBarrier(Call call) {
+    private void awaitBarrier(Call call, CatalogResponse response) {
         CatalogRequest request = call.forwarded.getRequest();
-        if (isUnfinished(call) && replica.barrier().delaysResponse(request)) {
-            call.barrierWait = replica.barrier()
-                    .awaitRecords(request.getAddMember().getId(), () -> {
-                        call.barrierWait = null;
-                        update();
-                    });
+        // The activation of a version has waited for the witnesses.
+        call.awaitedEpoch =
+                request.hasChangeRules() ? 0 : replica.getState().topology().getEpoch();
+        if (request.hasAddMember()) {
+            replica.barrier().excludeAddedNode(request.getAddMember().getId(), response.getEpoch());
+            replica.barrier().recordState(replica.canPropose());
         }
     }
 
@@ -425,9 +438,6 @@ final class RequestServer {
     }
 
     private void forget(Call call) {
-        if (call.barrierWait != null) {
-            call.barrierWait.cancel();
-        }
         unfinishedCallById.remove(call.forwarded.getId(), call);
     }
 

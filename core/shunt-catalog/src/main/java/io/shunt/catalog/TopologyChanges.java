@@ -3,7 +3,6 @@ package io.shunt.catalog;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.placement.ReplicaPlacement;
 import io.shunt.catalog.recovery.RevokedTokens;
-import io.shunt.catalog.recovery.TopologyMerger;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.Topology;
@@ -62,10 +61,10 @@ public final class TopologyChanges {
             case ACTIVATE_SCORERS -> changes.activateScorers(request.getActivateScorers());
             case CHANGE_SETTINGS -> SettingChanges.applyChange(changes.topology, request.getChangeSettings());
             case FINALIZE_UPGRADE -> changes.raiseClusterVersion(request.getFinalizeUpgrade());
+            case ACCEPT_LOSS -> changes.topology.getLineageBuilder().clearStationsLostAtMillis();
             case REVOKE_TOKEN -> changes.revokeToken(request.getRevokeToken());
             default -> throw new IllegalArgumentException("kind=" + request.getKindCase());
         }
-        TopologyMerger.recordChange(changes.topology, request);
         return changes.topology.build();
     }
 
@@ -90,6 +89,7 @@ public final class TopologyChanges {
                         .map(value -> "setting " + value.getKey())
                         .toList();
             case FINALIZE_UPGRADE -> List.of("the cluster version");
+            case ACCEPT_LOSS -> List.of();
             case REVOKE_TOKEN -> List.of("token " + request.getRevokeToken());
             default -> throw new IllegalArgumentException("kind=" + request.getKindCase());
         };
@@ -133,8 +133,8 @@ public final class TopologyChanges {
                 MAX_MEMBER_COUNT);
         NodeRole role = member.getRole();
         check(
-                role == NodeRole.INTAKE || isStateless(role),
-                "role=%s cannot be added; a dead catalog replica is replaced under its id",
+                role == NodeRole.INTAKE || role == NodeRole.CATALOG || isStateless(role),
+                "role=%s cannot be added",
                 role);
         topology.addMembers(resolveZone(member));
         placeNewStations(topology);
@@ -184,6 +184,14 @@ public final class TopologyChanges {
     private void removeMember(String nodeId) {
         int index = getMemberIndex(nodeId);
         NodeRole role = topology.getMembers(index).getRole();
+        if (role == NodeRole.CATALOG) {
+            topology.removeMembers(index);
+            check(
+                    topology.getMembersList().stream().anyMatch(other -> other.getRole() == role),
+                    "id='%s' is the last catalog replica",
+                    nodeId);
+            return;
+        }
         check(isStateless(role), "id='%s' has role=%s and holds data; it can only be replaced", nodeId, role);
         boolean takesWork = !topology.getMembers(index).getDraining();
         topology.removeMembers(index);

@@ -97,7 +97,12 @@ class BackupTest {
     @ValueSource(ints = {1, 2})
     void olderBackupReplacesAnIncompleteRestore(int versionCount) {
         cluster.callSuccessfully(createRestore(PAGES.getFirst()));
-        assertThat(cluster.getLog(0).getStateMachine().getHeadVersion())
+        assertThat(cluster.getLog(0)
+                        .getStateMachine()
+                        .createWitnessRequest()
+                        .getHead()
+                        .getId()
+                        .getVersion())
                 .as("the version that witnesses record")
                 .isZero();
         BackupPage page = CatalogCodec.parse(BackupPage.parser(), PAGES.getFirst());

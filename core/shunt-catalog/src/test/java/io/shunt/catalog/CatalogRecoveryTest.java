@@ -4,16 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.shunt.api.Action;
-import io.shunt.api.Conditions;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.catalog.backup.BackupSummaries;
 import io.shunt.catalog.distribution.RuleSubscription;
-import io.shunt.catalog.recovery.TopologyMerger;
 import io.shunt.catalog.witness.WitnessStore;
 import io.shunt.protocol.Pin;
-import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.TokenLease;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.runtime.Cancellable;
@@ -39,18 +35,12 @@ import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedNode;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The backup has version 1. A station, a revocation and version 2 follow it. */
@@ -151,10 +141,10 @@ class CatalogRecoveryTest {
     void startingReplicaForgetsTheTopologyOfAPeerOnAnEarlierCatalogsDisk() {
         loseCatalog(List.of());
         ClusterState recovered = pinTopology();
-        int commandCount = cluster.log.commands.size();
         importRule();
 
         Cancellable delay = cluster.network.hold((sender, _, _) -> sender.equals("catalog-1"));
+        cluster.log.generationByNodeId.remove("catalog-1");
         cluster.restart("catalog-1");
         cluster.getLog(1).holdApply();
         cluster.scheduler.runFor(Duration.ofMillis(10));
@@ -170,40 +160,45 @@ class CatalogRecoveryTest {
 
         delay.cancel();
         // To catch up, the replica may need the witnesses, which answer only their own catalog.
-        cluster.getLog(1).setApplyLimit(commandCount);
+        cluster.getLog(1).setApplyLimit(0);
         cluster.scheduler.runFor(Duration.ofSeconds(1));
 
         assertThat(cluster.topologyById.get("catalog-1").getState()).isEqualTo(recovered);
     }
 
     @Test
-    void disksFromBeforeARestoreServeOnlyAfterAnOverrideThatKeepsRevocations() {
+    void disksFromBeforeARestoreServeOnlyAfterAForcedRecovery() {
         List<ByteString> earlierDisk = List.copyOf(cluster.log.commands.subList(0, backupCommandCount));
         loseCatalog(List.of());
         call(createRestore(RestoreOptions.newBuilder()));
-        cluster.nodeById.values().forEach(SimulatedNode::crash);
-        cluster.log.commands.clear();
-        cluster.log.commands.addAll(earlierDisk);
 
-        cluster.clusterFile.getMembersList().forEach(member -> cluster.start(member.getId()));
-        cluster.scheduler.runFor(Duration.ofSeconds(3));
-        assertThat(cluster.replicaById.values()).allMatch(replica -> replica.getUnreadyReason() != null);
+        cluster.restartOnLog(earlierDisk, List.of());
+        assertThat(cluster.replicaById.values())
+                .map(CatalogReplica::getUnreadyReason)
+                .allMatch(reason -> reason.contains("earlier catalog generation"));
+        assertThat(cluster.await(cluster.startRecovery("catalog-0", null))
+                        .getFailure()
+                        .getMessage())
+                .contains("--force");
 
-        cluster.log.trustedIds = REPLICA_IDS;
-        REPLICA_IDS.forEach(cluster::restart);
-        assertHasLostTopology();
+        cluster.forceRecovery(NEW_GRANT);
+        cluster.nodeById.keySet().forEach(cluster::restart);
+        assertThat(pinTopology().getGroupsList()).isEqualTo(lostTopology.getGroupsList());
+        assertThat(pinTopology().getTokensList()).containsExactly(NEW_GRANT);
         assertThat(cluster.pin("coordinator-0").ruleVersion()).isGreaterThan(RECOVERED_VERSION);
     }
 
     @Test
-    void revocationSurvivesTheLossOfEveryDisk() {
-        cluster.witnessStoreById.clear();
-        loseCatalog(List.of());
-        List<TokenGrant> grants = pinTopology().getTokensList();
-
-        KnownIssue.expectFailure(
-                "tokens before the restore",
-                () -> assertThat(grants).as("tokens before the restore").doesNotContain(FILE_GRANT));
+    void eachFirstStartGeneratesAnotherAdminToken() {
+        cluster.clusterFile.clearTokens();
+        for (int count = 0; count < 2; count++) {
+            cluster.witnessStoreById.clear();
+            loseCatalog(List.of());
+            assertThat(pinTopology().getTokensList())
+                    .map(TokenGrant::getTokenHash)
+                    .containsExactly(Tokens.hashToken(cluster.log.firstTokens.getLast()));
+        }
+        assertThat(cluster.log.firstTokens).hasSize(2).doesNotHaveDuplicates();
     }
 
     @Test
@@ -213,7 +208,7 @@ class CatalogRecoveryTest {
                 .map(TokenGrant::getTokenHash)
                 .toList();
 
-        assertThat(hashes).containsExactly(Tokens.hashToken(cluster.log.recoveryTokens.getLast()));
+        assertThat(hashes).containsExactly(Tokens.hashToken(cluster.log.firstTokens.getLast()));
     }
 
     @Test
@@ -226,7 +221,6 @@ class CatalogRecoveryTest {
         assertRecovered();
     }
 
-    /** A restore while a member is silent gives the rules a further version. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void historyWithGapSurvivesSnapshotAndSecondRestore(boolean hasSilentMembers) {
@@ -243,9 +237,8 @@ class CatalogRecoveryTest {
 
         call(createRestore(RestoreOptions.newBuilder()));
 
-        assertThat(listVersions())
-                .isEqualTo(hasSilentMembers ? List.of(2_004L, RECOVERED_VERSION, 1L) : List.of(RECOVERED_VERSION, 1L));
-        assertThat(cluster.upsert("next")).isEqualTo(hasSilentMembers ? 2_005 : 2_004);
+        assertThat(listVersions()).isEqualTo(List.of(RECOVERED_VERSION, 1L));
+        assertThat(cluster.upsert("next")).isEqualTo(2_004);
     }
 
     @Test
@@ -258,22 +251,6 @@ class CatalogRecoveryTest {
         cluster.start("intake-0");
 
         assertHasLostTopology();
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"catalog-0", "catalog-1"})
-    void trustedOldDisksContinueAboveLostVersionsWithoutRestartOfOtherNodes(String untrustedId) {
-        REPLICA_IDS.forEach(id -> cluster.nodeById.get(id).crash());
-        cluster.log
-                .commands
-                .subList(backupCommandCount, cluster.log.commands.size())
-                .clear();
-        cluster.log.trustedIds =
-                REPLICA_IDS.stream().filter(id -> !id.equals(untrustedId)).toList();
-
-        REPLICA_IDS.forEach(cluster::start);
-
-        assertRecovered();
     }
 
     @Test
@@ -310,22 +287,6 @@ class CatalogRecoveryTest {
         backup = page.build().toByteString();
         cluster.witnessStoreById.clear();
         loseCatalog(List.of());
-
-        call(createRestore(RestoreOptions.newBuilder().setVersionFloor(2).setNewToken(NEW_GRANT)));
-
-        assertThat(pinTopology().getMembersList()).isEqualTo(cluster.clusterFile.getMembersList());
-        assertThat(pinTopology().getGroupsList()).isEqualTo(cluster.clusterFile.getGroupsList());
-    }
-
-    @Test
-    void restoreAddsNoRetiredStationIfTheFirstStartMissedANode() throws IOException {
-        BackupPage.Builder page = BackupPage.parseFrom(backup).toBuilder();
-        page.getTopologyBuilder().clearTokens().addTokens(BELT_GRANT);
-        backup = page.build().toByteString();
-        cluster.witnessStoreById.clear();
-        cluster.log.trustedIds = List.of("catalog-0", "catalog-1", "catalog-2");
-        loseCatalog(List.of("intake-0"));
-        assertThat(pinTopology().getLineage().getUnsurveyedNodeIdsList()).containsExactly("intake-0");
 
         call(createRestore(RestoreOptions.newBuilder().setVersionFloor(2).setNewToken(NEW_GRANT)));
 
@@ -415,7 +376,7 @@ class CatalogRecoveryTest {
     }
 
     @Test
-    void emptyCatalogWaitsForSurvivorsBehindAMajorityOfEmptyDisks() {
+    void emptyCatalogNeedsAForcedRecoveryIfMostWitnessesAreEmptyToo() {
         cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
         cluster.clusterFile.clearMembers().addAllMembers(lostTopology.getMembersList());
         loseCatalog(List.of("intake-0"));
@@ -423,61 +384,12 @@ class CatalogRecoveryTest {
         assertThat(cluster.replicaById.get("catalog-0").getUnreadyReason()).contains("[intake-0]");
 
         cluster.start("intake-0");
+        cluster.scheduler.runFor(Duration.ofMinutes(2));
+        assertThat(cluster.replicaById.get("catalog-0").getUnreadyReason()).contains("--force");
 
+        cluster.forceRecovery(TestCluster.ADMIN);
         assertHasLostTopology();
-        assertThat(importRule()).isEqualTo(RECOVERED_VERSION);
-    }
-
-    @Test
-    void lateSurvivorStopsTheCatalogUntilARecoveryIncludesIt() {
-        overrideSurveyWithoutSurvivor();
-        call(CatalogRequest.newBuilder().setCreateToken(NEW_GRANT));
-        call(CatalogRequest.newBuilder().setRevokeToken("admin"));
-
-        cluster.start("intake-0");
-        cluster.scheduler.runFor(Duration.ofSeconds(2));
-        cluster.nodeById.get("intake-0").crash();
-
-        CompletableFuture<Pin> pin = cluster.startPin("coordinator-0");
-        cluster.scheduler.runFor(Duration.ofSeconds(10));
-        assertThat(pin).isNotDone();
-        assertThat(cluster.replicaById.get("catalog-1").getUnreadyReason()).contains("recovered without [intake-0]");
-
-        cluster.log.trustedIds = List.of();
-        loseCatalog(List.of());
-
-        // Each history has revoked one of the cluster file's tokens.
-        assertThat(pinTopology().getTokensList()).containsExactly(NEW_GRANT);
-        assertThat(pinTopology().getGroupsList()).isEqualTo(lostTopology.getGroupsList());
-        assertThat(pinTopology().getLineage().getVersionFloor()).isEqualTo(RECOVERED_VERSION - 1);
-    }
-
-    /** Neither history's operator token is left, so those of the newer one are added. */
-    @Test
-    void repeatedRecoveryKeepsTheSurvivorsOtherTokensWhenItsOperatorsAreRevoked() {
-        call(CatalogRequest.newBuilder().setCreateToken(BELT_GRANT));
-        overrideSurveyWithoutSurvivor();
-        call(CatalogRequest.newBuilder().setCreateToken(NEW_GRANT));
-        call(CatalogRequest.newBuilder().setRevokeToken("admin"));
-
-        repeatRecoveryAfterConflict("intake-0");
-
-        assertThat(pinTopology().getTokensList()).containsExactly(BELT_GRANT, NEW_GRANT);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void repeatedRecoveryDropsTheOnlyOperatorIfARevokedOneCreatedIt(boolean isOverridden) {
-        overrideSurveyWithoutSurvivor();
-        cluster.setDefaultGrant(FILE_GRANT);
-        call(createTokenRequest(NEW_GRANT));
-        call(CatalogRequest.newBuilder().setRevokeToken("admin"));
-        cluster.start("intake-0");
-        cluster.log.trustedIds = isOverridden ? REPLICA_IDS : List.of();
-
-        repeatRecovery(isOverridden);
-
-        assertThat(pinTopology().getTokensList()).map(TokenGrant::getName).containsExactly("recovery:catalog-0");
+        assertThat(importRule()).isGreaterThan(RECOVERED_VERSION);
     }
 
     @Test
@@ -495,14 +407,17 @@ class CatalogRecoveryTest {
         assertThat(cluster.upsert("ban")).isEqualTo(1);
     }
 
-    /** The only survivor knows the backup's epoch and the versions of its first page, but not its last version. */
+    /** The witnesses know the backup's epoch and the versions of its first page, but not its last version. */
     @Test
     void restoreWhoseLastVersionNeedsAFloorIsRefusedAtItsFirstPage() throws IOException {
         startAllMembers();
-        cluster.nodeById.get("intake-0").crash();
+        WitnessRecord oldRecord = cluster.witnessStoreById.get("intake-0").readRecord();
         cluster.upsert("unrecorded");
         BackupPage fullBackup = BackupPage.parseFrom(readBackup());
-        cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
+        cluster.nodeById.values().forEach(SimulatedNode::crash);
+        for (WitnessStore store : cluster.witnessStoreById.values()) {
+            store.writeRecord(oldRecord);
+        }
         loseCatalog(List.of());
         backup = fullBackup.toBuilder()
                 .removeVersions(2)
@@ -522,295 +437,33 @@ class CatalogRecoveryTest {
     }
 
     @Test
-    void secondRecoverySkipsTheUnrecordedVersionAfterTheFirst() {
+    void restoreAfterAForcedRecoverySupersedesTheUnrecordedVersions() {
         startAllMembers();
         backup = readBackup();
-        loseCatalog(List.of());
-        call(createRestore(RestoreOptions.newBuilder()));
-        cluster.scheduler.runFor(Duration.ofSeconds(3));
         cluster.nodeById.get("intake-0").crash();
         long lostVersion = cluster.upsert("unrecorded");
         cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
-
         loseCatalog(List.of());
-        call(createRestore(RestoreOptions.newBuilder()));
+        assertThat(cluster.replicaById.get("catalog-0").getUnreadyReason()).contains("--force");
 
-        assertThat(cluster.upsert("next")).isGreaterThan(lostVersion);
+        cluster.forceRecovery(NEW_GRANT);
+
+        assertThat(call(createRestore(RestoreOptions.newBuilder())).getVersion())
+                .isGreaterThan(lostVersion);
     }
 
     @Test
-    void revocationThatOnlyASilentNodeRecordedSurvivesTheOverride() {
-        overrideSurveyWithoutSurvivor();
-        List<TokenGrant> grants = pinTopology().getTokensList();
-
-        KnownIssue.expectFailure(
-                "tokens after the override",
-                () -> assertThat(grants).as("tokens after the override").doesNotContain(FILE_GRANT));
-    }
-
-    @Test
-    void repeatedRecoveryKeepsTokensThatAValidOperatorCreatedMeanwhile() {
-        cluster.clusterFile.clearMembers().addAllMembers(lostTopology.getMembersList());
-        recordOnlyOn("intake-0", BELT_GRANT);
+    void revocationThatOnlyASilentNodeRecordedSurvivesAForcedRecovery() {
+        cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
         loseCatalog(List.of("intake-0"));
-        call(CatalogRequest.newBuilder().setCreateToken(NEW_GRANT));
 
-        repeatRecoveryAfterConflict("intake-0");
+        cluster.forceRecovery(NEW_GRANT);
 
-        assertThat(pinTopology().getTokensList()).containsExactly(TestCluster.ADMIN, BELT_GRANT, NEW_GRANT);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void repeatedRecoveryDropsTokensThatARevokedOperatorMayHaveCreated(boolean isRevokedAgain) {
-        overrideSurveyWithoutSurvivor();
-        call(CatalogRequest.newBuilder().setCreateToken(NEW_GRANT));
-        if (isRevokedAgain) {
-            call(CatalogRequest.newBuilder().setRevokeToken("first"));
-        }
-
-        repeatRecoveryAfterConflict("intake-0");
-
-        assertThat(pinTopology().getTokensList()).containsExactly(TestCluster.ADMIN);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void repeatedRecoveryDropsAFileTokenThatRelease020Revoked(boolean isRevokedAgain) throws IOException {
-        overrideSurveyWithoutSurvivor();
-        clearRevokedTokenIds("intake-0");
-        call(CatalogRequest.newBuilder().setCreateToken(NEW_GRANT));
-        if (isRevokedAgain) {
-            call(CatalogRequest.newBuilder().setRevokeToken("first"));
-        }
-
-        repeatRecoveryAfterConflict("intake-0");
-
-        assertThat(pinTopology().getTokensList()).containsExactly(TestCluster.ADMIN);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void repeatedRecoveryDropsARecordedTokenThatRelease020Revoked(boolean isOverridden) throws IOException {
-        call(CatalogRequest.newBuilder().setCreateToken(BELT_GRANT));
-        recoverWithoutChanges(isOverridden, CatalogRequest.newBuilder().setRevokeToken("belt"));
-        clearRevokedTokenIds("intake-0");
-        call(CatalogRequest.newBuilder().setCreateToken(NEW_GRANT));
-
-        repeatRecovery(isOverridden);
-
-        assertThat(pinTopology().getTokensList()).containsExactly(TestCluster.ADMIN, NEW_GRANT);
-    }
-
-    @Test
-    void restoreSupersedesTheVersionsThatASilentNodeMayKnow() {
-        backup = readBackup();
-        recoverWithoutChanges(false, TestCluster.createUpsert("later").toBuilder());
-
-        for (int attempt = 0; attempt < 2; attempt++) {
-            assertThat(call(createRestore(RestoreOptions.newBuilder())).getVersion())
-                    .isEqualTo(RECOVERED_VERSION);
-        }
-
-        assertThat(readHistory().getFirst().getComment()).contains("Nodes that were down");
-    }
-
-    @Test
-    void overrideSupersedesTheVersionsThatASilentNodeMayKnow() {
-        recoverWithoutChanges(true, TestCluster.createUpsert("later").toBuilder());
-
-        awaitWorker(RECOVERED_VERSION);
-        assertThat(readHistory().getFirst().getComment()).contains("Nodes that were down");
-    }
-
-    @Test
-    void secondOverrideWithoutTheSameNodeUsesNoVersionAgain() {
-        cluster.log.term = 20_000;
-        recoverWithoutChanges(true);
-        cluster.start("intake-0");
-        cluster.upsert("kept");
-        long lostVersion = cluster.pin("coordinator-0").ruleVersion() + 1;
-        cluster.log.term *= 2;
-
-        recoverWithoutChanges(true, TestCluster.createUpsert("later").toBuilder());
-
-        assertThat(cluster.upsert("next")).isGreaterThan(lostVersion);
-    }
-
-    /** intake-1 first starts for the repeated recovery, so it has not noticed its conflict. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void repeatedRecoveryTakesTheLatestRecordThatTheFirstOneMissed(boolean hasNoticedConflict) throws IOException {
-        cluster.clusterFile.clearMembers().addAllMembers(lostTopology.getMembersList());
-        WitnessRecord original = cluster.witnessStoreById.get("intake-0").readRecord();
-        call(CatalogRequest.newBuilder().setCreateToken(NEW_GRANT));
-        WitnessRecord withToken = cluster.witnessStoreById.get("intake-0").readRecord();
-        call(CatalogRequest.newBuilder().setCreateToken(BELT_GRANT));
-        call(CatalogRequest.newBuilder().setRevokeToken("new"));
-        cluster.nodeById.values().forEach(SimulatedNode::crash);
-        for (Map.Entry<String, WitnessStore> store : cluster.witnessStoreById.entrySet()) {
-            if (!store.getKey().equals("intake-1")) {
-                store.getValue()
-                        .writeRecord(hasNoticedConflict && !store.getKey().equals("intake-0") ? original : withToken);
-            }
-        }
-        loseCatalog(List.of("intake-0", "intake-1"));
-
-        repeatRecoveryAfterConflict("intake-0");
-
-        assertThat(pinTopology().getTokensList()).containsExactly(TestCluster.ADMIN, BELT_GRANT);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void repeatedRecoveryKeepsTheMembersAndScorersThatChangedMeanwhile(boolean isOverridden) {
-        Member removed = TestCluster.createMember("rule-1", NodeRole.RULE, 0);
-        call(CatalogRequest.newBuilder().setAddMember(removed));
-        cluster.clusterFile.clearMembers().addAllMembers(pinTopology().getMembersList());
-        List.of("rule-1", "intake-4", "intake-5").forEach(cluster::start);
-        cluster.scheduler.runFor(Duration.ofSeconds(3));
-        List<ByteString> disk = List.copyOf(cluster.log.commands);
-        recordOnlyOn("intake-0", BELT_GRANT);
-        cluster.log.trustedIds = isOverridden ? REPLICA_IDS : List.of();
-        restartCluster(isOverridden ? disk : List.of(), List.of("intake-0"));
-        cluster.scheduler.runFor(Duration.ofSeconds(15));
-        call(CatalogRequest.newBuilder().setAddMember(TestCluster.createMember("intake-6", NodeRole.INTAKE, 2)));
-        call(CatalogRequest.newBuilder().setRemoveMember("rule-1"));
-        call(CatalogRequest.newBuilder()
-                .setReplaceMember(Member.newBuilder().setId("rule-0").setAddress("new:7000")));
-        call(CatalogRequest.newBuilder()
-                .setActivateScorers(ActivateScorers.newBuilder().setDigest(7).addNames("risk")));
-        ClusterState changed = pinTopology();
-        cluster.clusterFile.clearMembers().addAllMembers(changed.getMembersList());
-        cluster.nodeById.get("rule-1").crash();
-        cluster.start("intake-6");
+        assertThat(pinTopology().getTokensList()).containsExactly(NEW_GRANT);
+        assertThat(importRule()).isGreaterThan(2);
         cluster.start("intake-0");
         cluster.scheduler.runFor(Duration.ofSeconds(3));
-
-        restartCluster(isOverridden ? List.copyOf(cluster.log.commands) : List.of(), List.of());
-
-        assertThat(pinTopology().getMembersList()).isEqualTo(changed.getMembersList());
-        assertThat(pinTopology().getGroupsList()).isEqualTo(changed.getGroupsList());
-        assertThat(pinTopology().getScorerDigest()).isEqualTo(7);
-        assertThat(pinTopology().getTokensList()).containsExactly(TestCluster.ADMIN, BELT_GRANT);
-    }
-
-    /** An intake node refuses sweeps while it stores a station's scans under the id of another station's group. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void repeatedRecoveryKeepsTheGroupIdOfEachHistorysAddedStation(boolean isOverridden) throws IOException {
-        Member station = TestCluster.createMember("intake-6", NodeRole.INTAKE, 2);
-        recoverWithoutChanges(isOverridden, CatalogRequest.newBuilder().setAddMember(station));
-        Topology missed = new Topology(
-                cluster.witnessStoreById.get("intake-0").readRecord().getTopology());
-        cluster.addStation("intake-7");
-        int expectedGroupId = new Topology(pinTopology()).findGroup("intake-7").getId();
-        cluster.clusterFile.addMembers(station);
-
-        repeatRecovery(isOverridden);
-
-        Topology merged = new Topology(pinTopology());
-        assertThat(merged.findGroup("intake-6")).isNotNull().isEqualTo(missed.findGroup("intake-6"));
-        int groupId = merged.findGroup("intake-7").getId();
-        KnownIssue.expectFailure(
-                "group id of intake-7",
-                () -> assertThat(groupId).as("group id of intake-7").isEqualTo(expectedGroupId));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void repeatedRecoveryKeepsAGroupThatGrewMeanwhile(boolean isOverridden) {
-        cluster.restartWithOneStation();
-        recoverWithoutChanges(isOverridden, "coordinator-1", List.of(createTokenRequest(BELT_GRANT)));
-        cluster.readyGroupIdsByNodeId.putAll(Map.of("intake-0", Set.of(0, 1), "intake-1", Set.of(0, 1)));
-        cluster.addStation("intake-1");
-        cluster.scheduler.runFor(Duration.ofSeconds(3));
-        ClusterState grown = cluster.pin("coordinator-0").topology().getState();
-        assertThat(grown.getGroups(0).getReplicasList()).containsExactly("intake-0", "intake-1");
-        cluster.readyGroupIdsByNodeId.clear();
-
-        repeatRecovery(isOverridden);
-
-        assertThat(pinTopology().getTokensList()).contains(BELT_GRANT);
-        assertThat(pinTopology().getGroupsList()).isEqualTo(grown.getGroupsList());
-        assertThat(pinTopology().getStartedGroupIdsList()).containsExactlyInAnyOrder(0, 1);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void repeatedRecoveryKeepsAWorkerThatTheClusterFileAdded(boolean hasOtherSurvivors) {
-        Member added = TestCluster.createMember("rule-1", NodeRole.RULE, 0);
-        cluster.clusterFile.clearMembers().addAllMembers(lostTopology.getMembersList());
-        recordOnlyOn("intake-0", BELT_GRANT);
-        cluster.clusterFile.addMembers(added);
-        if (!hasOtherSurvivors) {
-            cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
-        }
-        cluster.log.trustedIds = REPLICA_IDS;
-        loseCatalog(List.of("intake-0"));
-        assertThat(pinTopology().getMembersList()).contains(added);
-
-        repeatRecoveryAfterConflict("intake-0");
-
-        assertThat(pinTopology().getTokensList()).contains(BELT_GRANT);
-        assertThat(pinTopology().getMembersList()).contains(added);
-    }
-
-    /** Each history has taken another of the two workers out of service. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void repeatedRecoveryKeepsAWorkerInService(boolean isRemoved) {
-        Member second = TestCluster.createMember("rule-1", NodeRole.RULE, 0);
-        call(CatalogRequest.newBuilder().setAddMember(second));
-        Function<String, CatalogRequest.Builder> createRequest = id -> isRemoved
-                ? CatalogRequest.newBuilder().setRemoveMember(id)
-                : CatalogRequest.newBuilder()
-                        .setSetDraining(SetDraining.newBuilder().setNodeId(id).setDraining(true));
-        recoverWithoutChanges(false, createRequest.apply("rule-1"));
-        call(createRequest.apply("rule-0"));
-
-        repeatRecovery(false);
-
-        assertThat(pinTopology().getMembersList())
-                .filteredOn(member -> member.getRole() == NodeRole.RULE && !member.getDraining())
-                .containsExactly(second);
-    }
-
-    @Test
-    void repeatedRecoveryKeepsACoordinator() {
-        Member added = TestCluster.createMember("coordinator-2", NodeRole.COORDINATOR, 0);
-        ClusterState.Builder missed = ClusterState.newBuilder().addMembers(added);
-        ClusterState.Builder recovered = lostTopology.toBuilder()
-                .addSubjectsChangedSinceRecovery(TopologyChanges.formatMemberSubject(added.getId()));
-
-        TopologyMerger.mergeTopology(missed, Set.of(), recovered.build());
-
-        assertThat(missed.getMembersList())
-                .filteredOn(member -> member.getRole() == NodeRole.COORDINATOR)
-                .map(Member::getId)
-                .containsExactly("coordinator-0", "coordinator-1");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false, false", "true, false", "true, true"})
-    void repeatedRecoveryKeepsTheRemovalOfAScorerThatNoRuleUses(boolean isOverridden, boolean isUsed) {
-        call(CatalogRequest.newBuilder()
-                .setActivateScorers(ActivateScorers.newBuilder().setDigest(7).addAllNames(List.of("risk", "density"))));
-        recoverWithoutChanges(
-                isOverridden,
-                CatalogRequest.newBuilder()
-                        .setActivateScorers(
-                                ActivateScorers.newBuilder().setDigest(8).addNames("risk")));
-        if (isUsed) {
-            Conditions conditions =
-                    Conditions.builder().scorer("density").minScore(50).build();
-            cluster.change(List.of(new Rule("dense", Action.BLOCK, "", conditions)), List.of());
-        }
-
-        repeatRecovery(isOverridden);
-
-        assertThat(pinTopology().getScorerDigest()).isEqualTo(isUsed ? 7 : 8);
-        assertThat(pinTopology().getScorerNamesList()).hasSize(isUsed ? 2 : 1);
+        assertThat(cluster.topologyById.get("intake-0").getState()).isEqualTo(pinTopology());
     }
 
     @Test
@@ -832,33 +485,6 @@ class CatalogRecoveryTest {
         String reason = cluster.replicaById.get("catalog-0").getUnreadyReason();
 
         KnownIssue.expectFailure("[intake-0]", () -> assertThat(reason).isNull());
-    }
-
-    @Test
-    void newClusterStartsUnderTheOverrideWhileOneNodeIsDown() {
-        cluster.witnessStoreById.clear();
-        cluster.log.trustedIds = REPLICA_IDS;
-        loseCatalog(List.of("intake-0"));
-        cluster.scheduler.runFor(Duration.ofSeconds(15));
-        assertThat(cluster.upsert("first")).isEqualTo(1);
-
-        cluster.start("intake-0");
-        cluster.scheduler.runFor(Duration.ofSeconds(3));
-
-        assertThat(cluster.upsert("second")).isEqualTo(2);
-        assertThat(cluster.topologyById.get("intake-0").getState()).isEqualTo(pinTopology());
-    }
-
-    @Test
-    void catalogResumesWhenTheLateSurvivorIsEmptied() {
-        overrideSurveyWithoutSurvivor();
-        cluster.start("intake-0");
-        cluster.runUntil(() -> cluster.replicaById.get("catalog-1").getUnreadyReason() != null);
-
-        cluster.witnessStoreById.remove("intake-0");
-        cluster.restart("intake-0");
-
-        assertThat(importRule()).isEqualTo(1);
     }
 
     @Test
@@ -906,13 +532,12 @@ class CatalogRecoveryTest {
     }
 
     @Test
-    void overrideAcceptsTheClusterFileDespiteDisksWithoutARecord() throws IOException {
+    void forcedRecoveryAcceptsTheClusterFileDespiteDisksWithoutARecord() throws IOException {
         loseCatalogAndRecords();
 
-        cluster.log.trustedIds = REPLICA_IDS;
-        loseCatalog(List.of());
+        cluster.forceRecovery(NEW_GRANT);
 
-        assertThat(importRule()).isEqualTo(1);
+        assertThat(importRule()).isGreaterThan(2);
         assertThat(pinTopology().getRetentionMillis()).isEqualTo(5_000);
     }
 
@@ -944,47 +569,6 @@ class CatalogRecoveryTest {
         assertThat(worker.getEarlierVersions()).containsExactly(2L);
     }
 
-    private void repeatRecoveryAfterConflict(String lateNodeId) {
-        cluster.start(lateNodeId);
-        cluster.scheduler.runFor(Duration.ofSeconds(3));
-        cluster.log.trustedIds = List.of();
-        loseCatalog(List.of());
-    }
-
-    private void recoverWithoutChanges(boolean isOverridden, CatalogRequest.Builder... changes) {
-        recoverWithoutChanges(isOverridden, "intake-0", List.of(changes));
-    }
-
-    /** Recovers on an old or empty log, while the only node that has recorded {@code changes} is down. */
-    private void recoverWithoutChanges(boolean isOverridden, String silentId, List<CatalogRequest.Builder> changes) {
-        startAllMembers();
-        List<ByteString> disk = List.copyOf(cluster.log.commands);
-        Map<String, WitnessStore> oldStoreById = new HashMap<>();
-        cluster.witnessStoreById.forEach((id, store) -> oldStoreById.put(id, copyStore(store)));
-        changes.forEach(this::call);
-        cluster.scheduler.runFor(Duration.ofSeconds(3));
-        oldStoreById.remove(silentId);
-        cluster.witnessStoreById.putAll(oldStoreById);
-        cluster.log.trustedIds = isOverridden ? REPLICA_IDS : List.of();
-        restartCluster(isOverridden ? disk : List.of(), List.of(silentId));
-    }
-
-    private static WitnessStore copyStore(WitnessStore store) {
-        try {
-            WitnessStore copy = new WitnessStore.InMemory();
-            copy.writeRecord(store.readRecord());
-            return copy;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    /** Restarts every node, with the catalog's current log or an empty one. */
-    private void repeatRecovery(boolean isOverridden) {
-        cluster.scheduler.runFor(Duration.ofSeconds(3));
-        restartCluster(isOverridden ? List.copyOf(cluster.log.commands) : List.of(), List.of());
-    }
-
     /** The cluster file lacks the added members, so they have not run before. */
     private void startAllMembers() {
         List<Member> members = pinTopology().getMembersList();
@@ -994,39 +578,6 @@ class CatalogRecoveryTest {
                 .filter(id -> !cluster.nodeById.containsKey(id))
                 .forEach(cluster::start);
         cluster.scheduler.runFor(Duration.ofSeconds(3));
-    }
-
-    /** Release 0.2.0 kept no list of revocations. */
-    private void clearRevokedTokenIds(String nodeId) throws IOException {
-        WitnessStore store = cluster.witnessStoreById.get(nodeId);
-        WitnessRecord.Builder record = store.readRecord().toBuilder();
-        record.getTopologyBuilder().clearRevokedTokenIds();
-        store.writeRecord(record.build());
-    }
-
-    private static CatalogRequest.Builder createTokenRequest(TokenGrant grant) {
-        return CatalogRequest.newBuilder().setCreateToken(grant);
-    }
-
-    /** Creates a token, and stops every node. */
-    private void recordOnlyOn(String nodeId, TokenGrant grant) {
-        cluster.nodeById.forEach((id, node) -> {
-            if (!id.equals(nodeId) && !id.equals("coordinator-0") && !REPLICA_IDS.contains(id)) {
-                node.crash();
-            }
-        });
-        call(CatalogRequest.newBuilder().setCreateToken(grant));
-        cluster.nodeById.values().forEach(SimulatedNode::crash);
-        cluster.witnessStoreById.remove("coordinator-0");
-    }
-
-    /** Only intake-0 keeps its disk, and it is down. */
-    private void overrideSurveyWithoutSurvivor() {
-        cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
-        cluster.clusterFile.clearMembers().addAllMembers(lostTopology.getMembersList());
-        cluster.log.trustedIds = REPLICA_IDS;
-        loseCatalog(List.of("intake-0"));
-        cluster.scheduler.runFor(Duration.ofSeconds(15));
     }
 
     /** The disk of intake-0 is as release 0.1.0 left it, and the cluster file has a shorter retention. */
@@ -1083,18 +634,7 @@ class CatalogRecoveryTest {
 
     /** Restarts the cluster on an empty log, apart from {@code deadIds}. */
     private void loseCatalog(List<String> deadIds) {
-        restartCluster(List.of(), deadIds);
-    }
-
-    private void restartCluster(List<ByteString> disk, List<String> deadIds) {
-        cluster.nodeById.values().forEach(SimulatedNode::crash);
-        cluster.log.commands.clear();
-        cluster.log.commands.addAll(disk);
-        cluster.clusterFile.getMembersList().stream()
-                .map(Member::getId)
-                .filter(id -> !deadIds.contains(id))
-                .forEach(cluster::start);
-        cluster.scheduler.runFor(Duration.ofSeconds(15));
+        cluster.restartOnLog(List.of(), deadIds);
     }
 
     private List<Long> listVersions() {

@@ -158,6 +158,6 @@ class CompiledSizesTest {
                 state.topologyHash(),
                 state.recentChanges(),
                 0,
-                0);
+                false);
     }
 }

@@ -184,9 +184,9 @@ class PinTest {
                     && !receiver.equals("catalog-0")
                     && !informedIds.contains(sender);
         });
-        cluster.log.trustedIds = List.of("catalog-0", "catalog-1", "catalog-2");
 
-        cluster.log.trustedIds.forEach(cluster::restart);
+        List.of("catalog-0", "catalog-1", "catalog-2").forEach(cluster::restart);
+        var _ = cluster.startRecovery("catalog-0", null);
 
         assertThat(cluster.await(pin).topology().findMember("catalog-1").getAddress())
                 .isEqualTo("new-1:7000");

@@ -43,7 +43,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RuleDistributionTest {
-    private final TestCluster cluster = new TestCluster(3, 10);
+    private TestCluster cluster = new TestCluster(3, 10);
 
     @Test
     void everyWorkerHoldsVersionWhenItIsAcknowledged() {
@@ -201,6 +201,7 @@ class RuleDistributionTest {
     @CsvSource({"10, false", "9, false", "9, true", "6, false"})
     void workersThatAreCutOffFromTheLeaderHoldEachVersionAtItsActivation(
             int partitionedCount, boolean isLastWorkerDrained) {
+        cluster = createClusterWithSpareWitnesses();
         cluster.upsert("first");
         if (isLastWorkerDrained) {
             cluster.callSuccessfully(CatalogRequest.newBuilder()
@@ -237,6 +238,7 @@ class RuleDistributionTest {
 
     @Test
     void changeIsAcknowledgedWithin4SecondsIfMostWorkersAreDown() {
+        cluster = createClusterWithSpareWitnesses();
         IntStream.range(0, 9)
                 .forEach(index -> cluster.nodeById.get("rule-" + index).powerOff());
 
@@ -247,6 +249,7 @@ class RuleDistributionTest {
 
     @Test
     void largeChangeIsAcknowledgedWithin4SecondsIfMostWorkersAreDown() {
+        cluster = createClusterWithSpareWitnesses();
         IntStream.range(0, 9)
                 .forEach(index -> cluster.nodeById.get("rule-" + index).powerOff());
         var rules = createRules("rule", 20_000);
@@ -257,6 +260,7 @@ class RuleDistributionTest {
 
     @Test
     void leaderThatReachesOnlyADrainedWorkerAllowsForTheSizeOfAChange() {
+        cluster = createClusterWithSpareWitnesses();
         cluster.upsert("first");
         cluster.callSuccessfully(CatalogRequest.newBuilder()
                 .setSetDraining(SetDraining.newBuilder().setNodeId("rule-9").setDraining(true))
@@ -270,6 +274,7 @@ class RuleDistributionTest {
 
     @Test
     void knownIssueDelaysALargeChangeIfEveryUndrainedWorkerIsDown() {
+        cluster = createClusterWithSpareWitnesses();
         cluster.callSuccessfully(CatalogRequest.newBuilder()
                 .setSetDraining(SetDraining.newBuilder().setNodeId("rule-9").setDraining(true))
                 .build());
@@ -285,6 +290,7 @@ class RuleDistributionTest {
 
     @Test
     void knownIssueAcknowledgesABurstOfChangesLateIfMostWorkersAreDown() {
+        cluster = createClusterWithSpareWitnesses();
         IntStream.range(0, 9)
                 .forEach(index -> cluster.nodeById.get("rule-" + index).powerOff());
         var responses = IntStream.range(0, 80)
@@ -543,14 +549,18 @@ class RuleDistributionTest {
         TestCluster fleet = new TestCluster(5, 350);
         fleet.upsert("first");
         AtomicInteger messageCount = new AtomicInteger();
-        fleet.network.observe((_, _, _) -> messageCount.incrementAndGet());
+        AtomicInteger witnessMessageCount = new AtomicInteger();
+        fleet.network.observe(
+                (_, _, envelope) -> (envelope.hasWitness() ? witnessMessageCount : messageCount).incrementAndGet());
 
         fleet.upsert("second");
         assertThat(messageCount.getAndSet(0)).isLessThan(6 * 350);
+        assertThat(witnessMessageCount.getAndSet(0)).isLessThan(450);
 
         List.copyOf(fleet.log.logById.keySet()).forEach(fleet::restart);
         fleet.scheduler.runFor(Duration.ofSeconds(2));
         assertThat(messageCount.get()).isLessThan(3 * 350);
+        assertThat(witnessMessageCount.get()).isLessThan(5 * 500);
     }
 
     @ParameterizedTest
@@ -615,5 +625,10 @@ class RuleDistributionTest {
         return worker.findMatcher(pin.ruleVersion(), pin.contentHash())
                 .match(scan, new int[] {0})
                 .ruleIds();
+    }
+
+    /** A change needs most nodes outside the catalog, and here they remain without the ten workers. */
+    private static TestCluster createClusterWithSpareWitnesses() {
+        return new TestCluster(3, 10, /* coordinatorCount= */ 7, /* seed= */ 1);
     }
 }

@@ -8,23 +8,32 @@ import io.shunt.catalog.witness.WitnessQuorum;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.CatalogGeneration;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.LogPosition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** One replica's view of a shared list of committed commands. A test decides who leads and how far each applies. */
 final class ScriptedLog implements ReplicatedLog {
     private static final long DELAY_NANOS = MILLISECONDS.toNanos(1);
 
+    private static final long SWITCH_NANOS = MILLISECONDS.toNanos(500);
+
     private final Shared shared;
     private final NodeContext context;
-    private final int startIndex;
-    private final WitnessQuorum witnesses;
+
     private final Map<Integer, Consumer<Boolean>> callbackByIndex = new HashMap<>();
+    private Generation generation;
+    private boolean hasSeed;
+    private int startIndex;
+    private WitnessQuorum witnesses;
     private StateMachine stateMachine;
     private Runnable onStatusChanged;
     private int appliedCount;
@@ -33,16 +42,27 @@ final class ScriptedLog implements ReplicatedLog {
     /** Set to keep a former leader unaware of its successor. */
     String staleLeaderId;
 
+    /** The end of this log alone. */
+    final List<ByteString> uncommittedCommands = new ArrayList<>();
+
     int stepDownCount;
     String haltReason;
 
+    /** The log of one generation. {@code seed} is empty in the first, and otherwise until a replica supplies it. */
+    record Generation(CatalogGeneration id, List<ByteString> seed, List<ByteString> commands) {}
+
     static final class Shared {
+        /** Of the first generation. */
         final List<ByteString> commands = new ArrayList<>();
+
         final Map<String, ScriptedLog> logById = new TreeMap<>();
-        final List<String> recoveryTokens = new ArrayList<>();
+        final List<String> firstTokens = new ArrayList<>();
+        final Map<CatalogGeneration, Generation> generationById = new HashMap<>();
+
+        /** The disks that have left the first generation. */
+        final Map<String, Generation> generationByNodeId = new TreeMap<>();
+
         String leaderId = "catalog-0";
-        List<String> trustedIds = List.of();
-        long term;
 
         /** Whether a replica that starts from now on reports to the witnesses in the background. */
         boolean refreshesWitnesses;
@@ -59,13 +79,10 @@ final class ScriptedLog implements ReplicatedLog {
     ScriptedLog(Shared shared, NodeContext context) {
         this.shared = shared;
         this.context = context;
-        startIndex = shared.commands.size();
-        witnesses = new WitnessQuorum(
-                context,
-                () -> stateMachine.getHeadVersion(),
-                () -> context.nodeId().equals(shared.leaderId)
-                        ? LogPositions.create(shared.term, shared.term, appliedCount)
-                        : null);
+        generation = shared.generationByNodeId.getOrDefault(
+                context.nodeId(), new Generation(null, List.of(), shared.commands));
+        hasSeed = generation.id() == null;
+        startIndex = generation.commands().size();
         shared.logById.put(context.nodeId(), this);
     }
 
@@ -90,7 +107,7 @@ final class ScriptedLog implements ReplicatedLog {
     @Override
     public void attach(StateMachine attached, Runnable statusListener) {
         stateMachine = attached;
-        witnesses.setVersionRangeSource(attached::listVersionRanges);
+        witnesses = new WitnessQuorum(context, this, attached);
         onStatusChanged = statusListener;
     }
 
@@ -128,14 +145,14 @@ final class ScriptedLog implements ReplicatedLog {
             context.loop().schedule(DELAY_NANOS, () -> onFinished.accept(false));
             return;
         }
-        callbackByIndex.put(shared.commands.size(), onFinished);
-        shared.commands.add(command);
+        callbackByIndex.put(generation.commands().size(), onFinished);
+        generation.commands().add(command);
         shared.logById.values().forEach(ScriptedLog::scheduleApply);
     }
 
     @Override
-    public void writeRecoveryToken(String token) {
-        shared.recoveryTokens.add(token);
+    public void writeFirstToken(String token) {
+        shared.firstTokens.add(token);
     }
 
     @Override
@@ -145,13 +162,43 @@ final class ScriptedLog implements ReplicatedLog {
     }
 
     @Override
-    public long getAppliedTerm() {
-        return shared.term;
+    public LogPosition getCommittedPosition() {
+        return LogPositions.create(1, 1, appliedCount);
     }
 
     @Override
-    public boolean isDiskTrusted() {
-        return shared.trustedIds.contains(context.nodeId());
+    public CatalogGeneration getGeneration(long catalogId) {
+        return generation.id() == null ? ReplicatedLog.super.getGeneration(catalogId) : generation.id();
+    }
+
+    @Override
+    public List<ByteString> readUnappliedCommands() {
+        List<ByteString> commands = generation.commands();
+        return Stream.concat(commands.stream().skip(appliedCount), uncommittedCommands.stream())
+                .toList();
+    }
+
+    @Override
+    public void startGeneration(ClusterState topology, List<ByteString> seed, Runnable onStarted) {
+        haltReason = "starting the next generation";
+        context.loop().schedule(SWITCH_NANOS, () -> {
+            generation = shared.generationById.computeIfAbsent(
+                    topology.getGeneration(), id -> new Generation(id, new ArrayList<>(), new ArrayList<>()));
+            if (generation.seed().isEmpty()) {
+                generation.seed().addAll(seed);
+            }
+            shared.generationByNodeId.put(context.nodeId(), generation);
+            stateMachine.restoreSnapshot(seed);
+            hasSeed = false;
+            haltReason = null;
+            appliedCount = 0;
+            startIndex = generation.commands().size();
+            uncommittedCommands.clear();
+            callbackByIndex.values().forEach(callback -> context.loop().execute(() -> callback.accept(false)));
+            callbackByIndex.clear();
+            onStarted.run();
+            shared.logById.values().forEach(ScriptedLog::scheduleApply);
+        });
     }
 
     @Override
@@ -162,13 +209,18 @@ final class ScriptedLog implements ReplicatedLog {
 
     @Override
     public String getUnreadyReason() {
-        return appliedCount >= startIndex ? haltReason : "catching up";
+        return hasSeed && appliedCount >= startIndex ? haltReason : "catching up";
     }
 
     private void scheduleApply() {
         context.loop().schedule(DELAY_NANOS, () -> {
-            while (appliedCount < Math.min(applyLimit, shared.commands.size())) {
-                stateMachine.apply(shared.commands.get(appliedCount));
+            if (!hasSeed && !generation.seed().isEmpty()) {
+                hasSeed = true;
+                stateMachine.restoreSnapshot(generation.seed());
+            }
+            while (hasSeed
+                    && appliedCount < Math.min(applyLimit, generation.commands().size())) {
+                stateMachine.apply(generation.commands().get(appliedCount));
                 Consumer<Boolean> callback = callbackByIndex.remove(appliedCount++);
                 if (callback != null) {
                     callback.accept(true);

@@ -34,6 +34,8 @@ import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.GroupCopyProgress;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.RecoveryRequest;
+import io.shunt.protocol.wire.RecoveryResult;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import io.shunt.rules.RuleIndex;
@@ -260,6 +262,39 @@ public final class TestCluster {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Restarts every node apart from {@code deadIds}, with {@code commands} as the first generation's log on every replica. */
+    void restartOnLog(List<ByteString> commands, List<String> deadIds) {
+        nodeById.values().forEach(SimulatedNode::crash);
+        log.generationByNodeId.clear();
+        log.commands.clear();
+        log.commands.addAll(commands);
+        clusterFile.getMembersList().stream()
+                .map(Member::getId)
+                .filter(id -> !deadIds.contains(id))
+                .forEach(this::start);
+        scheduler.runFor(Duration.ofSeconds(15));
+    }
+
+    /** A {@code newToken} forces the recovery. */
+    CompletableFuture<RecoveryResult> startRecovery(String replicaId, TokenGrant newToken) {
+        RecoveryRequest.Builder request = RecoveryRequest.newBuilder();
+        if (newToken != null) {
+            request.setNewToken(newToken);
+        }
+        CompletableFuture<RecoveryResult> result = new CompletableFuture<>();
+        getLoop(replicaId).execute(() -> replicaById.get(replicaId).recoverCatalog(request.build(), result::complete));
+        return result;
+    }
+
+    /** Returns the recovered version. Later calls use {@code newToken}. */
+    long forceRecovery(TokenGrant newToken) {
+        RecoveryResult result = await(startRecovery("catalog-0", newToken));
+        assertThat(result.getFailure().getMessage()).isEmpty();
+        setDefaultGrant(newToken);
+        scheduler.runFor(Duration.ofSeconds(15));
+        return result.getVersion();
     }
 
     void restart(String nodeId) {

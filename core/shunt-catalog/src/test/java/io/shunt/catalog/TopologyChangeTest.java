@@ -339,7 +339,7 @@ class TopologyChangeTest {
         assertInvalid(
                 CatalogRequest.newBuilder().setAddMember(worker.toBuilder().setAddress("rule-0:7000")), "belongs to");
         assertInvalid(
-                CatalogRequest.newBuilder().setAddMember(worker.toBuilder().setRole(NodeRole.CATALOG)),
+                CatalogRequest.newBuilder().setAddMember(worker.toBuilder().setRole(NodeRole.NODE_ROLE_UNSPECIFIED)),
                 "cannot be added");
         assertInvalid(CatalogRequest.newBuilder().setRemoveMember("intake-0"), "can only be replaced");
         assertInvalid(CatalogRequest.newBuilder().setRemoveMember("rule-0"), "is the last");

@@ -4,9 +4,7 @@ import static io.shunt.catalog.TestCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.shunt.catalog.recovery.SingleReplicaCheck;
 import io.shunt.protocol.Pin;
-import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ClusterState;
@@ -33,9 +31,10 @@ class UnrecordedChangeTest {
 
     private TestCluster cluster;
 
-    @Test
-    void singleReplicaActivatesAVersionOnlyAfterMostNodesHaveRecordedIt() throws IOException {
-        startCluster(1);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void activatesAVersionOnlyAfterMostNodesHaveRecordedIt(int replicaCount) throws IOException {
+        startCluster(replicaCount);
         crashNodes(INTAKE_IDS);
 
         CompletableFuture<CatalogResponse> response = startPendingCall(createUpsert("coral"));
@@ -75,19 +74,19 @@ class UnrecordedChangeTest {
     }
 
     @Test
-    void overrideLiftsTheBarrierOnlyUntilMostNodesAnswer() {
-        startCluster(1);
+    void topologyChangeWaitsUntilMostNodesHaveRecordedThePreviousOne() {
+        startCluster(3);
         crashNodes(INTAKE_IDS);
-        cluster.log.trustedIds = List.of("catalog-0");
-        cluster.restart("catalog-0");
-        cluster.scheduler.runFor(Duration.ofSeconds(35));
-        assertThat(cluster.upsert("coral")).isEqualTo(1_003);
+        var _ = startPendingCall(CREATE_TOKEN);
+        long epoch = pinTopology().getEpoch();
+
+        CompletableFuture<CatalogResponse> response = startPendingCall(CatalogRequest.newBuilder()
+                .setAddMember(TestCluster.createMember("rule-1", NodeRole.RULE, 0))
+                .build());
+        assertThat(pinTopology().getEpoch()).isEqualTo(epoch);
 
         cluster.start("intake-0");
-        cluster.scheduler.runFor(Duration.ofSeconds(3));
-        crashNodes(List.of("intake-0"));
-
-        var _ = startPendingCall(createUpsert("jade"));
+        assertThat(cluster.await(response).getEpoch()).isEqualTo(epoch + 1);
     }
 
     @Test
@@ -105,50 +104,38 @@ class UnrecordedChangeTest {
         assertThat(cluster.pin("coordinator-1").ruleVersion()).isEqualTo(2);
     }
 
-    @Test
-    void checkOfASingleReplicaNeedsMostNodes() {
-        startCluster(1);
-        NodeContext context = cluster.nodeById.get("catalog-0").getContext();
-        ClusterState topology = pinTopology();
-        WitnessRecord record = WitnessRecord.newBuilder().setTopology(topology).build();
-        CompletableFuture<SingleReplicaCheck> created = new CompletableFuture<>();
-        context.loop().execute(() -> {
-            var check = new SingleReplicaCheck(context, topology, 1, () -> {}, _ -> {});
-            INTAKE_IDS.subList(0, 3).forEach(id -> check.onRecord(id, record));
-            created.complete(check);
-        });
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void restartNeedsMostNodes(int replicaCount) {
+        startCluster(replicaCount);
+        cluster.restartOnLog(List.copyOf(cluster.log.commands), INTAKE_IDS);
+        CompletableFuture<Pin> pin = cluster.startPin("coordinator-0");
         cluster.scheduler.runFor(Duration.ofMinutes(1));
-        assertThat(created.join().isFinished()).isFalse();
+        assertThat(pin).isNotDone();
 
-        created.join().onRecord("intake-3", record);
-
-        assertThat(created.join().isFinished()).isTrue();
+        cluster.start("intake-0");
+        assertThat(cluster.await(pin).ruleVersion()).isEqualTo(1);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void checkOfASingleReplicaWaitsForLateNodesBehindEmptyDisks(boolean hasLateNode) {
+    void restartWaitsForLateNodesBehindEmptyDisks(boolean hasLateNode) {
         startCluster(1);
-        NodeContext context = cluster.nodeById.get("catalog-0").getContext();
-        ClusterState topology = pinTopology();
-        WitnessRecord record = WitnessRecord.newBuilder().setTopology(topology).build();
-        CompletableFuture<Boolean> hasPassed = new CompletableFuture<>();
-        context.loop().execute(() -> {
-            var check = new SingleReplicaCheck(
-                    context, topology, 1, () -> hasPassed.complete(true), _ -> hasPassed.complete(false));
-            INTAKE_IDS.subList(0, 3).forEach(id -> check.onRecord(id, record));
-            check.onRecord("intake-3", WitnessRecord.getDefaultInstance());
-            if (hasLateNode) {
-                context.loop()
-                        .schedule(
-                                Duration.ofSeconds(9).toNanos(),
-                                () -> check.onRecord(
-                                        "rule-0",
-                                        record.toBuilder().setHighestVersion(2).build()));
-            }
-        });
+        List<ByteString> disk = List.copyOf(cluster.log.commands);
+        cluster.upsert("coral");
+        crashNodes(List.copyOf(cluster.nodeById.keySet()));
+        cluster.log.commands.retainAll(disk);
+        cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
+        cluster.nodeById.keySet().stream().filter(id -> !id.equals("intake-0")).forEach(cluster::start);
+        CompletableFuture<Pin> pin = cluster.startPin("coordinator-0");
 
-        assertThat(cluster.await(hasPassed)).isNotEqualTo(hasLateNode);
+        cluster.scheduler.runFor(Duration.ofSeconds(9));
+        if (hasLateNode) {
+            cluster.start("intake-0");
+        }
+        cluster.scheduler.runFor(Duration.ofSeconds(30));
+
+        assertThat(pin.isDone()).isNotEqualTo(hasLateNode);
     }
 
     @ParameterizedTest
@@ -159,9 +146,8 @@ class UnrecordedChangeTest {
         cluster.callSuccessfully(lostChange.equals("epoch") ? CREATE_TOKEN : createUpsert("coral"));
         cluster.scheduler.runFor(Duration.ofSeconds(3));
         crashNodes(List.copyOf(cluster.nodeById.keySet()));
-        cluster.log.commands.retainAll(disk);
         cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
-        cluster.nodeById.keySet().stream().filter(id -> !id.equals("intake-0")).forEach(cluster::start);
+        cluster.restartOnLog(disk, List.of("intake-0"));
         if (lostChange.equals("reused version")) {
             cluster.upsert("jade");
         }
@@ -187,9 +173,8 @@ class UnrecordedChangeTest {
                 CatalogRequest.newBuilder().setRevokeToken("belt").build());
         cluster.scheduler.runFor(Duration.ofSeconds(3));
         crashNodes(List.copyOf(cluster.nodeById.keySet()));
-        cluster.log.commands.retainAll(disk);
         cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
-        cluster.nodeById.keySet().stream().filter(id -> !id.equals("intake-0")).forEach(cluster::start);
+        cluster.restartOnLog(disk, List.of("intake-0"));
         for (int index = 0; index < changeCount; index++) {
             cluster.callSuccessfully(CatalogRequest.newBuilder()
                     .setCreateToken(TestCluster.createGrant("other" + index, TokenRole.MONITOR))
@@ -232,8 +217,8 @@ class UnrecordedChangeTest {
     private void requestPosition(String replicaId, String witnessId) {
         Envelope request = Envelope.newBuilder()
                 .setWitness(WitnessMessage.newBuilder()
-                        .setRequest(WitnessRequest.newBuilder()
-                                .setCatalogId(pinTopology().getCatalogId())))
+                        .setRequest(
+                                WitnessRequest.newBuilder().setGeneration(Generations.getGeneration(pinTopology()))))
                 .build();
         cluster.scheduler.runFor(Duration.ofSeconds(3));
         cluster.getLoop(replicaId)

@@ -2,6 +2,7 @@ package io.shunt.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shunt.catalog.witness.CatalogWitness;
 import io.shunt.catalog.witness.LogPositions;
 import io.shunt.catalog.witness.QuorumGate;
@@ -11,10 +12,13 @@ import io.shunt.catalog.witness.WitnessStore;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.TokenGrant;
+import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
 import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
@@ -34,6 +38,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,7 +59,7 @@ class WitnessTest {
     private final Replica candidate = new Replica("catalog-1");
     private Duration writeDuration = Duration.ofMillis(1);
 
-    private final class Replica {
+    private final class Replica implements ReplicatedLog {
         final SimulatedNode node;
         final WitnessQuorum witnesses;
         final QuorumGate voteGate;
@@ -63,10 +68,32 @@ class WitnessTest {
 
         Replica(String nodeId) {
             node = network.addNode(nodeId);
-            witnesses = new WitnessQuorum(node.getContext(), () -> 8, () -> committedPosition);
+            var stateMachine = new CatalogStateMachine(() -> {});
+            CatalogCommand.Builder command = CatalogState.createCommand().setTopology(topology.getState());
+            command.addVersionsBuilder().getInfoBuilder().setVersion(8).setSkippedVersionCount(7);
+            stateMachine.apply(command.build().toByteString());
+            witnesses = new WitnessQuorum(node.getContext(), this, stateMachine);
             voteGate = new QuorumGate(node.getLoop(), 4, witnesses::requestVotes);
             commitGate = new QuorumGate(node.getLoop(), 4, witnesses::storePosition);
             node.start(topology, witnesses);
+        }
+
+        @Override
+        public void attach(StateMachine stateMachine, Runnable onStatusChanged) {}
+
+        @Override
+        public void append(ByteString command, Consumer<Boolean> onFinished) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public String getLeaderId() {
+            return node.getId();
+        }
+
+        @Override
+        public LogPosition getCommittedPosition() {
+            return committedPosition;
         }
 
         List<String> acknowledge(long term, long index, String... peerIds) {
@@ -120,16 +147,19 @@ class WitnessTest {
     }
 
     @Test
-    void retractionAdmitsOnlyALongerLogAndSparesLaterTerms() {
-        leader.acknowledge(3, 9, "A", "B");
-
-        leader.node.getLoop().execute(() -> leader.witnesses.retractPositions(LogPositions.create(2, 1, 5), 3));
+    void commitsNothingOnceTheWitnessesHavePromisedALaterGeneration() throws IOException {
+        Envelope request = Envelope.newBuilder()
+                .setWitness(WitnessMessage.newBuilder().setSurveyRequest(Generations.createGeneration(2, 1)))
+                .build();
+        candidate
+                .node
+                .getLoop()
+                .execute(() ->
+                        WITNESS_IDS.forEach(id -> candidate.node.getPeer(id).send(request)));
         runUntilIdle();
+        restartWitnesses();
 
-        assertThat(candidate.readPosition()).isCompletedWithValue(LogPositions.create(4, 1, 6));
-        candidate.acknowledge(5, 7, "A", "B");
-        scheduler.runFor(Duration.ofSeconds(3));
-        assertThat(candidate.readPosition()).isCompletedWithValue(LogPositions.create(5, 5, 7));
+        assertThat(leader.acknowledge(1, 5, "A", "B")).containsExactly("A");
     }
 
     /** Otherwise a query could return the version, one holder die, and the others restart on old disks. */
@@ -274,13 +304,14 @@ class WitnessTest {
         for (String tornName : List.of("witness", "witness.copy")) {
             for (int idCount : List.of(1, 20_000, 2)) {
                 file.writeRecord(WitnessRecord.newBuilder()
-                        .addAllRevokedTokenIds(Collections.nCopies(idCount, 7L))
+                        .setTopology(ClusterState.newBuilder().addAllRevokedTokenIds(Collections.nCopies(idCount, 7L)))
                         .build());
                 byte[] content = Files.readAllBytes(directory.resolve(tornName));
                 Arrays.fill(content, 30, 40, (byte) -1);
                 Files.write(directory.resolve(tornName), content);
 
-                assertThat(file.readRecord().getRevokedTokenIdsCount()).isEqualTo(idCount);
+                assertThat(file.readRecord().getTopology().getRevokedTokenIdsCount())
+                        .isEqualTo(idCount);
             }
         }
     }

@@ -1,6 +1,7 @@
 package io.shunt.protocol;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.wire.ClusterState;
@@ -9,6 +10,7 @@ import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.TokenGrant;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -107,5 +109,18 @@ public final class Topology {
 
     public @Nullable TokenGrant findGrant(ByteString tokenHash) {
         return grantByTokenHash.get(tokenHash);
+    }
+
+    /** Throws if a forced recovery of the catalog may have lost a station that has retained scans from {@code from} on. */
+    public void checkStationsKnown(Instant from, long nowMillis) {
+        long lostAtMillis = state.getLineage().getStationsLostAtMillis();
+        if (lostAtMillis > 0
+                && nowMillis - state.getRetentionMillis() <= lostAtMillis
+                && from.isBefore(Instant.ofEpochMilli(lostAtMillis))) {
+            throw new ShuntException(
+                    ErrorCode.INPUT_UNAVAILABLE,
+                    "from=%s precedes the forced recovery of the catalog at %s, which may have lost stations; to accept that, run: shunt catalog accept-loss"
+                            .formatted(from, Instant.ofEpochMilli(lostAtMillis)));
+        }
     }
 }

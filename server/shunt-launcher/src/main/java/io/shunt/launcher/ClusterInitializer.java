@@ -2,7 +2,6 @@ package io.shunt.launcher;
 
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.GroupConfig;
-import io.shunt.node.config.TokenConfig;
 import io.shunt.protocol.Quorums;
 import io.shunt.protocol.file.DurableFiles;
 import io.shunt.transport.CertificateAuthority;
@@ -11,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +32,6 @@ public final class ClusterInitializer {
                     "replica_groups", GroupConfig.placeStations(file.config().members(), quorums));
         } else if (quorums != null) {
             throw new IllegalArgumentException(path + " already has replica_groups, whose quorums cannot change");
-        }
-        if (file.config().tokens().isEmpty()) {
-            additions.put(
-                    "tokens", List.of(TokenConfig.createAdmin(Secrets.readOrCreateToken(file.getAdminTokenFile()))));
         }
         if (!additions.isEmpty()) {
             appendSections(path, additions);

@@ -94,8 +94,7 @@ public final class LocalCluster implements AutoCloseable {
                 directory.getLogFile(nodeId),
                 directory.getStatusFile(nodeId),
                 options.faultsEnabled() ? directory.getFaultFile(nodeId) : null,
-                !options.detached(),
-                false);
+                !options.detached());
         List<String> command = new ArrayList<>(Files.isExecutable(SETSID) ? List.of(SETSID.toString()) : List.of());
         command.addAll(options.commandPrefix().apply(member));
         command.addAll(commandLine.createForSharedMachine(nodeOptions, directory.getConfig()));

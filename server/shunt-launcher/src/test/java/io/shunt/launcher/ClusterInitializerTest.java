@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.GroupConfig;
-import io.shunt.node.config.TokenConfig;
 import io.shunt.protocol.Quorums;
 import java.io.IOException;
 import java.io.InputStream;
@@ -45,17 +44,15 @@ class ClusterInitializerTest {
     }
 
     @Test
-    void createsGroupsTokenAndPrivateSecrets() throws IOException {
+    void createsGroupsAndPrivateSecretsButNoToken() throws IOException {
         ClusterFile file =
                 ClusterInitializer.initialize(Files.writeString(directory.resolve("cluster.yaml"), FILE), null);
 
         assertThat(file.path()).content().startsWith(FILE);
         assertThat(file.config().replicaGroups())
                 .containsExactly(new GroupConfig(0, List.of("intake-0"), List.of("intake-0"), 1, 1));
-        assertThat(file.config().tokens())
-                .containsExactly(TokenConfig.createAdmin(
-                        Files.readString(file.getAdminTokenFile()).strip()));
-        for (String name : List.of("admin.token", "cluster.secret", "ca.key", "front.key")) {
+        assertThat(file.config().tokens()).isEmpty();
+        for (String name : List.of("cluster.secret", "ca.key", "front.key")) {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(
                             file.getSecretsDirectory().resolve(name))))
                     .isEqualTo("rw-------");
@@ -133,10 +130,10 @@ class ClusterInitializerTest {
 
     @Test
     void leavesFileUnchangedWhenItCannotAppend() throws IOException {
-        Path path = Files.writeString(directory.resolve("cluster.yaml"), FILE + "tokens: []\n");
+        Path path = Files.writeString(directory.resolve("cluster.yaml"), FILE + "replica_groups: []\n");
 
         assertThatThrownBy(() -> ClusterInitializer.initialize(path, null)).hasMessageContaining("cannot append");
-        assertThat(path).hasContent(FILE + "tokens: []\n");
+        assertThat(path).hasContent(FILE + "replica_groups: []\n");
     }
 
     @Test

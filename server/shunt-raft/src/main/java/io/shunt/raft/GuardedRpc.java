@@ -176,7 +176,8 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
             follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
         }
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
-            // After an override, the follower's commit index can exceed this log. Ratis would adopt it, and then send
+            // If most disks were old, the follower's commit index can exceed this log. Ratis would adopt it, and then
+            // send
             // only heartbeats without a previous entry, which every log accepts.
             return reply.toBuilder()
                     .setNextIndex(Math.min(reply.getNextIndex(), server.getNextIndex()))

@@ -31,6 +31,10 @@ final class MetadataFiles {
         backupFile = logDirectory.resolve("raft-meta.backup");
     }
 
+    void writeTerm(long term) throws IOException {
+        DurableFiles.replace(termFile, "#\nterm=" + term + "\nvotedFor=\n");
+    }
+
     String readTermAndVote() throws IOException {
         return Files.readString(termFile, ISO_8859_1);
     }

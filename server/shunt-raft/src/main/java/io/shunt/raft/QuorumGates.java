@@ -18,28 +18,17 @@ final class QuorumGates {
     private final QuorumGate voteGate;
     private final QuorumGate commitGate;
     private final BiFunction<LogPosition, Runnable, Cancellable> confirmLog;
-    private boolean skipsWitnesses;
 
     QuorumGates(EventLoop loop, int peerCount, WitnessQuorum witnesses, Elections elections) {
         this.loop = loop;
         this.elections = elections;
-        voteGate = new QuorumGate(loop, peerCount, makeSkippable(witnesses::requestVotes));
-        commitGate = new QuorumGate(loop, peerCount, makeSkippable(witnesses::storePosition));
-        confirmLog = makeSkippable((logEnd, onConfirmed) -> witnesses.readPosition(witnessed -> {
+        voteGate = new QuorumGate(loop, peerCount, witnesses::requestVotes);
+        commitGate = new QuorumGate(loop, peerCount, witnesses::storePosition);
+        confirmLog = (logEnd, onConfirmed) -> witnesses.readPosition(witnessed -> {
             if (LogPositions.coversEntry(logEnd, witnessed)) {
                 onConfirmed.run();
             }
-        }));
-    }
-
-    /** Only the event loop calls it. */
-    boolean skipsWitnesses() {
-        return skipsWitnesses;
-    }
-
-    /** Only the event loop calls it. */
-    void setSkipsWitnesses(boolean isSkipping) {
-        skipsWitnesses = isSkipping;
+        });
     }
 
     void passVote(String peerId, LogPosition candidate) throws IOException {
@@ -56,12 +45,6 @@ final class QuorumGates {
      */
     void awaitLogConfirmation(LogPosition logEnd) throws IOException {
         awaitRelease(release -> confirmLog.apply(logEnd, release));
-    }
-
-    private BiFunction<LogPosition, Runnable, Cancellable> makeSkippable(
-            BiFunction<LogPosition, Runnable, Cancellable> askWitnesses) {
-        return (position, onGranted) ->
-                skipsWitnesses ? loop.schedule(0, onGranted) : askWitnesses.apply(position, onGranted);
     }
 
     private void awaitRelease(Function<Runnable, Cancellable> startWait) throws IOException {

@@ -59,7 +59,7 @@ final class RaftChannel implements AutoCloseable {
     private final EventLoop loop;
     private final BlobTransfers blobs;
     private final String ownAddress;
-    private final LongSupplier catalogId;
+    private final LongSupplier generationId;
     private final Set<String> foreignPeerIds = new TreeSet<>();
     private final List<String> peerIds;
     private final Map<Long, Call> callById = new HashMap<>();
@@ -70,7 +70,6 @@ final class RaftChannel implements AutoCloseable {
     private final AtomicInteger downloadCount = new AtomicInteger();
     private volatile long lastReceiptNanos;
     private Topology topology;
-    private boolean hasOldLog;
 
     private record Call(Peer peer, CompletableFuture<ByteString> reply, Runnable onProgress) {}
 
@@ -80,8 +79,8 @@ final class RaftChannel implements AutoCloseable {
         ByteString handle(ByteString request) throws IOException;
     }
 
-    RaftChannel(NodeContext context, Topology topology, LongSupplier catalogId) {
-        this.catalogId = catalogId;
+    RaftChannel(NodeContext context, Topology topology, LongSupplier generationId) {
+        this.generationId = generationId;
         this.context = context;
         this.topology = topology;
         loop = context.loop();
@@ -110,22 +109,13 @@ final class RaftChannel implements AutoCloseable {
         return peerIds;
     }
 
-    /** Returns the peers whose last message was from the log of another catalog. */
+    /** Returns the peers whose last message was from the log of another catalog or generation. */
     Set<String> getForeignPeerIds() {
         return foreignPeerIds;
     }
 
     void setTopology(Topology newTopology) {
         topology = newTopology;
-    }
-
-    boolean hasOldLog() {
-        return hasOldLog;
-    }
-
-    /** Sets what each later message says of this replica's log. */
-    void setHasOldLog(boolean isOld) {
-        hasOldLog = isOld;
     }
 
     /** Whether a large request of a peer is arriving. Any thread may call it. */
@@ -194,8 +184,8 @@ final class RaftChannel implements AutoCloseable {
                 || !raft.getSenderAddress().equals(CatalogMessages.getAddress(topology, sender.getId()))) {
             return null;
         }
-        long ownCatalogId = catalogId.getAsLong();
-        if (ownCatalogId != 0 && raft.getCatalogId() != 0 && raft.getCatalogId() != ownCatalogId) {
+        long ownGenerationId = generationId.getAsLong();
+        if (ownGenerationId != 0 && raft.getGenerationId() != 0 && raft.getGenerationId() != ownGenerationId) {
             foreignPeerIds.add(sender.getId());
             if (raft.hasRejoin()) {
                 send(sender, RaftMessage.newBuilder());
@@ -277,9 +267,7 @@ final class RaftChannel implements AutoCloseable {
             CatalogMessages.send(
                     peer,
                     CatalogMessage.newBuilder()
-                            .setRaft(message.setSenderAddress(ownAddress)
-                                    .setCatalogId(catalogId.getAsLong())
-                                    .setHasOldLog(hasOldLog)));
+                            .setRaft(message.setSenderAddress(ownAddress).setGenerationId(generationId.getAsLong())));
         }
     }
 

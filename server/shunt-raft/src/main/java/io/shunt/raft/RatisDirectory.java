@@ -3,6 +3,8 @@ package io.shunt.raft;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.protobuf.ByteString;
+import io.shunt.catalog.Generations;
 import io.shunt.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -47,6 +49,14 @@ final class RatisDirectory {
             recoverMetadata();
             SegmentFiles.recoverFiles(logDirectory, snapshots.recoverFiles());
         }
+    }
+
+    /** Creates the files of a log that consists of one snapshot. */
+    void writeSeed(List<ByteString> records) throws IOException {
+        DurableFiles.createDirectories(logDirectory);
+        // Ratis formats a directory that has no term, and that deletes its snapshots.
+        metadataFiles.writeTerm(Generations.SEED_POSITION.getCurrentTerm());
+        snapshots.writeSeed(records);
     }
 
     /** Rolls back failed metadata writes. */

@@ -5,20 +5,26 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.CatalogMessages;
+import io.shunt.catalog.Generations;
 import io.shunt.catalog.ReplicatedLog;
-import io.shunt.catalog.recovery.SingleReplicaCheck;
 import io.shunt.catalog.witness.WitnessQuorum;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.file.DurableFiles;
-import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.CatalogGeneration;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
-import io.shunt.protocol.wire.OldLogReport;
+import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.RaftMessage;
+import io.shunt.raft.GenerationDirectories.LogDirectory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The catalog's log on Apache Ratis. It needs no port of its own, and no flag to tell a first start from a lost disk.
+ * The catalog's log on Apache Ratis, with one Raft group for each generation. It needs no port of its own, and no flag to tell a first start from a lost disk.
  * Ratis never writes again after an I/O error, so a failed server is replaced by a new one, which checks the disk again.
  */
 public final class RatisLog implements ReplicatedLog, AutoCloseable {
@@ -36,92 +42,123 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     private final NodeContext context;
     private final Path directory;
-    private final boolean trustDisk;
+    private final Path adminTokenFile;
+    private final GenerationDirectories generationDirectories;
     private final long snapshotIntervalBytes;
-    private final WitnessQuorum witnesses;
+
+    /** Closes servers and creates directories, in order. */
+    private final ExecutorService fileExecutor =
+            Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
+
+    private @Nullable WitnessQuorum witnesses;
     private @Nullable StateMachine catalog;
     private Runnable onStatusChanged = () -> {};
+    private @Nullable Topology topology;
+
+    /** Null in the first generation. */
+    private @Nullable CatalogGeneration generation;
+
     private RatisSession.@Nullable Environment environment;
     private volatile @Nullable RatisSession session;
     private volatile boolean isClosed;
-    private ClusterState knownTopology = ClusterState.getDefaultInstance();
-    private @Nullable SingleReplicaCheck singleReplicaCheck;
-    private @Nullable OldLog oldLog;
-    private boolean hasMissedReport;
 
     /** Why the previous session ended, until the current one has caught up. */
     private @Nullable String failure;
 
-    /** Why this replica takes no part until its process ends. */
+    /** Why this replica takes no part until its process ends or the next generation starts. */
     private @Nullable String haltReason;
 
-    /**
-     * @param trustDisk the operator's override: takes part without checking the disk against the other nodes, which
-     *     loses acknowledged changes if the disk is old
-     */
-    public RatisLog(NodeContext context, Path directory, boolean trustDisk) {
-        this(context, directory, trustDisk, DEFAULT_SNAPSHOT_INTERVAL_BYTES);
+    /** @param adminTokenFile gets a copy of a generated first token, unless its directory is read-only */
+    public RatisLog(NodeContext context, Path directory, Path adminTokenFile) {
+        this(context, directory, adminTokenFile, DEFAULT_SNAPSHOT_INTERVAL_BYTES);
     }
 
-    RatisLog(NodeContext context, Path directory, boolean trustDisk, long snapshotIntervalBytes) {
+    RatisLog(NodeContext context, Path directory, Path adminTokenFile, long snapshotIntervalBytes) {
         this.context = context;
         this.directory = directory;
-        this.trustDisk = trustDisk;
+        this.adminTokenFile = adminTokenFile;
         this.snapshotIntervalBytes = snapshotIntervalBytes;
-        witnesses = new WitnessQuorum(
-                context,
-                () -> requireNonNull(catalog).getHeadVersion(),
-                () -> requireNonNull(session).getLeaderPosition());
+        generationDirectories = new GenerationDirectories(directory);
     }
 
     @Override
     public void attach(StateMachine stateMachine, Runnable statusListener) {
         catalog = stateMachine;
-        witnesses.setVersionRangeSource(stateMachine::listVersionRanges);
+        witnesses = new WitnessQuorum(context, this, stateMachine);
         onStatusChanged = statusListener;
     }
 
     @Override
-    public void onTopology(Topology topology) {
-        if (environment == null) {
-            environment = new RatisSession.Environment(
-                    context,
-                    CatalogMessages.getReplicaIds(topology),
-                    new RatisDirectory(directory),
-                    snapshotIntervalBytes,
-                    new RaftChannel(context, topology, requireNonNull(catalog)::getCatalogId),
-                    witnesses,
-                    requireNonNull(catalog),
-                    this::onSessionStatusChanged,
-                    cause -> halt(
-                            "%s, and may have changes that the others lack; to discard them, keep a copy of %s, empty it and restart"
-                                    .formatted(cause, directory)));
+    public void onTopology(Topology newTopology) {
+        topology = newTopology;
+        if (environment != null) {
+            environment.channel().setTopology(newTopology);
         }
-        environment.channel().setTopology(topology);
-        witnesses.onTopology(topology);
-        knownTopology = topology.getState();
+        requireNonNull(witnesses).onTopology(newTopology);
     }
 
     @Override
     public void start() {
-        oldLog = new OldLog(
-                context, requireNonNull(environment).channel(), directory, trustDisk, this::openFirstSession);
-        oldLog.start();
-    }
-
-    private void openFirstSession() {
-        openSession(RaftLog.INVALID_LOG_INDEX, trustDisk);
-        witnesses.start();
-    }
-
-    @Override
-    public long getAppliedTerm() {
-        return session == null ? 0 : session.getAppliedTerm();
+        try {
+            openGeneration(generationDirectories.findLatestDirectory(), RaftLog.INVALID_LOG_INDEX);
+        } catch (IOException e) {
+            halt(
+                    "cannot open the catalog log: %s; if it persists and the other replicas are intact, empty %s and restart"
+                            .formatted(e, directory));
+        }
+        requireNonNull(witnesses).start();
     }
 
     @Override
-    public boolean isDiskTrusted() {
-        return trustDisk;
+    public CatalogGeneration getGeneration(long catalogId) {
+        return generation == null ? ReplicatedLog.super.getGeneration(catalogId) : generation;
+    }
+
+    @Override
+    public void startGeneration(ClusterState nextTopology, List<ByteString> seed, Runnable onStarted) {
+        RatisSession previous = session;
+        haltReason = "starting the next catalog generation";
+        if (previous != null) {
+            previous.fail(haltReason);
+            requireNonNull(environment).channel().close();
+        }
+        fileExecutor.execute(() -> {
+            closeSession(previous);
+            createGeneration(nextTopology, seed, onStarted);
+        });
+    }
+
+    /** It blocks. */
+    private void createGeneration(ClusterState nextTopology, List<ByteString> seed, Runnable onStarted) {
+        if (isClosed) {
+            return;
+        }
+        try {
+            LogDirectory created = generationDirectories.createDirectory(nextTopology, seed);
+            requireNonNull(catalog).restoreSnapshot(seed);
+            context.loop().execute(() -> {
+                haltReason = null;
+                failure = null;
+                openGeneration(
+                        created,
+                        seed.isEmpty() ? RaftLog.INVALID_LOG_INDEX : Generations.SEED_POSITION.getEntryIndex());
+                onStarted.run();
+            });
+        } catch (IOException e) {
+            LOG.error("cannot create the log of the next generation in {}; retrying", directory, e);
+            scheduleRetry(() -> fileExecutor.execute(() -> createGeneration(nextTopology, seed, onStarted)));
+        }
+    }
+
+    @Override
+    public List<ByteString> readUnappliedCommands() throws IOException {
+        RatisSession current = session;
+        return current == null ? List.of() : current.readUnappliedCommands();
+    }
+
+    @Override
+    public @Nullable LogPosition getCommittedPosition() {
+        return session == null ? null : session.getCommittedPosition();
     }
 
     @Override
@@ -152,94 +189,44 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     @Override
-    public void onUnansweredPin() {
-        if (session != null) {
-            session.startWitnessTimeout();
-        }
-    }
-
-    @Override
-    public void writeRecoveryToken(String token) throws IOException {
+    public void writeFirstToken(String token) throws IOException {
         Path file = directory.resolve("recovery.token");
         DurableFiles.replace(file, token + "\n");
-        LOG.warn("every operator token may have been revoked; use the token in {}", file);
+        if (Files.isWritable(adminTokenFile.resolveSibling("."))) {
+            DurableFiles.replace(adminTokenFile, token + "\n");
+        }
+        LOG.warn("the catalog's first token is in {}", file);
     }
 
     @Override
     public void halt(String reason) {
-        if (haltReason == null && session != null) {
+        if (haltReason == null) {
             LOG.error("this catalog replica has stopped: {}", reason);
             haltReason = reason;
-            session.fail(reason);
-        }
-    }
-
-    @Override
-    public void haltOldLog(String reason, boolean hasOwnChanges) {
-        if (haltReason == null
-                && session != null
-                && requireNonNull(environment).replicaIds().size() > 1) {
-            OldLogReport report = requireNonNull(oldLog)
-                    .createReport()
-                    .setState(requireNonNull(catalog).summarizeState())
-                    .setHasOwnChanges(hasOwnChanges)
-                    .setLastTerm(session.getAppliedTerm())
-                    .build();
-            oldLog.writeMarker(report);
-            if (context.nodeId().equals(session.getLeaderId())) {
-                if (!hasOwnChanges) {
-                    session.retractPositions();
-                }
-                witnesses.storeOldLogReport(report);
+            if (session != null) {
+                session.fail(reason);
             }
-        }
-        halt(reason);
-    }
-
-    /** The state machine already has the old log's entries, so only the next process can set that log aside. */
-    private void onOldLogReport(OldLogReport report) {
-        ByteString diskState = session != null && session.hasAppliedCommittedEntries()
-                ? requireNonNull(catalog).summarizeState()
-                : ByteString.EMPTY;
-        if (haltReason == null && oldLog != null && oldLog.onReport(report, diskState)) {
-            oldLog.writeMarker(report);
-            hasMissedReport = true;
-            halt("this disk is old, as the other replicas found while it was down; restart this replica");
         }
     }
 
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
-        if (envelope.getWitness().hasOldLogReport()) {
-            onOldLogReport(envelope.getWitness().getOldLogReport());
-        }
-        if (hasMissedReport) {
-            return;
-        }
-        witnesses.onMessage(sender, envelope, delayNanos);
-        if (singleReplicaCheck != null && envelope.getWitness().hasSurveyReply()) {
-            singleReplicaCheck.onRecord(sender.getId(), envelope.getWitness().getSurveyReply());
-        }
-        RaftMessage message =
-                requireNonNull(environment).channel().receive(sender, CatalogMessages.unwrap(sender, envelope));
-        if (message != null && message.hasOldLogReport()) {
-            onOldLogReport(message.getOldLogReport());
-            return;
-        }
-        if (message != null && message.hasRejoin() && oldLog != null) {
-            oldLog.onRejoin(sender, message.getCallId());
-        }
-        if (message != null && session != null) {
-            session.onMessage(sender, message);
-        } else if (message != null && oldLog != null) {
-            oldLog.onMessage(sender.getId(), message);
+        requireNonNull(witnesses).onMessage(sender, envelope, delayNanos);
+        if (session != null) {
+            RaftMessage message =
+                    requireNonNull(environment).channel().receive(sender, CatalogMessages.unwrap(sender, envelope));
+            if (message != null) {
+                session.onMessage(sender, message);
+            }
         }
     }
 
     @Override
     public void onDisconnect(Peer peer) {
-        witnesses.onDisconnect(peer);
-        requireNonNull(environment).channel().onDisconnect(peer);
+        requireNonNull(witnesses).onDisconnect(peer);
+        if (environment != null) {
+            environment.channel().onDisconnect(peer);
+        }
     }
 
     @Override
@@ -247,17 +234,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         if (haltReason != null) {
             return haltReason;
         }
-        if (session == null && oldLog != null) {
-            return oldLog.describeWait();
-        }
-        if (singleReplicaCheck != null && !singleReplicaCheck.isFinished()) {
-            return "this disk may be old, and checking it needs most nodes outside the catalog (override: --trust-catalog-disk)";
-        }
         String reason = session == null ? "starting" : session.getUnreadyReason();
         if (reason != null
                 && environment != null
                 && !environment.channel().getForeignPeerIds().isEmpty()) {
-            return "%s have the log of another catalog; empty the disks from before the last recovery"
+            return "%s have the log of another catalog or generation; if that persists, empty the disks from before the last recovery"
                     .formatted(environment.channel().getForeignPeerIds());
         }
         return reason == null || failure == null
@@ -278,13 +259,36 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         }
     }
 
-    private synchronized void openSession(long catalogIndex, boolean isTrusted) {
+    private void openGeneration(LogDirectory log, long catalogIndex) {
+        generation = log.topology() == null ? null : log.topology().getState().getGeneration();
+        Topology members = Objects.requireNonNullElse(log.topology(), requireNonNull(topology));
+        var channel = new RaftChannel(
+                context,
+                members,
+                () -> getGeneration(requireNonNull(catalog).getCatalogId()).getId());
+        if (topology.getEpoch() == 0 || topology.getEpoch() > members.getEpoch()) {
+            channel.setTopology(topology);
+        }
+        environment = new RatisSession.Environment(
+                context,
+                CatalogMessages.getReplicaIds(members),
+                log.topology() != null,
+                new RatisDirectory(log.path()),
+                snapshotIntervalBytes,
+                channel,
+                requireNonNull(witnesses),
+                requireNonNull(catalog),
+                this::onSessionStatusChanged,
+                cause -> halt(
+                        "%s, and may have changes that the others lack; to discard them, keep a copy of %s, empty it and restart"
+                                .formatted(cause, directory)));
+        openSession(catalogIndex);
+    }
+
+    private synchronized void openSession(long catalogIndex) {
         if (!isClosed && haltReason == null) {
             RatisSession opened = new RatisSession(requireNonNull(environment), catalogIndex, this::replaceSession);
             session = opened;
-            if (isTrusted) {
-                opened.trustDisk();
-            }
             opened.start();
         }
     }
@@ -292,13 +296,6 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private void onSessionStatusChanged() {
         if (requireNonNull(session).getUnreadyReason() == null) {
             failure = null;
-            requireNonNull(oldLog).onCaughtUp(session.getRejoinId());
-            if (singleReplicaCheck == null
-                    && !trustDisk
-                    && requireNonNull(environment).replicaIds().size() == 1) {
-                singleReplicaCheck = new SingleReplicaCheck(
-                        context, knownTopology, requireNonNull(catalog).getHeadVersion(), onStatusChanged, this::halt);
-            }
         }
         onStatusChanged.run();
     }
@@ -313,15 +310,29 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         failure = cause;
         onStatusChanged.run();
         RatisSession failed = requireNonNull(session);
-        EventLoop loop = context.loop();
-        Thread.startVirtualThread(() -> {
-            try {
-                failed.closeServer();
-            } catch (IOException | RuntimeException e) {
-                LOG.warn("cannot close the catalog log in {}", directory, e);
-            }
-            loop.execute(() -> loop.schedule(
-                    REOPEN_DELAY_NANOS, () -> openSession(failed.getCatalogIndex(), /* isTrusted= */ false)));
+        fileExecutor.execute(() -> {
+            closeSession(failed);
+            scheduleRetry(() -> {
+                if (failed.equals(session)) {
+                    openSession(failed.getCatalogIndex());
+                }
+            });
         });
+    }
+
+    /** It blocks. */
+    private void closeSession(@Nullable RatisSession ended) {
+        try {
+            if (ended != null) {
+                ended.closeServer();
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("cannot close the catalog log in {}", directory, e);
+        }
+    }
+
+    /** Any thread may call it. */
+    private void scheduleRetry(Runnable retry) {
+        context.loop().execute(() -> context.loop().schedule(REOPEN_DELAY_NANOS, retry));
     }
 }

@@ -44,9 +44,6 @@ final class RatisSession {
     private static final long MIN_LEADERSHIP_NANOS = SECONDS.toNanos(2);
     private static final long REWRITE_INTERVAL_NANOS = SECONDS.toNanos(3);
 
-    /** Twice the minimum, because the elected log can be a peer's, of a later term. */
-    private static final long OVERRIDE_TERM_INCREASE = 2 * ReplicatedLog.MIN_OVERRIDE_TERM_INCREASE;
-
     private final Environment environment;
     private final EventLoop loop;
     private final RaftChannel channel;
@@ -70,19 +67,15 @@ final class RatisSession {
 
     private Cancellable witnessRead = () -> {};
     private long leaderChangeNanos;
-    private boolean isDiskTrusted;
-
-    /** Under the override, the witnesses count again once an entry of this term or a later one is applied. */
-    private long firstWitnessedTerm = Long.MAX_VALUE;
 
     private boolean isRewritingSnapshot;
-    private boolean isWitnessTimeoutStarted;
     private boolean hasFailed;
 
-    /** What the sessions of one process share. */
+    /** What the sessions of one generation share. {@code isSeeded} is false for the first, whose log starts empty. */
     record Environment(
             NodeContext node,
             List<String> replicaIds,
+            boolean isSeeded,
             RatisDirectory directory,
             long snapshotIntervalBytes,
             RaftChannel channel,
@@ -101,7 +94,7 @@ final class RatisSession {
         loop = environment.node().loop();
         channel = environment.channel();
         rejoinId = loop.random().nextLong();
-        guard = new RejoinGuard(channel.getPeerIds());
+        guard = new RejoinGuard(channel.getPeerIds(), environment.isSeeded());
         elections = new Elections(channel.getPeerIds().size());
         gates = new QuorumGates(loop, channel.getPeerIds().size(), environment.witnesses(), elections);
         RatisListener listener = new RatisListener();
@@ -120,15 +113,6 @@ final class RatisSession {
         rpc = new GuardedRpc(channel, guard, environment.directory(), sequencer, elections, gates, listener);
     }
 
-    /**
-     * The operator's override. The next term exceeds that of this disk, and the wall time, which bounds those of the lost
-     * disks. A bare majority decides until the witnesses answer again.
-     */
-    void trustDisk() {
-        isDiskTrusted = true;
-        gates.setSkipsWitnesses(true);
-    }
-
     void start() {
         Thread.ofPlatform().daemon().name("raft-start").start(this::openServer);
     }
@@ -139,42 +123,16 @@ final class RatisSession {
         return running == null ? null : running.getLeaderId();
     }
 
-    /** Returns the last applied entry if this replica leads. */
     @Nullable
-    LogPosition getLeaderPosition() {
-        TermIndex applied = isLeader() ? stateMachine.getLastAppliedTermIndex() : null;
-        return applied == null ? null : LogPositions.create(applied.getTerm(), applied.getTerm(), applied.getIndex());
+    LogPosition getCommittedPosition() {
+        TermIndex entry = stateMachine.getCommittedEntry();
+        return entry == null ? null : LogPositions.create(entry.getTerm(), entry.getTerm(), entry.getIndex());
     }
 
-    long getAppliedTerm() {
-        TermIndex applied = stateMachine.getLastAppliedTermIndex();
-        return applied == null ? 0 : applied.getTerm();
-    }
-
-    /** Withdraws from the witnesses the positions of the entries since this session's start. */
-    void retractPositions() {
-        LogPosition start = guard.getOwnLogEnd();
-        if (start.getEntryIndex() >= 0) {
-            environment.witnesses().retractPositions(start, getAppliedTerm());
-        }
-    }
-
-    /** Returns whether every entry that this replica knows to be committed is applied. */
-    boolean hasAppliedCommittedEntries() {
-        if (getRunningServer() == null) {
-            return false;
-        }
-        RaftServer.Division division;
-        try {
-            division = stateMachine.getDivision();
-        } catch (IOException _) {
-            return false;
-        }
-        return division.getInfo().getLastAppliedIndex() >= division.getRaftLog().getLastCommittedIndex();
-    }
-
-    long getRejoinId() {
-        return rejoinId;
+    /** It blocks. Any thread may call it, after {@link #start}. */
+    List<ByteString> readUnappliedCommands() throws IOException {
+        var _ = server.join();
+        return stateMachine.readUnappliedCommands();
     }
 
     long getCatalogIndex() {
@@ -183,7 +141,9 @@ final class RatisSession {
 
     @Nullable
     String getUnreadyReason() {
-        return getRunningServer() == null ? "opening the catalog log" : guard.getUnreadyReason();
+        return getRunningServer() == null
+                ? "opening the catalog log"
+                : guard.getUnreadyReason(environment.witnesses()::describeWait);
     }
 
     void append(ByteString command, Consumer<@Nullable LogPosition> onFinished) {
@@ -194,14 +154,6 @@ final class RatisSession {
             appendByCommandId.remove(commandId);
             onFinished.accept(position);
         }));
-    }
-
-    /** Until a coordinator waits, nothing is gained by giving up on the witnesses, which may still be warming up. */
-    void startWitnessTimeout() {
-        if (getRunningServer() != null && !isWitnessTimeoutStarted) {
-            isWitnessTimeoutStarted = true;
-            loop.schedule(CHECK_TIMEOUT_NANOS, guard::onWitnessTimeout);
-        }
     }
 
     void transferLeadership(Runnable onFinished) {
@@ -296,28 +248,23 @@ final class RatisSession {
     private void startRejoin(LogPosition logEnd) {
         guard.onOwnLogEnd(logEnd);
         if (guard.needsWitnesses()) {
-            witnessRead = loop.schedule(
-                    WITNESS_DELAY_NANOS,
-                    () -> witnessRead =
-                            environment.witnesses().readPosition(guard::onWitnessReply, guard::onWitnessPosition));
+            witnessRead = loop.schedule(WITNESS_DELAY_NANOS, this::readWitnesses);
         }
-        if (isDiskTrusted) {
-            environment.witnesses().setFallbackCatalogId(environment.catalog().getCatalogId());
-            guard.override(Math.max(loop.wallTimeMillis(), logEnd.getCurrentTerm() + OVERRIDE_TERM_INCREASE));
-        }
-        startCheckTimeout(isDiskTrusted && logEnd.getEntryIndex() >= 0);
+        loop.schedule(CHECK_TIMEOUT_NANOS, guard::onCheckTimeout);
         requestRejoin();
         watchServer(0, 0);
         environment.onStatusChanged().run();
     }
 
-    /** The timeout lets empty replicas elect a trusted log, which witnesses that are still starting may know to be old. */
-    private void startCheckTimeout(boolean needsWitnesses) {
-        if (!needsWitnesses || environment.witnesses().reachesMajority()) {
-            loop.schedule(CHECK_TIMEOUT_NANOS, guard::onCheckTimeout);
-        } else if (!hasFailed && !guard.hasMarker()) {
-            loop.schedule(WATCH_INTERVAL_NANOS, () -> startCheckTimeout(true));
-        }
+    private void readWitnesses() {
+        Cancellable read = environment.witnesses().readPosition(guard::onWitnessPosition);
+        Cancellable survey = environment
+                .witnesses()
+                .surveyWitnesses(replyById -> guard.onWitnessSurvey(LogPositions.mergeReplies(replyById.values())));
+        witnessRead = () -> {
+            read.cancel();
+            survey.cancel();
+        };
     }
 
     /**
@@ -355,7 +302,6 @@ final class RatisSession {
 
     private void answerRejoin(Peer sender, RaftMessage request) {
         RaftMessage.Builder reply = RaftMessage.newBuilder().setCallId(request.getCallId());
-        reply.setLacksOldState(request.getHasOldLog() && !environment.catalog().containsState(request.getOldState()));
         channel.runOffLoop(sender, () -> {
             try {
                 LogPosition logEnd = sequencer.readLogEnd();
@@ -392,23 +338,8 @@ final class RatisSession {
         if (applied != null && guard.onApplied(applied.getTerm(), applied.getIndex())) {
             LOG.info("caught up with the catalog log at {}", applied);
             witnessRead.cancel();
-            if (gates.skipsWitnesses()) {
-                witnessRead = environment.witnesses().readPosition(this::endOverride);
-            }
             environment.onStatusChanged().run();
         }
-        if (getAppliedTerm() >= firstWitnessedTerm) {
-            gates.setSkipsWitnesses(false);
-        }
-    }
-
-    /** The witnesses refuse a lower term than theirs, which an earlier override may have taken from a faster clock. */
-    private void endOverride(LogPosition witnessed) {
-        firstWitnessedTerm = witnessed.getCurrentTerm();
-        if (firstWitnessedTerm > getAppliedTerm()) {
-            guard.override(firstWitnessedTerm + OVERRIDE_TERM_INCREASE);
-        }
-        checkCaughtUp();
     }
 
     /** A new snapshot of the state in memory supersedes every file. It waits for no commit, which may need its receiver. */

@@ -8,10 +8,15 @@ import io.shunt.catalog.ReplicatedLog;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -64,10 +69,10 @@ final class RatisStateMachine extends BaseStateMachine {
     /** The last entry that the catalog has. A reopened log replays earlier ones, which must not set the catalog back. */
     private volatile long catalogIndex;
 
-    /** The fragments so far of the one command that may be incomplete, and their term. */
-    private @Nullable Fragment partialCommand;
+    /** The last entry that the catalog has started to apply. Ratis advances its own position only afterwards. */
+    private volatile @Nullable TermIndex applyingEntry;
 
-    private long partialCommandTerm;
+    private CommandAssembler assembler = new CommandAssembler();
 
     /** Called on Ratis's threads. */
     interface Listener {
@@ -162,7 +167,7 @@ final class RatisStateMachine extends BaseStateMachine {
                         SnapshotFiles.map(snapshot.getFile().getPath().toFile()));
                 catalogIndex = snapshot.getIndex();
             }
-            partialCommand = null;
+            assembler = new CommandAssembler();
             setLastAppliedTermIndex(snapshot.getTermIndex());
         }
     }
@@ -187,17 +192,18 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        if (entry.getTerm() != partialCommandTerm) {
-            partialCommand = null;
-        }
-        Fragment fragment =
-                Fragment.decode(entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
-        boolean isAccepted = applyFragment(fragment, entry.getIndex());
-        partialCommandTerm = entry.getTerm();
+        applyingEntry = TermIndex.valueOf(entry);
+        boolean isAccepted = assembler.addEntry(entry, command -> {
+            if (entry.getIndex() > catalogIndex) {
+                catalog.apply(command);
+                catalogIndex = entry.getIndex();
+            }
+        });
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         listener.onApplied();
-        bytesSinceSnapshot += Math.max(MIN_ENTRY_BYTES, fragment.data().size());
-        if (bytesSinceSnapshot >= snapshotIntervalBytes && partialCommand == null) {
+        bytesSinceSnapshot += Math.max(
+                MIN_ENTRY_BYTES, entry.getStateMachineLogEntry().getLogData().size());
+        if (bytesSinceSnapshot >= snapshotIntervalBytes && !assembler.hasPartialCommand()) {
             bytesSinceSnapshot = 0;
             listener.onSnapshotDue();
         }
@@ -205,30 +211,33 @@ final class RatisStateMachine extends BaseStateMachine {
                 isAccepted ? Message.valueOf(Long.toString(entry.getTerm())) : Message.EMPTY);
     }
 
-    private boolean applyFragment(Fragment fragment, long index) {
-        ByteString content = fragment.data();
-        if (fragment.offset() > 0) {
-            if (partialCommand == null
-                    || partialCommand.commandId() != fragment.commandId()
-                    || partialCommand.getEndOffset() != fragment.offset()) {
-                return false;
+    /** Returns a committed entry that is not behind the catalog's state. */
+    @Nullable
+    TermIndex getCommittedEntry() {
+        return Stream.of(applyingEntry, getLastAppliedTermIndex())
+                .filter(Objects::nonNull)
+                .max(Comparator.naturalOrder())
+                .orElse(null);
+    }
+
+    synchronized List<ByteString> readUnappliedCommands() throws IOException {
+        RaftLog log = getDivision().getRaftLog();
+        TermIndex applied = getLastAppliedTermIndex();
+        CommandAssembler copy = assembler.copy();
+        List<ByteString> commands = new ArrayList<>();
+        for (long index = applied == null ? 0 : applied.getIndex() + 1; index < log.getNextIndex(); index++) {
+            LogEntryProto entry = log.get(index);
+            if (entry.hasStateMachineLogEntry()) {
+                var _ = copy.addEntry(entry, commands::add);
             }
-            content = partialCommand.data().concat(content);
-            partialCommand = null;
         }
-        if (!fragment.isLast()) {
-            partialCommand = new Fragment(fragment.commandId(), 0, fragment.commandSize(), content);
-        } else if (index > catalogIndex) {
-            catalog.apply(content);
-            catalogIndex = index;
-        }
-        return true;
+        return commands;
     }
 
     @Override
     public synchronized long takeSnapshot() throws IOException {
         TermIndex position = getLastAppliedTermIndex();
-        if (partialCommand != null || position.getIndex() < catalogIndex) {
+        if (assembler.hasPartialCommand() || position.getIndex() < catalogIndex) {
             bytesSinceSnapshot = snapshotIntervalBytes;
             return RaftLog.INVALID_LOG_INDEX;
         }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -22,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>a marker: an entry that the other replicas committed without this one, after this start;
  *   <li>the terms and log ends of all other replicas, which needs no leader and so serves a whole-cluster restart and the
- *       first start. The position of each witness that answers in time is added, which detects even a majority of old disks;
+ *       first start. Unless the log is empty, the positions of most witnesses are added, which detects even a majority of old disks;
  *   <li>the position of a majority of witnesses, with the terms of a majority of replicas. This serves while a replica
- *       is dead, unless the log is empty.
+ *       is dead, unless the log is empty and of an unknown generation.
  * </ul>
  *
  * <p>From then on it behaves as if its disk held the floor: it accepts no leader of a lower term, votes only in higher
@@ -33,30 +34,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class RejoinGuard {
     private final List<String> peerIds;
+    private final boolean isSeeded;
     private final Map<String, LogPosition> logEndByPeer = new HashMap<>();
     private LogPosition ownLogEnd = LogPositions.LOWEST;
-    private LogPosition highestWitnessReply = LogPositions.LOWEST;
+    private @Nullable LogPosition surveyedPosition;
     private @Nullable LogPosition witnessPosition;
     private boolean hasCheckTimedOut;
-    private boolean hasWitnessTimedOut;
     private @Nullable LogPosition floor;
     private boolean isFloorFinal;
-    private boolean isOverridden;
     private @Nullable LogPosition marker;
     private boolean hasCaughtUp;
 
-    RejoinGuard(List<String> peerIds) {
+    RejoinGuard(List<String> peerIds, boolean isSeeded) {
+        this.isSeeded = isSeeded;
         this.peerIds = peerIds;
         if (peerIds.isEmpty()) {
-            override(0);
+            floor = LogPositions.LOWEST;
+            isFloorFinal = true;
         }
-    }
-
-    /** Accepts the best log that is left, in any term above {@code floorTerm}. */
-    synchronized void override(long floorTerm) {
-        floor = LogPositions.LOWEST.toBuilder().setCurrentTerm(floorTerm).build();
-        isFloorFinal = true;
-        isOverridden = true;
     }
 
     /** Called before any answer of another node. */
@@ -69,29 +64,22 @@ final class RejoinGuard {
     }
 
     synchronized boolean needsWitnesses() {
-        return !isFloorFinal && ownLogEnd.getEntryIndex() >= 0;
+        return !isFloorFinal && (isSeeded || ownLogEnd.getEntryIndex() >= 0);
     }
 
     synchronized void onLogEnd(String peerId, LogPosition logEnd) {
-        // Under the override, the operator discards a peer's log by emptying its disk.
-        logEndByPeer.merge(peerId, logEnd, (first, latest) -> isOverridden ? latest : first);
+        logEndByPeer.putIfAbsent(peerId, logEnd);
         updateFloor();
     }
 
-    /** One witness cannot prove that the replicas are current, but it can prove that they are old. */
-    synchronized void onWitnessReply(LogPosition position) {
-        highestWitnessReply = LogPositions.merge(highestWitnessReply, position);
+    /** A majority that includes empty witnesses cannot prove that the replicas are current, but it can prove that they are old. */
+    synchronized void onWitnessSurvey(LogPosition position) {
+        surveyedPosition = position;
         updateFloor();
     }
 
     synchronized void onWitnessPosition(LogPosition position) {
         witnessPosition = position;
-        updateFloor();
-    }
-
-    /** From now on the answers of all peers suffice, because the witnesses may be down. */
-    synchronized void onWitnessTimeout() {
-        hasWitnessTimedOut = true;
         updateFloor();
     }
 
@@ -106,7 +94,11 @@ final class RejoinGuard {
             return;
         }
         LogPosition highest = logEndByPeer.values().stream()
-                .reduce(Objects.requireNonNullElse(witnessPosition, highestWitnessReply), LogPositions::merge);
+                .reduce(
+                        LogPositions.merge(
+                                Objects.requireNonNullElse(witnessPosition, LogPositions.LOWEST),
+                                Objects.requireNonNullElse(surveyedPosition, LogPositions.LOWEST)),
+                        LogPositions::merge);
         boolean hasAllPeers = logEndByPeer.size() == peerIds.size();
         int logCount = countLogs();
         if (hasAllPeers && logCount > 0 && 2 * logCount <= peerIds.size()) {
@@ -116,7 +108,7 @@ final class RejoinGuard {
                     .build();
         }
         if (witnessPosition == null) {
-            floor = hasAllPeers && (hasWitnessTimedOut || !needsWitnesses()) ? highest : null;
+            floor = hasAllPeers && (surveyedPosition != null || !needsWitnesses()) ? highest : null;
         } else if (hasAllPeers && !hasCheckTimedOut) {
             floor = highest;
         } else if (2 * logEndByPeer.size() >= peerIds.size()) {
@@ -166,33 +158,14 @@ final class RejoinGuard {
         return floor != null
                 && term > floor.getCurrentTerm()
                 && (request.hasCandidateLastEntry() || acceptsEmptyLog())
-                && (hasCaughtUp || acceptsLog(getCandidatePosition(request), floor));
-    }
-
-    private boolean acceptsLog(LogPosition logEnd, LogPosition minLogEnd) {
-        return isOverridden
-                ? findPeerIdsAhead(logEnd).isEmpty() && !mayPrecedeSilentPeer(logEnd)
-                : LogPositions.coversEntry(logEnd, minLogEnd);
-    }
-
-    private List<String> findPeerIdsAhead(LogPosition logEnd) {
-        return getPeerIdsWithLog().stream()
-                .filter(id -> !LogPositions.coversEntry(logEnd, logEndByPeer.getOrDefault(id, LogPositions.LOWEST)))
-                .toList();
-    }
-
-    /** Empty replicas vote for any log, so they must not elect an old one while a current survivor may still be starting. */
-    private boolean mayPrecedeSilentPeer(LogPosition logEnd) {
-        boolean mayBeOld = (witnessPosition == null && !hasCheckTimedOut)
-                || !LogPositions.coversEntry(logEnd, highestWitnessReply);
-        return mayBeOld && logEndByPeer.size() < peerIds.size() && 2 * countLogs() <= peerIds.size();
+                && (hasCaughtUp || LogPositions.coversEntry(getCandidatePosition(request), floor));
     }
 
     private int countLogs() {
         return getPeerIdsWithLog().size() + (ownLogEnd.getEntryIndex() >= 0 ? 1 : 0);
     }
 
-    /** Under the override, two empty replicas would otherwise discard the log of a third, which may still be opening it. */
+    /** Two empty replicas would otherwise discard the log of a third, which may still be opening it. */
     private boolean acceptsEmptyLog() {
         return logEndByPeer.size() == peerIds.size() && getPeerIdsWithLog().isEmpty();
     }
@@ -229,18 +202,18 @@ final class RejoinGuard {
         return floor == null ? 0 : floor.getCurrentTerm();
     }
 
-    synchronized @Nullable String getUnreadyReason() {
+    synchronized @Nullable String getUnreadyReason(Supplier<String> describeWitnessWait) {
         if (hasCaughtUp) {
             return null;
         }
         List<String> silentIds =
                 peerIds.stream().filter(id -> !logEndByPeer.containsKey(id)).toList();
         if (floor == null && silentIds.isEmpty()) {
-            return "this disk may be old; waiting for most nodes outside the catalog, or for 5 s after a coordinator's first request";
+            return describeWitnessWait.get();
         }
         if (floor == null) {
             return ("this disk may be old, and checking it needs a working majority of the other catalog replicas, or an"
-                            + " answer from all%s; no answer from %s (override: --trust-catalog-disk)")
+                            + " answer from all%s; no answer from %s (if that is impossible: shunt catalog recover)")
                     .formatted(
                             needsWitnesses() ? ", or from half of them and most nodes outside the catalog" : "",
                             silentIds);
@@ -248,26 +221,18 @@ final class RejoinGuard {
         LogPosition longestLogEnd = logEndByPeer.values().stream().reduce(ownLogEnd, LogPositions::merge);
         if (marker == null && !LogPositions.coversEntry(longestLogEnd, floor)) {
             return ("a catalog disk is old: other nodes have seen log index %d, but the replicas that answer end at %d; no"
-                            + " answer from %s (override: --trust-catalog-disk)")
+                            + " answer from %s (without a current disk: shunt catalog recover)")
                     .formatted(floor.getEntryIndex(), longestLogEnd.getEntryIndex(), silentIds);
         }
         if (marker == null
                 && ownLogEnd.getEntryIndex() < 0
                 && !getPeerIdsWithLog().isEmpty()) {
             return ("waiting for a catalog leader; this disk is empty, so its vote counts only if most nodes outside the"
-                            + " catalog confirm the log of one of %s (override on that replica: --trust-catalog-disk)")
+                            + " catalog confirm the log of one of %s (otherwise, on that replica: shunt catalog recover)")
                     .formatted(getPeerIdsWithLog());
         }
         if (marker == null && longestLogEnd.getEntryIndex() < 0 && !silentIds.isEmpty()) {
             return "the replicas that answer have empty disks; start %s, on an empty disk if its own is lost"
-                    .formatted(silentIds);
-        }
-        if (marker == null && isOverridden && !findPeerIdsAhead(ownLogEnd).isEmpty()) {
-            return "waiting for one of %s to lead, whose log is newer; start it with --trust-catalog-disk, or on an empty disk to discard that log"
-                    .formatted(findPeerIdsAhead(ownLogEnd));
-        }
-        if (marker == null && isOverridden && mayPrecedeSilentPeer(ownLogEnd)) {
-            return "this disk may be older than those of %s; start them, on empty disks if their own are lost"
                     .formatted(silentIds);
         }
         return marker == null ? "waiting for a catalog leader" : "catching up to log index " + marker.getEntryIndex();

@@ -2,6 +2,8 @@ package io.shunt.raft;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import com.google.protobuf.ByteString;
+import io.shunt.catalog.Generations;
 import io.shunt.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -81,6 +83,15 @@ final class SnapshotDirectory {
             DurableFiles.sync(path);
         }
         return getPosition(file);
+    }
+
+    /** Writes the first snapshot of a generation. {@link #recoverFiles} adds its digest. */
+    void writeSeed(List<ByteString> records) throws IOException {
+        DurableFiles.createDirectories(snapshotDirectory);
+        String name = SimpleStateMachineStorage.getSnapshotFileName(
+                Generations.SEED_POSITION.getEntryTerm(), Generations.SEED_POSITION.getEntryIndex());
+        SnapshotFiles.write(snapshotDirectory.resolve(name).toFile(), records);
+        DurableFiles.sync(snapshotDirectory);
     }
 
     void deleteReceivedFiles() throws IOException {

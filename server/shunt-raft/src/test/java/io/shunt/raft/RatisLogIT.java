@@ -106,7 +106,7 @@ class RatisLogIT {
     }
 
     @Test
-    void singleReplicaOnAnOldDiskServesOnlyAfterTheOverride() throws IOException {
+    void singleReplicaOnAnOldDiskServesOnlyAfterAForcedRecovery() throws IOException {
         startCatalog(1);
         catalog.stop(0);
         catalog.saveDisk(0);
@@ -118,9 +118,9 @@ class RatisLogIT {
         catalog.start(0);
 
         assertUnavailable();
-        catalog.waitUntil(() -> catalog.getNode(0).getUnreadyReason().contains("only disk is old"));
-        catalog.stop(0);
-        catalog.start(0, true);
+        catalog.waitUntil(() -> catalog.getNode(0).getUnreadyReason().contains("disks are old"));
+
+        recoverCatalog(0, /* isForced= */ true);
         long version = catalog.addRules("third", 1);
         assertThat(version).isGreaterThan(2);
         catalog.stop(0);
@@ -208,13 +208,12 @@ class RatisLogIT {
         assertThat(catalog.addRules("second", 1)).isEqualTo(2);
     }
 
-    /** The override turns the guard off, so stock Ratis loses the same change in the previous test. */
     @Test
-    void overrideOnOldDiskLosesAcknowledgedChangeButNotItsNumber() throws IOException {
+    void forcedRecoveryOnOldDiskLosesAcknowledgedChangeButNotItsNumber() throws IOException {
         leaveSecondVersionOnlyOnFirstDisk();
 
-        catalog.start(1, true);
-        catalog.start(2, true);
+        catalog.start(1, 2);
+        recoverCatalog(1, /* isForced= */ true);
         catalog.waitUntilReady(1, 2);
         long version = catalog.addRules("third", 1);
         catalog.stop(1, 2);
@@ -243,15 +242,15 @@ class RatisLogIT {
     }
 
     @Test
-    void allReplicasRestartAndCommitWithoutWitnesses() throws IOException {
+    void allReplicasRestartOnlyWithMostWitnessesEvenEmptyOnes() throws IOException {
         startCatalog(3);
         catalog.stopWitnesses();
         catalog.stop(0, 1, 2);
 
-        catalog.start(0, 1);
+        catalog.start(0, 1, 2);
         assertUnavailable();
-        catalog.start(2);
 
+        catalog.startEmptyWitnesses();
         assertThat(catalog.addRules("second", 1)).isEqualTo(2);
     }
 
@@ -306,7 +305,7 @@ class RatisLogIT {
     }
 
     @Test
-    void diskOfAnEarlierCatalogTakesNoPart() throws IOException {
+    void diskOfAnEarlierCatalogFollowsTheLaterOne() throws IOException {
         startCatalog(3);
         // The earlier catalog gets the higher term.
         for (int count = 0; count < 3; count++) {
@@ -332,7 +331,7 @@ class RatisLogIT {
 
         assertRules(version, 1);
         assertThat(catalog.addRules("third", 1)).isEqualTo(version + 1);
-        catalog.waitUntil(() -> catalog.getNode(2).getUnreadyReason().contains("log of another catalog"));
+        catalog.waitUntil(() -> catalog.getNode(2).readMetric("rule_version") == version + 1);
     }
 
     @Test
@@ -471,7 +470,7 @@ class RatisLogIT {
 
     /** The witnesses are in this state between the first election and the leader's first refresh. */
     @Test
-    void majorityOfEmptyDisksNeedsTheOverrideIfTheWitnessesHaveOnlyVoted() throws IOException {
+    void majorityOfEmptyDisksNeedsARecoveryIfTheWitnessesHaveOnlyVoted() throws IOException {
         startCatalog(3);
         catalog.waitUntilWitnessed(1);
         catalog.waitUntil(() -> catalog.getNode(0).readMetric("rule_version") == 1);
@@ -488,13 +487,12 @@ class RatisLogIT {
         assertUnavailable();
         assertThat(catalog.getNode(1).getUnreadyReason()).contains("confirm the log of one of [catalog-0]");
 
-        catalog.stop(0);
-        catalog.start(0, true);
+        recoverCatalog(0, /* isForced= */ false);
         assertThat(catalog.getRules().rules()).isEqualTo(TestCatalog.createRules("first", 1));
     }
 
     @Test
-    void replicaThatCommittedBeyondTheTrustedLogReportsDivergenceAndCatchesUpOnAnEmptyDisk() throws IOException {
+    void replicaThatCommittedBeyondTheRecoveredLogFollowsItsGeneration() throws IOException {
         startCatalog(3);
         catalog.stop(0, 1, 2);
         catalog.saveDisk(0);
@@ -505,17 +503,11 @@ class RatisLogIT {
         catalog.stop(0, 1, 2);
         for (int index = 0; index < 2; index++) {
             catalog.restoreSavedDisk(index);
-            catalog.start(index, true);
+            catalog.start(index);
         }
+        recoverCatalog(0, /* isForced= */ true);
         long version = catalog.addRules("second", 1);
 
-        catalog.start(2);
-
-        catalog.waitUntil(
-                () -> String.valueOf(catalog.getNode(2).getUnreadyReason()).contains("applied another log entry"));
-
-        catalog.stop(2);
-        catalog.eraseDisk(2);
         catalog.start(2);
 
         catalog.waitUntilReady(2);
@@ -542,21 +534,21 @@ class RatisLogIT {
     }
 
     @Test
-    void overrideWithAnEmptyDiskKeepsTheOtherLog() throws IOException {
+    void recoveryWithAnEmptyDiskKeepsTheOtherLog() throws IOException {
         startCatalog(3);
         catalog.waitUntil(() -> catalog.getNode(0).readMetric("rule_version") == 1);
         catalog.stop(0, 1, 2);
         catalog.eraseDisk(1);
 
-        catalog.start(0, true);
-        catalog.start(1, true);
+        catalog.start(0, 1);
+        recoverCatalog(0, /* isForced= */ false);
 
         assertThat(catalog.getRules().rules()).isEqualTo(TestCatalog.createRules("first", 1));
     }
 
     @ParameterizedTest
     @CsvSource({"3, 2", "3, 3", "5, 3"})
-    void overrideMovesAMajorityToNewAddressesAndKeepsTheSurvivingLog(int replicaCount, int startedCount)
+    void recoveryMovesAMajorityToNewAddressesAndKeepsTheSurvivingLog(int replicaCount, int startedCount)
             throws IOException {
         startCatalog(replicaCount);
         catalog.waitUntil(() -> catalog.getNode(0).readMetric("rule_version") == 1);
@@ -566,7 +558,8 @@ class RatisLogIT {
             catalog.assignNewAddress(index);
         }
 
-        Arrays.stream(started).forEach(index -> catalog.start(index, true));
+        catalog.start(started);
+        recoverCatalog(0, /* isForced= */ false);
 
         catalog.waitUntilReady(started);
         long version = catalog.addRules("second", 1);
@@ -651,7 +644,7 @@ class RatisLogIT {
     }
 
     @Test
-    void overrideWaitsForTheCurrentSurvivorWhileTheWitnessesAreDown() throws Exception {
+    void oldReplicaWaitsForTheCurrentSurvivorWhileTheWitnessesAreDown() throws Exception {
         startCatalog(3);
         catalog.stop(0);
         catalog.addRules("second", 1);
@@ -660,56 +653,13 @@ class RatisLogIT {
         catalog.eraseDisk(1);
         catalog.stopWitnesses();
 
-        catalog.start(0, true);
-        catalog.start(1, true);
+        catalog.start(0, 1);
         // Exceeds the time for which replicas wait for the witnesses' positions, and an election.
         Thread.sleep(Duration.ofSeconds(7));
         catalog.startWitnesses();
-        catalog.start(2, true);
+        catalog.start(2);
 
         assertRules(2, 2);
-    }
-
-    /** The increase tells the replicas without the flag that the log needs a recovery. */
-    @Test
-    void overrideRaisesTheTermAlthoughTheClockIsBehindTheLog() throws IOException {
-        startCatalog(3);
-        long earlierTerm = overrideWithFastClocks();
-
-        catalog.start(0, true);
-        catalog.start(1, true);
-        catalog.waitUntilReady(0, 1);
-
-        assertThat(catalog.getLog(0).getAppliedTerm()).isGreaterThan(earlierTerm + 10_000);
-    }
-
-    @Test
-    void overrideCommitsChangesAlthoughTheClockIsBehindTheWitnesses() throws IOException {
-        startCatalog(3);
-        catalog.waitUntil(() -> catalog.getNode(0).readMetric("rule_version") == 1);
-        catalog.stop(0);
-        catalog.saveDisk(0);
-        catalog.start(0);
-        long earlierTerm = overrideWithFastClocks();
-        catalog.restoreSavedDisk(0);
-
-        catalog.start(0, true);
-        catalog.start(2, true);
-
-        catalog.waitUntil(() -> catalog.getLog(0).getAppliedTerm() > earlierTerm);
-        assertRules(catalog.addRules("third", 1), 2);
-    }
-
-    @Test
-    void overrideStartsMajorityWithoutDeadReplica() throws IOException {
-        startCatalog(3);
-        catalog.waitUntil(() -> catalog.getNode(0).readMetric("rule_version") == 1);
-        catalog.stop(0, 1, 2);
-
-        catalog.start(0, true);
-        catalog.start(1, true);
-
-        assertThat(catalog.addRules("second", 1)).isEqualTo(2);
     }
 
     @Test
@@ -808,21 +758,38 @@ class RatisLogIT {
         }
     }
 
-    /** Commits version 2 on replicas 0 and 1, stops all three, and returns the term. */
-    private long overrideWithFastClocks() throws IOException {
-        catalog.waitUntil(() -> catalog.getNode(0).readMetric("rule_version") == 1);
-        catalog.stop(0, 1, 2);
-        catalog.start(0, true, Duration.ofHours(1));
-        catalog.start(1, true, Duration.ofHours(1));
-        catalog.waitUntilWitnessed(catalog.addRules("second", 1));
-        long term = catalog.getLog(0).getAppliedTerm();
-        catalog.stop(0, 1);
-        return term;
-    }
-
     private void waitUntilFailed(int replicaIndex) {
         catalog.waitUntil(() ->
                 String.valueOf(catalog.getNode(replicaIndex).getUnreadyReason()).contains("after a failure"));
+    }
+
+    @Test
+    void shrinksToOneReplicaAndGrowsAgainWithConsecutiveVersions() throws IOException {
+        startCatalog(3);
+        int leader = catalog.findLeader();
+        int[] removed = {leader, (leader + 1) % 3};
+        long version = 1;
+        for (int index : removed) {
+            catalog.removeReplica(index);
+            catalog.stop(index);
+            assertThat(catalog.addRules("without" + index, 1)).isEqualTo(++version);
+        }
+        catalog.eraseDisk(leader);
+        for (int index : removed) {
+            catalog.start(index);
+            catalog.addReplica(index);
+            assertThat(catalog.addRules("with" + index, 1)).isEqualTo(++version);
+        }
+
+        catalog.waitUntilReady(0, 1, 2);
+        catalog.stop(0, 1, 2);
+        catalog.start(removed);
+        assertRules(5, 5);
+    }
+
+    private void recoverCatalog(int index, boolean isForced) {
+        assertThat(catalog.recoverCatalog(index, isForced).getFailure().getMessage())
+                .isEmpty();
     }
 
     private void startCatalog(int replicaCount) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.ReplicatedLog;
+import io.shunt.protocol.wire.WitnessRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -98,8 +99,8 @@ class RatisStateMachineTest {
         public void onFailure(String cause) {}
 
         @Override
-        public long getHeadVersion() {
-            return 0;
+        public WitnessRequest.Builder createWitnessRequest() {
+            return WitnessRequest.newBuilder();
         }
     }
 }

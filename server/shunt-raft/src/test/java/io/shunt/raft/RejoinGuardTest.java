@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replica R has restarted, in a group with A, B, C and the leader L. */
 class RejoinGuardTest {
-    private final RejoinGuard guard = new RejoinGuard(List.of("A", "B", "C", "L"));
+    private final RejoinGuard guard = new RejoinGuard(List.of("A", "B", "C", "L"), /* isSeeded= */ false);
 
     /** R acknowledged entry (1, 6) to L and lost it. L can still commit it with A, so A, B and C prove nothing. */
     @Test
@@ -21,7 +21,7 @@ class RejoinGuardTest {
 
         assertThat(guard.acceptsCandidate(createVoteRequest(2, 1, 5))).isFalse();
         assertThat(guard.acceptsLeader(1)).isFalse();
-        assertThat(guard.getUnreadyReason()).contains("no answer from [L]");
+        assertThat(guard.getUnreadyReason(() -> "witnesses")).contains("no answer from [L]");
 
         guard.onLogEnd("L", LogPositions.create(1, 1, 6));
 
@@ -67,10 +67,10 @@ class RejoinGuardTest {
         assertThat(guard.onApplied(2, 7)).isFalse();
         guard.onMarker(LogPositions.create(3, 3, 9));
         assertThat(guard.onApplied(3, 8)).isFalse();
-        assertThat(guard.getUnreadyReason()).contains("index 9");
+        assertThat(guard.getUnreadyReason(() -> "witnesses")).contains("index 9");
 
         assertThat(guard.onApplied(3, 9)).isTrue();
-        assertThat(guard.getUnreadyReason()).isNull();
+        assertThat(guard.getUnreadyReason(() -> "witnesses")).isNull();
     }
 
     @Test
@@ -90,46 +90,26 @@ class RejoinGuardTest {
     }
 
     @Test
-    void overrideElectsNoLogThatIsBehindAPeers() {
+    void everyPeerAdmitsALogOnlyTogetherWithMostWitnesses() {
         guard.onOwnLogEnd(LogPositions.create(1, 1, 5));
-        guard.override(100);
-        List.of("A", "B", "C").forEach(peerId -> guard.onLogEnd(peerId, LogPositions.LOWEST));
-        guard.onLogEnd("L", LogPositions.create(1, 1, 6));
-
-        assertThat(guard.acceptsCandidate(createVoteRequest(101, 1, 5))).isFalse();
-        assertThat(guard.acceptsCandidate(createVoteRequest(101, 1, 6))).isTrue();
-        assertThat(guard.getUnreadyReason()).contains("[L] to lead");
-
-        guard.onLogEnd("L", LogPositions.LOWEST);
-        assertThat(guard.acceptsCandidate(createVoteRequest(101, 1, 5))).isTrue();
-    }
-
-    @Test
-    void overrideLetsEmptyReplicasElectAnOldLogOnlyAfterEveryPeerHasAnswered() {
-        guard.onOwnLogEnd(LogPositions.create(1, 1, 5));
-        guard.override(100);
-        List.of("A", "B", "C").forEach(peerId -> guard.onLogEnd(peerId, LogPositions.LOWEST));
-        assertThat(guard.acceptsCandidate(createVoteRequest(101, 1, 5))).isFalse();
-
-        guard.onWitnessReply(LogPositions.create(1, 1, 6));
+        List.of("A", "B", "C", "L").forEach(peerId -> guard.onLogEnd(peerId, LogPositions.create(1, 1, 5)));
         guard.onCheckTimeout();
-        assertThat(guard.acceptsCandidate(createVoteRequest(101, 1, 5))).isFalse();
-        assertThat(guard.getUnreadyReason()).contains("[L]; start them");
+        assertThat(guard.acceptsCandidate(createVoteRequest(2, 1, 6))).isFalse();
 
-        guard.onLogEnd("L", LogPositions.LOWEST);
-        assertThat(guard.acceptsCandidate(createVoteRequest(101, 1, 5))).isTrue();
+        guard.onWitnessSurvey(LogPositions.create(1, 1, 6));
+        assertThat(guard.acceptsCandidate(createVoteRequest(2, 1, 5))).isFalse();
+        assertThat(guard.acceptsCandidate(createVoteRequest(2, 1, 6))).isTrue();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void overrideElectsAnEmptyLogOnlyIfEveryPeerReportsOne(boolean isLastLogEmpty) {
+    void electsAnEmptyLogOnlyIfEveryPeerReportsOne(boolean isLastLogEmpty) {
         RequestVoteRequestProto request =
                 RequestVoteRequestProto.newBuilder().setCandidateTerm(101).build();
-        guard.override(100);
         List.of("A", "B", "C").forEach(peerId -> guard.onLogEnd(peerId, LogPositions.LOWEST));
         guard.onCheckTimeout();
         assertThat(guard.acceptsCandidate(request)).isFalse();
-        assertThat(guard.getUnreadyReason()).contains("start [L]");
+        assertThat(guard.getUnreadyReason(() -> "witnesses")).contains("no answer from [L]");
 
         guard.onLogEnd("L", isLastLogEmpty ? LogPositions.LOWEST : LogPositions.create(1, 1, 6));
 
@@ -148,7 +128,8 @@ class RejoinGuardTest {
         assertThat(guard.acceptsCandidate(createVoteRequest(3, 2, 7))).isFalse();
         assertThat(guard.acceptsCandidate(createVoteRequest(4, 1, 6))).isFalse();
         assertThat(guard.acceptsCandidate(createVoteRequest(4, 2, 7))).isTrue();
-        assertThat(guard.getUnreadyReason()).contains("log index 7", "end at 6", "no answer from [C, L]");
+        assertThat(guard.getUnreadyReason(() -> "witnesses"))
+                .contains("log index 7", "end at 6", "no answer from [C, L]");
     }
 
     @Test

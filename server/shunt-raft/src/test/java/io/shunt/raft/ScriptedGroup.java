@@ -19,6 +19,7 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.RaftMessage;
+import io.shunt.protocol.wire.WitnessRequest;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -93,7 +94,7 @@ final class ScriptedGroup implements AutoCloseable {
     void startReplica() {
         appliedCommands.clear();
         node = new TestNode(REPLICA_ID);
-        log = new RatisLog(node.context, root.resolve("catalog"), false);
+        log = new RatisLog(node.context, root.resolve("catalog"), root.resolve("admin.token"));
         log.attach(new CommandList(), () -> {});
         node.start(topology, log);
     }
@@ -427,8 +428,8 @@ final class ScriptedGroup implements AutoCloseable {
         }
 
         @Override
-        public long getHeadVersion() {
-            return 0;
+        public WitnessRequest.Builder createWitnessRequest() {
+            return WitnessRequest.newBuilder();
         }
 
         @Override

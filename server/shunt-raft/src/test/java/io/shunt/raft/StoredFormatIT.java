@@ -40,7 +40,8 @@ class StoredFormatIT {
                         .setAddress("127.0.0.1:0"))
                 .build());
         try (TestNode node = new TestNode("catalog-0");
-                RatisLog log = new RatisLog(node.context, directory.resolve("catalog"), false)) {
+                RatisLog log =
+                        new RatisLog(node.context, directory.resolve("catalog"), directory.resolve("admin.token"))) {
             CatalogReplica replica = new CatalogReplica(node.context, log, node.background, node.background, _ -> {});
             node.start(clusterFile, replica);
 

@@ -23,6 +23,8 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.RecoveryRequest;
+import io.shunt.protocol.wire.RecoveryResult;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import io.shunt.protocol.wire.WitnessRecord;
@@ -71,7 +73,7 @@ final class TestCatalog implements AutoCloseable {
     private TestNode coordinator;
     private CatalogClient client;
 
-    private record Replica(TestNode node, RatisLog log) {
+    private record Replica(TestNode node, RatisLog log, CatalogReplica catalog) {
         void close() throws IOException {
             node.faults.setPartition(_ -> true, _ -> true);
             log.close();
@@ -109,14 +111,16 @@ final class TestCatalog implements AutoCloseable {
         }
     }
 
+    void startEmptyWitnesses() throws IOException {
+        for (Member member : new Topology(clusterFile.build()).getMembers(NodeRole.COORDINATOR)) {
+            new WitnessFile(root.resolve(member.getId())).writeRecord(WitnessRecord.getDefaultInstance());
+        }
+        startWitnesses();
+    }
+
     /** Waits until every witness has recorded {@code version}, and some entry of the log. */
     void waitUntilWitnessed(long version) {
         waitForRecords(record -> hasEntry(record) && record.getHighestVersion() >= version);
-    }
-
-    void waitUntilActivationWitnessed(long version) {
-        waitForRecords(record ->
-                hasEntry(record) && record.getActiveVersionsList().stream().anyMatch(id -> id.getVersion() == version));
     }
 
     /** A vote alone also creates a position, which confirms no log. */
@@ -172,20 +176,30 @@ final class TestCatalog implements AutoCloseable {
     }
 
     void start(int... indexes) {
-        Arrays.stream(indexes).forEach(index -> start(index, false));
+        Arrays.stream(indexes).forEach(this::startReplica);
     }
 
-    void start(int index, boolean trustDisk) {
-        start(index, trustDisk, Duration.ZERO);
+    /** Runs {@code shunt catalog recover} on the replica. A forced recovery keeps this class's token. */
+    RecoveryResult recoverCatalog(int index, boolean isForced) {
+        RecoveryRequest request = isForced
+                ? RecoveryRequest.newBuilder().setNewToken(GRANT).build()
+                : RecoveryRequest.getDefaultInstance();
+        CompletableFuture<RecoveryResult> result = new CompletableFuture<>();
+        getNode(index)
+                .context
+                .loop()
+                .execute(() -> replicaByIndex.get(index).catalog().recoverCatalog(request, result::complete));
+        waitUntil(result::isDone);
+        return result.join();
     }
 
-    void start(int index, boolean trustDisk, Duration clockOffset) {
-        TestNode node = new TestNode(getId(index), clockOffset.toMillis());
-        RatisLog log = new RatisLog(node.context, getDirectory(index), trustDisk, SNAPSHOT_INTERVAL_BYTES);
-        replicaByIndex.put(index, new Replica(node, log));
-        node.start(
-                new Topology(clusterFile.build()),
-                new CatalogReplica(node.context, log, node.background, node.background, node::setTopology));
+    private void startReplica(int index) {
+        TestNode node = new TestNode(getId(index));
+        RatisLog log =
+                new RatisLog(node.context, getDirectory(index), root.resolve("admin.token"), SNAPSHOT_INTERVAL_BYTES);
+        var catalog = new CatalogReplica(node.context, log, node.background, node.background, node::setTopology);
+        replicaByIndex.put(index, new Replica(node, log, catalog));
+        node.start(new Topology(clusterFile.build()), catalog);
     }
 
     RatisLog getLog(int index) {
@@ -206,6 +220,21 @@ final class TestCatalog implements AutoCloseable {
         callUntilAnswered(CatalogRequest.newBuilder().setReplaceMember(member).build());
         start(index);
         return previous.node();
+    }
+
+    /** The leader refuses until it has heard from a majority of the next generation. */
+    void addReplica(int index) {
+        waitUntil(() -> !call(
+                        CatalogRequest.newBuilder()
+                                .setAddMember(clusterFile.getMembers(index))
+                                .build(),
+                        TIMEOUT)
+                .hasFailure());
+    }
+
+    void removeReplica(int index) {
+        callUntilAnswered(
+                CatalogRequest.newBuilder().setRemoveMember(getId(index)).build());
     }
 
     /** Edits only the cluster file. The new address has an empty disk. */

@@ -9,6 +9,7 @@ import io.shunt.catalog.witness.LogPositions;
 import io.shunt.catalog.witness.WitnessQuorum;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.LogPosition;
@@ -166,7 +167,8 @@ final class SimulatedConsensus {
     private final class Replica implements ReplicatedLog {
         private final String id;
         private final SimulatedEventLoop loop;
-        private final WitnessQuorum witnesses;
+        private final NodeContext context;
+        private @Nullable WitnessQuorum witnesses;
         private @Nullable StateMachine stateMachine;
         private Runnable onStatusChanged = () -> {};
         private @Nullable String knownLeaderId;
@@ -182,36 +184,39 @@ final class SimulatedConsensus {
         private Replica(SimulatedNode node) {
             id = node.getId();
             loop = node.getLoop();
-            witnesses = new WitnessQuorum(
-                    node.getContext(),
-                    () -> requireNonNull(stateMachine).getHeadVersion(),
-                    () -> equals(leader) ? LogPositions.create(term, term, appliedCount) : null);
+            context = node.getContext();
+        }
+
+        @Override
+        public @Nullable LogPosition getCommittedPosition() {
+            return equals(leader) ? LogPositions.create(term, term, appliedCount) : null;
         }
 
         @Override
         public void onTopology(Topology topology) {
-            witnesses.onTopology(topology);
+            requireNonNull(witnesses).onTopology(topology);
         }
 
         @Override
         public void start() {
-            witnesses.start();
-            witnesses.readPosition(_ -> hasReadWitnesses = true);
+            requireNonNull(witnesses).start();
+            requireNonNull(witnesses).readPosition(_ -> hasReadWitnesses = true);
         }
 
         @Override
         public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
-            witnesses.onMessage(sender, envelope, delayNanos);
+            requireNonNull(witnesses).onMessage(sender, envelope, delayNanos);
         }
 
         @Override
         public void onDisconnect(Peer peer) {
-            witnesses.onDisconnect(peer);
+            requireNonNull(witnesses).onDisconnect(peer);
         }
 
         @Override
         public void attach(StateMachine newStateMachine, Runnable statusListener) {
             stateMachine = newStateMachine;
+            witnesses = new WitnessQuorum(context, this, newStateMachine);
             onStatusChanged = statusListener;
         }
 
@@ -254,7 +259,8 @@ final class SimulatedConsensus {
                     witnessedCount = commandCount;
                     scheduler.schedule(0, SimulatedConsensus.this::commitProposals);
                 };
-                pendingStore = loop.schedule(0, () -> pendingStore = witnesses.storePosition(position, onStored));
+                pendingStore = loop.schedule(
+                        0, () -> pendingStore = requireNonNull(witnesses).storePosition(position, onStored));
             }
         }
 

@@ -1,15 +1,11 @@
 package io.shunt.cli.cluster;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.shunt.api.ShuntException;
 import io.shunt.catalog.backup.BackupSummaries;
 import io.shunt.catalog.backup.Backups;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ShuntClient;
 import io.shunt.client.WireClient;
-import io.shunt.launcher.LocalCluster;
-import io.shunt.node.config.TokenConfig;
-import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.file.DurableFiles;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.BackupSummary;
@@ -27,7 +23,6 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +34,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code shunt catalog}. A backup is a sequence of length-delimited {@link BackupPage}s, each with a format version. */
-@Command(name = "catalog", description = "Backs up and restores every rule version.")
+@Command(
+        name = "catalog",
+        description = "Backs up, restores and recovers the catalog.",
+        subcommands = RecoverCommand.class)
 public final class CatalogCommand {
     private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(60);
 
@@ -101,62 +99,43 @@ public final class CatalogCommand {
                                     "With --version-floor: the file to create for the new token. With --dir, the default replaces the directory's token.")
                     @Nullable
                     Path newTokenFile)
-            throws IOException {
+            throws IOException, InterruptedException {
         // The first pass refuses a truncated or corrupt file before anything changes.
         BackupSummary.Builder summaryBuilder = BackupSummary.newBuilder();
         readPages(file, page -> BackupSummaries.addPage(summaryBuilder, page));
         BackupSummary summary = summaryBuilder.build();
-        Path directory = connection.getDirectory();
         if (versionFloor == null) {
             if (newTokenFile != null) {
                 throw new IllegalArgumentException("--new-token-file needs --version-floor");
             }
             restorePages(file, summary, connection, RestoreOptions.newBuilder());
-        } else if (newTokenFile != null) {
-            restoreWithNewToken(file, summary, connection, versionFloor, newTokenFile);
-            getOut().println("Every token is revoked. The new admin token is in " + newTokenFile);
-        } else if (directory != null) {
-            try (LocalCluster cluster = ClusterCommand.openCluster(directory)) {
-                Path tokenFile = cluster.getDirectory()
-                        .getClusterFile()
-                        .getSecretsDirectory()
-                        .resolve("new-admin.token");
-                restoreWithNewToken(file, summary, connection, versionFloor, tokenFile);
-                cluster.replaceToken(Files.readString(tokenFile).strip());
-                Files.delete(tokenFile);
-                getOut().println("Every token is revoked. The new admin token is in "
-                        + cluster.getDirectory().getProcessFile());
-            }
         } else {
-            throw new IllegalArgumentException("--version-floor needs --new-token-file or --dir");
+            TokenReplacement.replaceTokens(
+                    "--version-floor",
+                    newTokenFile,
+                    connection.getDirectory(),
+                    getOut(),
+                    grant -> restorePages(
+                            file,
+                            summary,
+                            connection,
+                            RestoreOptions.newBuilder()
+                                    .setVersionFloor(versionFloor)
+                                    .setNewToken(grant)));
         }
     }
 
-    /** The token is durable before the catalog depends on it, and its file stays unless the catalog refused it. */
-    private void restoreWithNewToken(
-            Path file, BackupSummary summary, ConnectionOptions connection, long versionFloor, Path tokenFile)
-            throws IOException {
-        if (Files.exists(tokenFile)) {
-            throw new IOException(tokenFile
-                    + " exists; if an interrupted restore created it, try it with --token-file before you delete it");
+    @Command(
+            name = "accept-loss",
+            description =
+                    "Permits sweeps and recalls of scans from before a forced recovery. They omit any station that it lost.")
+    void acceptLoss(@Mixin ConnectionOptions connection) throws IOException {
+        try (ShuntClient client = connection.createClient()) {
+            var _ = WireClient.of(client)
+                    .callCatalog(CatalogRequest.newBuilder().setAcceptLoss(true).build(), PAGE_TIMEOUT)
+                    .join();
         }
-        String token = Tokens.generateToken();
-        DurableFiles.replace(tokenFile, token + "\n");
-        try {
-            restorePages(
-                    file,
-                    summary,
-                    connection,
-                    RestoreOptions.newBuilder()
-                            .setVersionFloor(versionFloor)
-                            .setNewToken(TokenConfig.createAdmin(token).toGrant()));
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof ShuntException refusal
-                    && refusal.getCode().getHttpStatus() < 500) {
-                Files.delete(tokenFile);
-            }
-            throw e;
-        }
+        getOut().println("Sweeps and recalls of earlier scans are permitted");
     }
 
     private void restorePages(

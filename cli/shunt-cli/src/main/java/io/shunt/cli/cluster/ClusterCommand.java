@@ -120,7 +120,7 @@ public final class ClusterCommand {
     @Command(
             name = "init",
             description = {
-                "Validates a cluster file and creates what it lacks: the replica groups and the first token, which it appends to the file, and the secrets and certificates, which it writes to the directory secrets beside the file.",
+                "Validates a cluster file and creates what it lacks: the replica groups, which it appends to the file, and the secrets and certificates, which it writes to the directory secrets beside the file.",
                 "Run it again to issue the certificates of new members, and to renew those whose names changed or that expire within 90 days."
             })
     void initializeFile(
@@ -140,6 +140,10 @@ public final class ClusterCommand {
                         file.config().members().size(),
                         file.config().replicaGroups().size());
         getOut().println("Secrets: " + file.getSecretsDirectory());
+        getOut().println(
+                        file.config().tokens().isEmpty()
+                                ? "At its first start, the catalog's leader writes the admin token to catalog/recovery.token in its data directory"
+                                : "The file's tokens apply at each first start, even if they were revoked. Delete them from it once the cluster runs");
         getOut().printf(
                         "For the first start only: %s. Change them later with: shunt cluster set%n",
                         ClusterSetting.formatValues(file.config().toClusterState()));

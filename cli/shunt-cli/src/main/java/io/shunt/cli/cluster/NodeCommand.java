@@ -80,27 +80,16 @@ public final class NodeCommand {
                             paramLabel = "FILE",
                             description = "Logs to this file, with rotation. Default: standard output.")
                     @Nullable
-                    Path logFile,
-            @Option(
-                            names = "--trust-catalog-disk",
-                            description =
-                                    "Recovery override: this catalog replica votes without checking its log against its peers. Acknowledged rule changes are lost if its disk is old.")
-                    boolean trustsCatalogDisk)
+                    Path logFile)
             throws IOException {
         ClusterConfig config = ClusterFile.read(clusterFile).config();
-        MemberConfig member = config.getMember(nodeId);
-        if (trustsCatalogDisk && member.role() != NodeRole.CATALOG) {
-            throw new IllegalArgumentException("--trust-catalog-disk: " + nodeId + " is not a catalog replica");
-        }
-        NodeCommandLine.exec(
-                new NodeOptions(clusterFile, nodeId, dataDirectory, logFile, null, null, false, trustsCatalogDisk),
-                config);
+        NodeCommandLine.exec(new NodeOptions(clusterFile, nodeId, dataDirectory, logFile, null, null, false), config);
     }
 
     @Command(
             name = "add",
             description = {
-                "Adds a worker or a coordinator. A new intake node is a new station.",
+                "Adds a worker, a coordinator or a catalog replica. A new intake node is a new station.",
                 "For a member, it publishes a change of its cores, or of its rack's zone.",
                 "With --dir, it also starts the node, whose role follows from an id such as rule-3."
             })
@@ -211,7 +200,7 @@ public final class NodeCommand {
     @Command(
             name = "remove",
             description = {
-                "Removes a rule worker, a mixed worker or a coordinator.",
+                "Removes a rule worker, a mixed worker, a coordinator or a catalog replica.",
                 "With --dir, it also stops the node."
             })
     void removeNode(@Parameters(paramLabel = "NODE") String nodeId, @Mixin ConnectionOptions connection)
@@ -288,6 +277,6 @@ public final class NodeCommand {
                 .filter(role -> nodeId.matches(MemberConfig.formatRole(role) + "-\\d+"))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(
-                        "NODE=" + nodeId + ", expected intake-N, rule-N, mixed-N or coordinator-N"));
+                        "NODE=" + nodeId + ", expected intake-N, rule-N, mixed-N, coordinator-N or catalog-N"));
     }
 }

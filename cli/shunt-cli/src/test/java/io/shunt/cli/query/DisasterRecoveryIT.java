@@ -149,7 +149,7 @@ class DisasterRecoveryIT {
 
     @Test
     @Order(4)
-    void trustedOldDiskReusesNoVersion() throws Exception {
+    void forcedRecoveryOfAnOldDiskReplacesTokensAndRefusesEarlierSweeps() throws Exception {
         Path disk = CLUSTER.getDirectory().getDataDirectory("catalog-0");
         ApiCaller formerApi = api.withToken(createToken("former"));
         CLUSTER.getProcesses().pause("catalog-0");
@@ -159,22 +159,29 @@ class DisasterRecoveryIT {
         assertThat(CLUSTER.run("token", "revoke", "former").errors()).isEmpty();
         CLUSTER.getProcesses().kill(List.of("catalog-0"));
 
-        Process replica = TestCluster.createCommandProcess(
-                        "node",
-                        "run",
-                        "catalog-0",
-                        "--trust-catalog-disk",
-                        "--config=" + CLUSTER.getDirectory().getClusterFile().path(),
-                        "--data=" + directory.resolve("old-disk"),
-                        "--log-file=" + CLUSTER.getDirectory().getLogFile("catalog-0"))
-                .start();
-        try {
-            TestCluster.waitUntilAsserted(() -> api.get("/v1/rules").assertSuccess());
-            assertSweep(api, 2_005);
-            formerApi.get("/v1/rules").assertError(401, "UNAUTHENTICATED");
-        } finally {
-            replica.destroyForcibly().waitFor();
-        }
+        DirectoryTrees.delete(disk);
+        DirectoryTrees.copy(directory.resolve("old-disk"), disk);
+        CLUSTER.getProcesses().start("catalog-0");
+        TestCluster.waitUntilAsserted(
+                () -> assertThat(CLUSTER.getProcesses().readStatus("catalog-0")).contains("disks are old"));
+        assertThat(CLUSTER.run("catalog", "recover", "catalog-0").errors()).contains("--force");
+
+        Path tokenFile = directory.resolve("new.token");
+        assertThat(CLUSTER.run("catalog", "recover", "catalog-0", "--force", "--new-token-file=" + tokenFile)
+                        .errors())
+                .isEmpty();
+
+        Files.writeString(CLUSTER.getDirectory().getClusterFile().getAdminTokenFile(), Files.readString(tokenFile));
+        ApiCaller newApi = api.withToken(Files.readString(tokenFile).strip());
+        TestCluster.waitUntilAsserted(() -> newApi.get("/v1/rules").assertSuccess());
+        formerApi.get("/v1/rules").assertError(401, "UNAUTHENTICATED");
+        api.get("/v1/rules").assertError(401, "UNAUTHENTICATED");
+        assertThat(sweep(newApi).assertError(503, "INPUT_UNAVAILABLE")).contains("accept-loss");
+
+        assertThat(CLUSTER.run("catalog", "accept-loss").errors()).isEmpty();
+        long version = newApi.get("/v1/rules").assertSuccess().get("version").asLong();
+        assertThat(version).isGreaterThan(2_004);
+        assertSweep(newApi, version);
     }
 
     @Test

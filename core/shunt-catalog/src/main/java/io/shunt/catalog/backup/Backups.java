@@ -218,7 +218,8 @@ public final class Backups {
 
     private static boolean hasSurvivors(ClusterState current, long backupEpoch, long backupVersion) {
         CatalogLineage lineage = current.getLineage();
-        return backupVersion <= lineage.getHighestVersion() && backupEpoch <= lineage.getHighestEpoch();
+        return lineage.getIsForced()
+                || (backupVersion <= lineage.getHighestVersion() && backupEpoch <= lineage.getHighestEpoch());
     }
 
     private static ShuntException createMissingFloorError() {

@@ -9,7 +9,6 @@ import io.shunt.catalog.CatalogMessages;
 import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.ReplicaContext;
 import io.shunt.catalog.TopologyChanges;
-import io.shunt.catalog.witness.WitnessBarrier;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Announcement;
 import io.shunt.protocol.wire.CatalogMessage;
@@ -73,10 +72,6 @@ public final class Activator {
     /** When a worker last reported a newer version. */
     private long advancedAtTick;
 
-    /** The newest version that has passed the {@link WitnessBarrier}. */
-    private long recordedVersion;
-
-    private boolean isRecording;
     private boolean wasFollower;
     private boolean isActivating;
     private boolean isTickScheduled;
@@ -179,10 +174,9 @@ public final class Activator {
                     _ -> new PendingVersion(tickCount, now, computeDeadlineNanos(stored, now)));
         }
         announce(state, now);
-        recordHead(state);
         pendingByVersion.descendingMap().forEach((version, pending) -> {
             if (!isActivating
-                    && isRecorded(version)
+                    && replica.barrier().hasRecordedVersion(version)
                     && (now >= pending.deadlineNanos || hasEnoughHolders(version, pending))) {
                 activate(version);
             }
@@ -209,22 +203,6 @@ public final class Activator {
                 + Math.max(
                         TIMEOUT_PER_RULE_NANOS * compiledRuleCount,
                         TIMEOUT_PER_BYTE_NANOS * stored.getDelta().size());
-    }
-
-    private void recordHead(CatalogState state) {
-        long head = state.getPublishedVersion();
-        if (!isRecording && !isRecorded(head)) {
-            isRecording = true;
-            var _ = replica.barrier().awaitRecords("", () -> {
-                isRecording = false;
-                recordedVersion = head;
-                update();
-            });
-        }
-    }
-
-    private boolean isRecorded(long version) {
-        return version <= recordedVersion || !replica.barrier().delaysActivation();
     }
 
     /** Opening the connections would otherwise delay a new leader's first change. Workers do not answer this message. */

@@ -73,17 +73,15 @@ public final class TopologySubscription implements Component {
     public void onTopology(Topology newTopology) {
         topology = newTopology;
         exchange.addTopology(newTopology.getState());
+        replicaIds = CatalogMessages.getReplicaIds(topology).stream()
+                .filter(id -> !id.equals(context.nodeId()))
+                .toList();
     }
 
     @Override
     public void start() {
-        replicaIds = CatalogMessages.getReplicaIds(topology).stream()
-                .filter(id -> !id.equals(context.nodeId()))
-                .toList();
-        if (!replicaIds.isEmpty()) {
-            replicaIndex = context.loop().random().nextInt(replicaIds.size());
-            subscribe();
-        }
+        replicaIndex = context.loop().random().nextInt(Math.max(1, replicaIds.size()));
+        subscribe();
     }
 
     @Override
@@ -169,10 +167,14 @@ public final class TopologySubscription implements Component {
     }
 
     private Peer getReplica() {
-        return context.network().getPeer(replicaIds.get(replicaIndex));
+        return context.network().getPeer(replicaIds.get(replicaIndex % replicaIds.size()));
     }
 
     private void subscribe() {
+        if (replicaIds.isEmpty()) {
+            scheduleSubscription(RENEWAL_INTERVAL_NANOS);
+            return;
+        }
         if (!isReplicaCurrent) {
             replicaIndex = (replicaIndex + 1) % replicaIds.size();
         }

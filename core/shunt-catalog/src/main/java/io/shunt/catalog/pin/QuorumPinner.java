@@ -37,7 +37,7 @@ public final class QuorumPinner {
     private final EventLoop loop;
     private final Consumer<Topology> onNewTopology;
     private final TopologyExchange exchange;
-    private final int majority;
+
     private final LongAdder hedgeCounter;
     private final LongAdder writeBackCounter;
 
@@ -46,6 +46,7 @@ public final class QuorumPinner {
 
     private final Deque<Round> rounds = new ArrayDeque<>();
     private final HedgeDelay hedgeDelay = new HedgeDelay();
+    private int majority;
     private long sequence;
 
     /** The maximum that any replica reported. */
@@ -106,11 +107,8 @@ public final class QuorumPinner {
         loop = context.loop();
         highest = Positions.withTopology(Positions.EMPTY, topology);
         stable = highest;
-        CatalogMessages.getReplicaIds(topology)
-                .forEach(id -> replicas.add(new Replica(context.network().getPeer(id))));
+        updateReplicas();
         Collections.shuffle(replicas, loop.random());
-        majority = replicas.size() / 2 + 1;
-        updateAddresses();
         hedgeCounter = context.metrics().getCounter("pin_hedges_total");
         writeBackCounter = context.metrics().getCounter("pin_write_backs_total");
     }
@@ -146,7 +144,7 @@ public final class QuorumPinner {
         highest = Positions.merge(highest, position);
         if (highest.topology().getEpoch() > previousEpoch) {
             exchange.addTopology(highest.topology().getState());
-            updateAddresses();
+            updateReplicas();
         }
     }
 
@@ -271,8 +269,25 @@ public final class QuorumPinner {
         CatalogMessages.send(replica.peer, CatalogMessage.newBuilder().setPinRequest(request));
     }
 
-    /** A replaced replica may be needed for the majority that makes its own new address stable. */
-    private void updateAddresses() {
+    /**
+     * A new or replaced replica may be needed for the majority that makes its own topology stable. A seal changes one replica, so
+     * a majority before it intersects every majority after it.
+     */
+    private void updateReplicas() {
+        List<Peer> peers = CatalogMessages.getReplicaIds(highest.topology()).stream()
+                .map(context.network()::getPeer)
+                .toList();
+        boolean hasChanged = replicas.removeIf(replica -> !peers.contains(replica.peer));
+        for (Peer peer : peers) {
+            if (findReplica(peer) == null) {
+                replicas.add(new Replica(peer));
+                hasChanged = true;
+            }
+        }
+        majority = replicas.size() / 2 + 1;
+        if (hasChanged) {
+            rounds.stream().filter(round -> round.target != null).forEach(round -> round.target = highest);
+        }
 
         for (Replica replica : replicas) {
             String address = CatalogMessages.getAddress(highest.topology(), replica.peer.getId());

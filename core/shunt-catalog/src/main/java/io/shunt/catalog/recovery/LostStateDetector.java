@@ -1,18 +1,20 @@
 package io.shunt.catalog.recovery;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.CatalogMessages;
 import io.shunt.catalog.CatalogState;
-import io.shunt.catalog.ReplicaContext;
+import io.shunt.catalog.CatalogStateMachine;
+import io.shunt.catalog.Generations;
+import io.shunt.catalog.ReplicatedLog;
+import io.shunt.catalog.witness.WitnessQuorum;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
-import io.shunt.protocol.wire.CatalogCommand;
-import io.shunt.protocol.wire.CatalogLineage;
-import io.shunt.protocol.wire.CatalogStateId;
-import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.CatalogGeneration;
 import io.shunt.protocol.wire.Envelope;
-import io.shunt.protocol.wire.VersionId;
-import io.shunt.protocol.wire.VersionRange;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessReply;
 import java.util.List;
@@ -22,129 +24,145 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stops every replica when a node that their start did not reach has recorded a change that they lack. See
- * journal/bugs/unverified-restart.md.
+ * Compares the replica's state with the witnesses' records by content. A starting replica serves only once it has everything that
+ * most witnesses have recorded. A later reply that shows more stops every replica: most witnesses were on old disks too.
  */
 public final class LostStateDetector {
-    private final ReplicaContext replica;
+    private static final long SURVEY_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
+
+    private final NodeContext context;
+    private final ReplicatedLog log;
+    private final CatalogStateMachine stateMachine;
+    private final WitnessQuorum witnesses;
+    private final Runnable onChanged;
     private final NavigableMap<String, WitnessReply> uncheckedReplyById = new TreeMap<>();
     private List<String> replicaIds = List.of();
-    private boolean isConfirming;
+    private Phase phase = Phase.WAITING_FOR_LOG;
+    private Cancellable survey = () -> {};
 
-    /** The state in which this replica first became current. */
-    private @Nullable CatalogStateId firstStateId;
+    private enum Phase {
+        WAITING_FOR_LOG,
+        SURVEYING,
+        /** Most witnesses have answered, and the state lacks a record. A follower may only be behind. */
+        COMPARING,
+        VERIFIED,
+        /** The state lacks a later reply's record. A deposed leader is behind too, but it cannot commit. */
+        CONFIRMING_LEADERSHIP
+    }
 
-    public LostStateDetector(ReplicaContext replica) {
-        this.replica = replica;
+    public LostStateDetector(
+            NodeContext context,
+            ReplicatedLog log,
+            CatalogStateMachine stateMachine,
+            WitnessQuorum witnesses,
+            Runnable onChanged) {
+        this.context = context;
+        this.log = log;
+        this.stateMachine = stateMachine;
+        this.witnesses = witnesses;
+        this.onChanged = onChanged;
     }
 
     public void onTopology(Topology topology) {
         replicaIds = CatalogMessages.getReplicaIds(topology);
     }
 
+    public @Nullable String getUnreadyReason() {
+        return switch (phase) {
+            case WAITING_FOR_LOG, SURVEYING -> witnesses.describeWait();
+            case COMPARING -> describeLoss(uncheckedReplyById.firstEntry());
+            case VERIFIED, CONFIRMING_LEADERSHIP -> null;
+        };
+    }
+
     public void onMessage(Peer sender, WitnessMessage message) {
         if (message.hasLostStateReason() && replicaIds.contains(sender.getId())) {
-            replica.log().haltOldLog(message.getLostStateReason(), hasOwnChanges());
+            log.halt(message.getLostStateReason());
         } else if (message.hasReply()) {
             uncheckedReplyById.put(sender.getId(), message.getReply());
-            update();
+            compareRecords();
         }
     }
 
     /** Called after each change of the state or of the leader. */
-    public void update() {
-        if (firstStateId == null && replica.isCurrent()) {
-            firstStateId = replica.getState().getId();
-        }
-        if (isConfirming || uncheckedReplyById.isEmpty() || !replica.isLeader() || !replica.isCurrent()) {
+    public void compareRecords() {
+        if (log.getUnreadyReason() != null || stateMachine.getCatalogId() == 0) {
+            survey.cancel();
+            uncheckedReplyById.clear();
+            phase = Phase.WAITING_FOR_LOG;
             return;
         }
-        if (commitAmbiguousVersions()) {
-            return;
+        uncheckedReplyById.values().removeIf(reply -> !lacksRecord(reply));
+        if (phase == Phase.WAITING_FOR_LOG) {
+            phase = Phase.SURVEYING;
+            startSurvey();
+        } else if (phase == Phase.COMPARING && uncheckedReplyById.isEmpty()) {
+            survey.cancel();
+            phase = Phase.VERIFIED;
+            context.loop().execute(onChanged);
+        } else if (phase == Phase.VERIFIED
+                && !uncheckedReplyById.isEmpty()
+                && context.nodeId().equals(log.getLeaderId())) {
+            confirmLoss(uncheckedReplyById.firstEntry());
         }
-        uncheckedReplyById.entrySet().removeIf(entry -> !lacksRecord(entry.getKey(), entry.getValue()));
-        Map.Entry<String, WitnessReply> suspect = uncheckedReplyById.firstEntry();
-        if (suspect != null) {
-            // A deposed leader is behind too, but it cannot commit.
-            isConfirming = true;
-            replica.log().append(ByteString.EMPTY, isApplied -> {
-                isConfirming = false;
-                if (isApplied && replica.isCurrent() && lacksRecord(suspect.getKey(), suspect.getValue())) {
-                    haltReplicas(suspect.getKey(), suspect.getValue());
+    }
+
+    /** It repeats, because the operator may empty the disk of the witness that knows more. */
+    private void startSurvey() {
+        survey = witnesses.surveyWitnesses(replyById -> {
+            survey = context.loop().schedule(SURVEY_RETRY_DELAY_NANOS, this::startSurvey);
+            uncheckedReplyById.putAll(replyById);
+            phase = Phase.COMPARING;
+            compareRecords();
+        });
+    }
+
+    private void confirmLoss(Map.Entry<String, WitnessReply> suspect) {
+        phase = Phase.CONFIRMING_LEADERSHIP;
+        log.append(ByteString.EMPTY, isApplied -> {
+            if (phase == Phase.CONFIRMING_LEADERSHIP) {
+                phase = Phase.VERIFIED;
+                if (isApplied && !stateMachine.getState().isSealed() && lacksRecord(suspect.getValue())) {
+                    haltReplicas(describeLoss(suspect));
                 }
-            });
+            }
+        });
+    }
+
+    /** Witnesses record only committed changes. The start of a generation has accounted for the records of earlier ones. */
+    private boolean lacksRecord(WitnessReply reply) {
+        CatalogState state = stateMachine.getState();
+        CatalogGeneration generation = Generations.getGeneration(state.topology());
+        CatalogGeneration recorded = reply.getTopologyGeneration();
+        long epoch = state.topology().getEpoch();
+        if (recorded.getNumber() != generation.getNumber()) {
+            return recorded.getNumber() > generation.getNumber();
         }
-    }
-
-    /** Returns true until the topology has the numbers that a recovery kept, although a node that it missed knows them otherwise. */
-    private boolean commitAmbiguousVersions() {
-        CatalogState state = replica.getState();
-        long lastVersion = Math.min(state.topology().getLineage().getVersionFloor(), state.activeVersion() - 1);
-        List<VersionRange> ranges = uncheckedReplyById.values().stream()
-                .flatMap(reply -> reply.getConflictingRangesList().stream())
-                .filter(range -> range.getLastVersion() <= lastVersion
-                        && state.hasVersion(range.getFirstVersion())
-                        && !state.topology().getAmbiguousVersionsList().contains(range))
-                .toList();
-        // A new epoch could hide that a node has recorded a later one.
-        if (ranges.isEmpty()
-                || uncheckedReplyById.entrySet().stream()
-                        .anyMatch(entry -> lacksRecord(entry.getKey(), entry.getValue()))) {
-            return false;
+        if (reply.getEpoch() > epoch
+                || (reply.getEpoch() == epoch && !reply.getTopologyHash().equals(state.topologyHash()))) {
+            return true;
         }
-        if (replica.canPropose()) {
-            long epoch = state.topology().getEpoch();
-            ClusterState.Builder topology = state.topology().toBuilder().setEpoch(epoch + 1);
-            VersionRanges.addAmbiguousVersions(topology, ranges);
-            CatalogCommand command = CatalogState.createCommand()
-                    .setTopology(topology)
-                    .setBaseEpoch(epoch)
-                    .setBaseState(state.getId())
-                    .build();
-            isConfirming = true;
-            replica.log().append(command.toByteString(), _ -> isConfirming = false);
-        }
-        return true;
+        boolean lacksVersion = reply.getHead().getGenerationNumber() == generation.getNumber()
+                && !state.hasVersion(reply.getHead().getId());
+        return recorded.equals(generation)
+                && (lacksVersion || RevokedTokens.lacksRevocation(state.topology(), reply.getRevokedTokenId()));
     }
 
-    /** Nodes record only committed changes. A recovery has accepted the loss of the versions up to its floor. */
-    private boolean lacksRecord(String nodeId, WitnessReply reply) {
-        CatalogState state = replica.getState();
-        VersionId recorded = reply.getActiveVersion();
-        long versionFloor = state.topology().getLineage().getVersionFloor();
-        return reply.getEpoch() > state.topology().getEpoch()
-                || reply.getConflictingRangesList().stream().anyMatch(range -> range.getLastVersion() > versionFloor)
-                || lacksRevocation(state.topology(), nodeId, reply)
-                || (recorded.getVersion() > versionFloor && !state.hasVersion(recorded));
+    private static String describeLoss(Map.Entry<String, WitnessReply> entry) {
+        return "the catalog's disks are old: they lack a change up to version=%d and epoch=%d, which %s has seen; put a current disk back, or run: shunt catalog recover"
+                .formatted(
+                        entry.getValue().getHead().getId().getVersion(),
+                        entry.getValue().getEpoch(),
+                        entry.getKey());
     }
 
-    /** A node that a recovery missed reports a conflict instead, until it has the recovered topology. */
-    private static boolean lacksRevocation(ClusterState topology, String nodeId, WitnessReply reply) {
-        CatalogLineage lineage = topology.getLineage();
-        return reply.getRevokedTokenIdsCount() > 0
-                && (reply.getEpoch() >= lineage.getHighestEpoch() + Lineages.SAFETY_MARGIN
-                        || !lineage.getUnsurveyedNodeIdsList().contains(nodeId))
-                && !RevokedTokens.findMissedIds(topology, reply.getRevokedTokenIdsList())
-                        .isEmpty();
-    }
-
-    private void haltReplicas(String nodeId, WitnessReply reply) {
-        String reason =
-                "the catalog's disks are old: they lack a change up to version=%d and epoch=%d, which %s has seen; put a current disk back and restart the replicas (override: --trust-catalog-disk)"
-                        .formatted(reply.getActiveVersion().getVersion(), reply.getEpoch(), nodeId);
+    private void haltReplicas(String reason) {
         Envelope envelope = Envelope.newBuilder()
                 .setWitness(WitnessMessage.newBuilder().setLostStateReason(reason))
                 .build();
         replicaIds.stream()
-                .filter(id -> !id.equals(replica.node().nodeId()))
-                .forEach(id -> replica.node().network().getPeer(id).send(envelope));
-        replica.log().haltOldLog(reason, hasOwnChanges());
-    }
-
-    private boolean hasOwnChanges() {
-        CatalogStateId stateId = replica.getState().getId();
-        return firstStateId != null
-                && (stateId.getEpoch() != firstStateId.getEpoch()
-                        || !stateId.getHead().equals(firstStateId.getHead()));
+                .filter(id -> !id.equals(context.nodeId()))
+                .forEach(id -> context.network().getPeer(id).send(envelope));
+        log.halt(reason);
     }
 }

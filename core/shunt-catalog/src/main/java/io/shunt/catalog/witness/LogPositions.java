@@ -1,6 +1,8 @@
 package io.shunt.catalog.witness;
 
 import io.shunt.protocol.wire.LogPosition;
+import io.shunt.protocol.wire.WitnessReply;
+import java.util.Collection;
 
 /** Orders and merges {@link LogPosition}s, each of which is a current term and an entry. */
 public final class LogPositions {
@@ -30,5 +32,12 @@ public final class LogPositions {
                 .toBuilder()
                         .setCurrentTerm(Math.max(left.getCurrentTerm(), right.getCurrentTerm()))
                         .build();
+    }
+
+    public static LogPosition mergeReplies(Collection<WitnessReply> replies) {
+        return replies.stream()
+                .map(WitnessReply::getPosition)
+                .filter(position -> position.getCurrentTerm() > 0)
+                .reduce(LOWEST, LogPositions::merge);
     }
 }

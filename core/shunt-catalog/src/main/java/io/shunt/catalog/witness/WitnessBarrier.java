@@ -1,70 +1,95 @@
 package io.shunt.catalog.witness;
 
-import io.shunt.catalog.CatalogMessages;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.CatalogStateMachine;
 import io.shunt.catalog.ReplicatedLog;
-import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
-import io.shunt.protocol.runtime.Peer;
-import io.shunt.protocol.wire.CatalogRequest;
-import io.shunt.protocol.wire.Envelope;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Delays what must outlast the catalog's disks until most other nodes have recorded it: each revocation, and each change of
- * a catalog that has only one replica. See journal/bugs/unrecorded-changes.md.
+ * Stores the leader's state on most witnesses, where it outlasts the catalog's disks. Every activation and every response to a
+ * write waits for that. So does the next change of the topology, so a recovery can miss only the last one.
  */
 public final class WitnessBarrier {
+    /** After this long without a majority, the leader steps down, because a follower may reach one. */
+    private static final long STEP_DOWN_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+    private final EventLoop loop;
     private final ReplicatedLog log;
     private final CatalogStateMachine stateMachine;
     private final WitnessQuorum witnesses;
-    private boolean isSingleReplica;
-    private boolean hasReachedMajority;
+    private final Runnable onRecorded;
+    private long recordedVersion;
+    private long recordedEpoch;
+    private @Nullable Cancellable round;
+    private Cancellable stepDownTimer = () -> {};
 
-    public WitnessBarrier(NodeContext context, ReplicatedLog log, CatalogStateMachine stateMachine) {
-        this.log = log;
+    /** A member that the epoch {@link #additionEpoch} added, and that may start only after the response. */
+    private String addedNodeId = "";
+
+    private long additionEpoch;
+
+    public WitnessBarrier(
+            NodeContext context, ReplicatedLog log, CatalogStateMachine stateMachine, Runnable onRecorded) {
         this.stateMachine = stateMachine;
-        witnesses = new WitnessQuorum(context, stateMachine::getHeadVersion, () -> null);
+        this.onRecorded = onRecorded;
+        this.log = log;
+        loop = context.loop();
+        witnesses = new WitnessQuorum(context, log, stateMachine);
     }
 
-    public void onTopology(Topology topology) {
-        isSingleReplica = CatalogMessages.getReplicaIds(topology).size() == 1;
-        witnesses.onTopology(topology);
+    public WitnessQuorum getWitnesses() {
+        return witnesses;
     }
 
-    public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
-        witnesses.onMessage(sender, envelope, delayNanos);
+    public boolean hasRecordedVersion(long version) {
+        return version <= recordedVersion;
     }
 
-    /** Called when the replica becomes current. The override lifts the barrier only until most other nodes answer. */
-    public void onCurrent() {
-        if (log.isDiskTrusted()) {
-            var _ = witnesses.storeState(0, "", () -> hasReachedMajority = true);
+    public boolean hasRecordedEpoch(long epoch) {
+        return epoch <= recordedEpoch;
+    }
+
+    /** Lets a majority of the earlier members record {@code epoch}, which added {@code nodeId}. */
+    public void excludeAddedNode(String nodeId, long epoch) {
+        addedNodeId = nodeId;
+        additionEpoch = epoch;
+        cancelRound();
+    }
+
+    /** Called after each change of the state or of the leader. */
+    public void recordState(boolean isLeader) {
+        CatalogState state = stateMachine.getState();
+        long epoch = state.topology().getEpoch();
+        if (!isLeader) {
+            cancelRound();
+        } else if (round == null && !(hasRecordedEpoch(epoch) && hasRecordedVersion(state.getPublishedVersion()))) {
+            scheduleStepDown();
+            round = witnesses.storeState(epoch == additionEpoch ? addedNodeId : "", () -> {
+                cancelRound();
+                recordedVersion = state.getPublishedVersion();
+                recordedEpoch = epoch;
+                onRecorded.run();
+            });
         }
     }
 
-    public boolean delaysActivation() {
-        return isSingleReplica && isEnabled();
+    private void scheduleStepDown() {
+        stepDownTimer = loop.schedule(STEP_DOWN_TIMEOUT_NANOS, () -> {
+            scheduleStepDown();
+            log.transferLeadership(() -> {});
+        });
     }
 
-    /** The response to a rule change already waits for its activation. */
-    public boolean delaysResponse(CatalogRequest write) {
-        return isEnabled()
-                && (isSingleReplica
-                        ? !write.hasChangeRules()
-                        : write.hasRevokeToken() || write.getRestoreBackupPage().hasNewToken());
-    }
-
-    /**
-     * Runs {@code onRecorded} when a majority has recorded the newest version and epoch.
-     *
-     * @param addedNodeId a member that has not started yet, or empty
-     */
-    public Cancellable awaitRecords(String addedNodeId, Runnable onRecorded) {
-        return witnesses.storeState(stateMachine.getState().topology().getEpoch(), addedNodeId, onRecorded);
-    }
-
-    private boolean isEnabled() {
-        return hasReachedMajority || !log.isDiskTrusted();
+    private void cancelRound() {
+        stepDownTimer.cancel();
+        if (round != null) {
+            round.cancel();
+            round = null;
+        }
     }
 }

@@ -1,6 +1,8 @@
 package io.shunt.catalog.witness;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import io.shunt.catalog.Generations;
 import io.shunt.protocol.codec.Sha256;
 import io.shunt.protocol.file.DurableFiles;
 import io.shunt.protocol.wire.WitnessRecord;
@@ -22,8 +24,8 @@ import org.slf4j.LoggerFactory;
  */
 public record WitnessFile(Path path) implements WitnessStore {
     private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
-    /** Format 2 adds fields, so a record of format 1 is valid in it. */
-    private static final int FORMAT_VERSION = 2;
+    /** Format 2 adds the active versions, and format 3 replaces them by the generation and the head. */
+    private static final int FORMAT_VERSION = 3;
 
     private static final int HASH_BYTES = 32;
     private static final int RESERVE_BYTES = 64 << 10;
@@ -88,7 +90,22 @@ public record WitnessFile(Path path) implements WitnessStore {
             throw new IOException("%s has format_version=%d, expected 1 to %d"
                     .formatted(path, record.getFormatVersion(), FORMAT_VERSION));
         }
-        return record;
+        return record.getFormatVersion() < FORMAT_VERSION ? upgradeRecord(record) : record;
+    }
+
+    /** Drops the fields that are now reserved. A recovery has already accepted the loss of the versions up to its floor. */
+    private static WitnessRecord upgradeRecord(WitnessRecord stored) {
+        WitnessRecord.Builder record =
+                stored.toBuilder().clearActiveVersions().setUnknownFields(UnknownFieldSet.getDefaultInstance());
+        if (stored.hasTopology()) {
+            record.setGeneration(Generations.getGeneration(stored.getTopology()));
+        }
+        stored.getActiveVersionsList().stream()
+                .findFirst()
+                .filter(id ->
+                        id.getVersion() > stored.getTopology().getLineage().getVersionFloor())
+                .ifPresent(id -> record.getHeadBuilder().setId(id));
+        return record.build();
     }
 
     /** Returns null if {@code file} is unreadable or corrupt. */

@@ -3,9 +3,8 @@ package io.shunt.catalog.witness;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.catalog.Generations;
 import io.shunt.catalog.ReplicatedLog;
-import io.shunt.catalog.recovery.RevokedTokens;
-import io.shunt.catalog.recovery.VersionRanges;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.Component;
@@ -14,12 +13,10 @@ import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.HistoryHead;
 import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
-import io.shunt.protocol.wire.OldLogReport;
-import io.shunt.protocol.wire.PositionRetraction;
-import io.shunt.protocol.wire.VersionRange;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessReply;
 import io.shunt.protocol.wire.WitnessRequest;
@@ -27,15 +24,11 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,28 +44,23 @@ public final class WitnessQuorum implements Component {
     private static final long REFRESH_BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
     private static final long REFRESH_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
-    /** A witness that has confirmed one of this many newest ranges has the earlier ones too. */
-    private static final int RECENT_RANGE_COUNT = 4;
+    /** How long a survey waits for silent witnesses if its majority includes empty disks. */
+    private static final long STRAGGLER_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
     private final NodeContext context;
     private final EventLoop loop;
-    private final LongSupplier headVersion;
-    private final Supplier<@Nullable LogPosition> leaderPosition;
+    private final ReplicatedLog log;
+    private final ReplicatedLog.StateMachine stateMachine;
     private final Map<Long, Round> roundById = new HashMap<>();
     private Map<String, Witness> witnessById = new LinkedHashMap<>();
     private ClusterState topology = ClusterState.getDefaultInstance();
-
-    private long revocationDigest;
-    private IntFunction<List<VersionRange>> listVersionRanges = _ -> List.of();
-
-    /** Applies while the topology is a cluster file's. */
-    private long fallbackCatalogId;
 
     private static final class Witness {
         final Peer peer;
         long nextRefreshNanos;
         boolean isSilent;
-        VersionRange newestRange = VersionRange.getDefaultInstance();
+        boolean hasLaterGeneration;
+        HistoryHead head = HistoryHead.getDefaultInstance();
 
         /** From the last reply on the current connection. */
         @Nullable
@@ -82,92 +70,63 @@ public final class WitnessQuorum implements Component {
             this.peer = peer;
         }
 
-        boolean needsRefresh(@Nullable LogPosition committed) {
-            return position == null || (committed != null && !LogPositions.coversEntry(position, committed));
+        boolean needsRefresh(WitnessRequest.Builder request) {
+            return position == null
+                    || (request.hasCommitted()
+                            && (!LogPositions.coversEntry(position, request.getCommitted())
+                                    || Generations.isNewer(request.getHead(), head)));
         }
     }
 
-    /** {@code leaderPosition} supplies the last committed entry while this replica leads, and otherwise null. */
-    public WitnessQuorum(
-            NodeContext context, LongSupplier headVersion, Supplier<@Nullable LogPosition> leaderPosition) {
+    public WitnessQuorum(NodeContext context, ReplicatedLog log, ReplicatedLog.StateMachine stateMachine) {
         this.context = context;
-        this.headVersion = headVersion;
-        this.leaderPosition = leaderPosition;
+        this.log = log;
+        this.stateMachine = stateMachine;
         loop = context.loop();
     }
 
     /** Reports the highest term and entry of a majority. */
     public Cancellable readPosition(Consumer<LogPosition> onRead) {
-        return readPosition(_ -> {}, onRead);
+        return startRound(new GrantRound(WitnessRequest.newBuilder(), "", onRead));
     }
 
-    /** Also passes each witness's position to {@code onReply}, even if its epoch is too new to count towards a majority. */
-    public Cancellable readPosition(Consumer<LogPosition> onReply, Consumer<LogPosition> onRead) {
-        return startRound(WitnessRequest.newBuilder(), onReply, onRead);
-    }
-
-    /** Lets a replica ask the witnesses although it does not use the topology of its log, whose addresses are superseded. */
-    public void setFallbackCatalogId(long catalogId) {
-        fallbackCatalogId = catalogId;
-    }
-
-    /** Makes each request report the sender's history, as {@link ReplicatedLog.StateMachine#listVersionRanges} does. */
-    public void setVersionRangeSource(IntFunction<List<VersionRange>> source) {
-        listVersionRanges = source;
-    }
-
-    /** Returns whether most witnesses have replied on their current connection, with or without a position. */
-    public boolean reachesMajority() {
-        return 2
-                        * witnessById.values().stream()
-                                .filter(witness -> witness.position != null)
-                                .count()
-                > witnessById.size();
+    /**
+     * Reports the replies of a majority by node id, whether or not they have a record. An empty disk proves nothing about the
+     * silent witnesses, so those get {@link #STRAGGLER_TIMEOUT_NANOS} unless a majority has records.
+     */
+    public Cancellable surveyWitnesses(Consumer<Map<String, WitnessReply>> onSurveyed) {
+        return witnessById.isEmpty()
+                ? loop.schedule(0, () -> onSurveyed.accept(Map.of()))
+                : startRound(new SurveyRound(onSurveyed));
     }
 
     public Cancellable requestVotes(LogPosition candidate, Runnable onGranted) {
-        return startRound(WitnessRequest.newBuilder().setVote(candidate), _ -> {}, _ -> onGranted.run());
+        return startRound(new GrantRound(WitnessRequest.newBuilder().setVote(candidate), "", _ -> onGranted.run()));
     }
 
     /** A majority of replicas must already hold the entry, or no replica might ever satisfy the witnesses. */
     public Cancellable storePosition(LogPosition position, Runnable onStored) {
-        return startRound(WitnessRequest.newBuilder().setStore(position), _ -> {}, _ -> onStored.run());
+        return startRound(
+                new GrantRound(stateMachine.createWitnessRequest().setStore(position), "", _ -> onStored.run()));
     }
 
-    /** Withdraws this log's positions after {@code start} from every witness, again and again until the process ends. */
-    public void retractPositions(LogPosition start, long lastTerm) {
-        broadcastRepeatedly(WitnessMessage.newBuilder()
-                .setRetraction(PositionRetraction.newBuilder()
-                        .setCatalogId(topology.getCatalogId())
-                        .setStart(start)
-                        .setLastTerm(lastTerm))
-                .build());
+    /** Stores the applied state's head, epoch and log position on a majority. The witness {@code excludedId} does not count. */
+    Cancellable storeState(String excludedId, Runnable onStored) {
+        WitnessRequest.Builder request = stateMachine.createWitnessRequest();
+        request.setCommitted(Objects.requireNonNullElse(log.getCommittedPosition(), LogPositions.LOWEST));
+        return startRound(new GrantRound(request, excludedId, _ -> onStored.run()));
     }
 
-    /** Has the witnesses pass {@code report} on to a replica that is down now. */
-    public void storeOldLogReport(OldLogReport report) {
-        broadcastRepeatedly(WitnessMessage.newBuilder().setOldLogReport(report).build());
-    }
-
-    private void broadcastRepeatedly(WitnessMessage message) {
-        Envelope envelope = Envelope.newBuilder().setWitness(message).build();
-        witnessById.values().stream()
-                .filter(witness -> witness.peer.isWritable())
-                .forEach(witness -> witness.peer.send(envelope));
-        loop.schedule(REFRESH_RETRY_DELAY_NANOS, () -> broadcastRepeatedly(message));
-    }
-
-    /** Stores the head version on a majority that has {@code epoch}. The witness {@code excludedId} does not count. */
-    Cancellable storeState(long epoch, String excludedId, Runnable onStored) {
-        Round round = startRound(WitnessRequest.newBuilder().setMinEpoch(epoch), _ -> {}, _ -> onStored.run());
-        round.excludedId = excludedId;
-        return round;
+    /** Says why a survey has not ended. */
+    public String describeWait() {
+        return witnessById.values().stream().anyMatch(witness -> witness.hasLaterGeneration)
+                ? "this disk is of an earlier catalog generation; start a replica of the current one, or run: shunt catalog recover"
+                : "this disk may be old; waiting for most nodes outside the catalog";
     }
 
     @Override
     public void onTopology(Topology newTopology) {
         topology = newTopology.getState();
-        revocationDigest = RevokedTokens.computeDigest(topology);
         Map<String, Witness> witnesses = new LinkedHashMap<>();
         for (Member member : topology.getMembersList()) {
             String id = member.getId();
@@ -194,17 +153,13 @@ public final class WitnessQuorum implements Component {
         }
         WitnessReply reply = envelope.getWitness().getReply();
         witness.position = reply.getPosition();
-        witness.newestRange = reply.getNewestRange();
+        witness.hasLaterGeneration = reply.getIsSuperseded();
+        witness.head = reply.getHead();
         witness.isSilent = false;
         witness.nextRefreshNanos = loop.nanoTime();
         Round round = roundById.get(reply.getId());
-        if (round == null || !reply.getIsGranted()) {
-            return;
-        }
-        round.onReply.accept(reply.getPosition());
-        // An epoch changes at most one member, so only the majorities of adjacent epochs are sure to intersect.
-        if (reply.getEpoch() <= topology.getEpoch() + 1) {
-            round.countGrant(sender.getId(), reply.getPosition());
+        if (round != null && !reply.getIsSuperseded()) {
+            round.onReply(sender.getId(), reply);
         }
     }
 
@@ -213,7 +168,6 @@ public final class WitnessQuorum implements Component {
         Witness witness = findWitness(peer);
         if (witness != null) {
             witness.position = null;
-            witness.newestRange = VersionRange.getDefaultInstance();
         }
     }
 
@@ -222,10 +176,8 @@ public final class WitnessQuorum implements Component {
         return witness != null && witness.peer.equals(peer) ? witness : null;
     }
 
-    private Round startRound(
-            WitnessRequest.Builder request, Consumer<LogPosition> onReply, Consumer<LogPosition> onGranted) {
-        Round round = new Round(request.setId(loop.random().nextLong() | 1), onReply, onGranted);
-        roundById.put(request.getId(), round);
+    private Round startRound(Round round) {
+        roundById.put(round.request.getId(), round);
         round.sendBatch();
         return round;
     }
@@ -233,16 +185,16 @@ public final class WitnessQuorum implements Component {
     private void refreshWitnesses() {
         loop.schedule(REFRESH_BATCH_INTERVAL_NANOS, this::refreshWitnesses);
         long now = loop.nanoTime();
-        LogPosition committed = leaderPosition.get();
+        LogPosition committed = context.nodeId().equals(log.getLeaderId()) ? log.getCommittedPosition() : null;
         if (roundById.values().stream().anyMatch(round -> round.request.hasStore())) {
             return;
         }
         WitnessRequest.Builder request = WitnessRequest.newBuilder();
         if (committed != null) {
-            request.setStore(committed);
+            request.mergeFrom(stateMachine.createWitnessRequest().build()).setCommitted(committed);
         }
         witnessById.values().stream()
-                .filter(witness -> now >= witness.nextRefreshNanos && witness.needsRefresh(committed))
+                .filter(witness -> now >= witness.nextRefreshNanos && witness.needsRefresh(request))
                 .sorted(Comparator.comparingLong(witness -> witness.nextRefreshNanos))
                 .limit(BATCH_SIZE)
                 .forEach(witness -> {
@@ -252,48 +204,41 @@ public final class WitnessQuorum implements Component {
     }
 
     private void sendRequest(Witness witness, WitnessRequest.Builder request) {
-        long catalogId = topology.getCatalogId() == 0 ? fallbackCatalogId : topology.getCatalogId();
-        if (catalogId != 0 && witness.peer.isWritable()) {
+        if (witness.peer.isWritable()) {
             witness.isSilent = true;
-            request.setRevocationDigest(revocationDigest);
-            request.setCatalogId(catalogId).setHeadVersion(headVersion.getAsLong());
-            request.clearVersionRanges().addAllVersionRanges(listUnrecordedRanges(witness));
+            long catalogId = stateMachine.getCatalogId() == 0 ? topology.getCatalogId() : stateMachine.getCatalogId();
+            request.setCatalogId(catalogId).setGeneration(log.getGeneration(catalogId));
             witness.peer.send(Envelope.newBuilder()
                     .setWitness(WitnessMessage.newBuilder().setRequest(request))
                     .build());
         }
     }
 
-    private List<VersionRange> listUnrecordedRanges(Witness witness) {
-        List<VersionRange> recentRanges = listVersionRanges.apply(RECENT_RANGE_COUNT);
-        boolean hasEarlierRanges = recentRanges.stream()
-                .anyMatch(range -> range.getFirstVersion() == witness.newestRange.getFirstVersion()
-                        && range.getWriterId() == witness.newestRange.getWriterId());
-        return hasEarlierRanges ? recentRanges : listVersionRanges.apply(VersionRanges.MAX_REPORTED_COUNT);
-    }
-
-    private final class Round implements Cancellable {
-        private final WitnessRequest.Builder request;
-        private final Consumer<LogPosition> onReply;
-        private final Consumer<LogPosition> onGranted;
-        private final Set<String> grantedIds = new HashSet<>();
+    /** Repeats a request to the witnesses whose replies it has not counted. */
+    private abstract class Round implements Cancellable {
+        final WitnessRequest.Builder request;
+        final Map<String, WitnessReply> replyById = new TreeMap<>();
         private final Deque<Witness> sendQueue = new ArrayDeque<>();
-        private LogPosition highestPosition = LogPositions.LOWEST;
-        private String excludedId = "";
         private int passCount;
         private Cancellable timer = () -> {};
 
-        Round(WitnessRequest.Builder request, Consumer<LogPosition> onReply, Consumer<LogPosition> onGranted) {
-            this.request = request;
-            this.onReply = onReply;
-            this.onGranted = onGranted;
+        Round(WitnessRequest.Builder request) {
+            this.request = request.setId(loop.random().nextLong() | 1);
+        }
+
+        abstract void onReply(String witnessId, WitnessReply reply);
+
+        void startNextPass() {
+            timer.cancel();
+            sendQueue.clear();
+            sendBatch();
         }
 
         void sendBatch() {
             if (sendQueue.isEmpty()) {
                 // The first pass asks little more than a majority, and prefers those that answer.
                 witnessById.values().stream()
-                        .filter(witness -> !grantedIds.contains(witness.peer.getId()))
+                        .filter(witness -> !replyById.containsKey(witness.peer.getId()))
                         .sorted(Comparator.comparing(witness -> witness.isSilent))
                         .limit(passCount++ == 0 ? witnessById.size() / 2 + BATCH_SIZE : witnessById.size())
                         .forEach(sendQueue::add);
@@ -304,24 +249,80 @@ public final class WitnessQuorum implements Component {
             timer = loop.schedule(sendQueue.isEmpty() ? RETRY_DELAY_NANOS : BATCH_INTERVAL_NANOS, this::sendBatch);
         }
 
-        void countGrant(String witnessId, LogPosition position) {
-            if (witnessId.equals(excludedId)) {
-                return;
-            }
-            grantedIds.add(witnessId);
-            highestPosition = LogPositions.merge(highestPosition, position);
-            int halfCount = (witnessById.size() - (witnessById.containsKey(excludedId) ? 1 : 0)) / 2;
-            if (grantedIds.size() > halfCount
-                    && grantedIds.stream().filter(witnessById::containsKey).count() > halfCount) {
-                cancel();
-                onGranted.accept(highestPosition);
-            }
-        }
-
         @Override
         public void cancel() {
             timer.cancel();
             roundById.remove(request.getId());
+        }
+    }
+
+    private final class GrantRound extends Round {
+        private final String excludedId;
+        private final Consumer<LogPosition> onGranted;
+
+        GrantRound(WitnessRequest.Builder request, String excludedId, Consumer<LogPosition> onGranted) {
+            super(request);
+            this.excludedId = excludedId;
+            this.onGranted = onGranted;
+        }
+
+        @Override
+        void onReply(String witnessId, WitnessReply reply) {
+            // An epoch changes at most one member, so only the majorities of adjacent epochs are sure to intersect.
+            if (!reply.getIsGranted() || reply.getEpoch() > topology.getEpoch() + 1 || witnessId.equals(excludedId)) {
+                return;
+            }
+            replyById.put(witnessId, reply);
+            int halfCount = (witnessById.size() - (witnessById.containsKey(excludedId) ? 1 : 0)) / 2;
+            if (replyById.size() > halfCount
+                    && replyById.keySet().stream()
+                                    .filter(witnessById::containsKey)
+                                    .count()
+                            > halfCount) {
+                cancel();
+                onGranted.accept(LogPositions.mergeReplies(replyById.values()));
+            }
+        }
+    }
+
+    private final class SurveyRound extends Round {
+        private final Consumer<Map<String, WitnessReply>> onSurveyed;
+        private final Map<String, WitnessReply> latestReplyById = new TreeMap<>();
+        private @Nullable Cancellable stragglerTimeout;
+
+        SurveyRound(Consumer<Map<String, WitnessReply>> onSurveyed) {
+            super(WitnessRequest.newBuilder());
+            this.onSurveyed = onSurveyed;
+        }
+
+        @Override
+        void onReply(String witnessId, WitnessReply reply) {
+            if (reply.getEpoch() == 0 && latestReplyById.size() == replyById.size()) {
+                startNextPass();
+            }
+            latestReplyById.put(witnessId, reply);
+            if (reply.getEpoch() > 0) {
+                // An empty witness is asked again, because it soon has the record of a running catalog.
+                replyById.put(witnessId, reply);
+            }
+            if (latestReplyById.size() >= witnessById.size() || 2 * replyById.size() > witnessById.size()) {
+                finishSurvey();
+            } else if (2 * latestReplyById.size() > witnessById.size() && stragglerTimeout == null) {
+                stragglerTimeout = loop.schedule(STRAGGLER_TIMEOUT_NANOS, this::finishSurvey);
+            }
+        }
+
+        private void finishSurvey() {
+            cancel();
+            onSurveyed.accept(latestReplyById);
+        }
+
+        @Override
+        public void cancel() {
+            super.cancel();
+            if (stragglerTimeout != null) {
+                stragglerTimeout.cancel();
+            }
         }
     }
 }

@@ -50,6 +50,7 @@ public final class CatalogCodec {
                     RECONFIGURE_GROUP,
                     CREATE_TOKEN,
                     REVOKE_TOKEN,
+                    ACCEPT_LOSS,
                     CHANGE_SETTINGS,
                     FINALIZE_UPGRADE,
                     ACTIVATE_SCORERS -> true;

@@ -103,6 +103,9 @@ public final class SweepExecution extends QueryExecution {
 
     /** Parts start after the pin, because its topology has every station and replica address that a writer used. */
     private void onPinned(Pin pin) {
+        pin.topology()
+                .checkStationsKnown(
+                        ScanCodec.decodeTime(query.getFrom()), tracker.getLoop().wallTimeMillis());
         long nowNanos = nanoTime();
         List<String> previousCoordinators =
                 sources.isEmpty() ? query.getPartCoordinatorsList() : listPartCoordinators();

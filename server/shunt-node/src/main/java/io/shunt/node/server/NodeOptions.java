@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param statusFile where the node reports its progress towards readiness; see {@link StatusFile}
  * @param faultFile enables fault injection; see {@link FaultChannel}
  * @param exitsWithParent whether the node halts when its standard input closes, as it does when the launcher dies
- * @param trustsCatalogDisk the operator's override of a catalog replica's check with its peers
  */
 public record NodeOptions(
         Path clusterFile,
@@ -24,8 +23,7 @@ public record NodeOptions(
         @Nullable Path logFile,
         @Nullable Path statusFile,
         @Nullable Path faultFile,
-        boolean exitsWithParent,
-        boolean trustsCatalogDisk) {
+        boolean exitsWithParent) {
     /** Returns the JVM argument that tells the process of this data directory from any other. */
     public static String formatDataArgument(Path dataDirectory) {
         return "-Dshunt.data=" + dataDirectory;
@@ -44,7 +42,6 @@ public record NodeOptions(
         addIfPresent.accept("faults", faultFile);
 
         addIfPresent.accept("exitWithParent", exitsWithParent);
-        addIfPresent.accept("trustCatalogDisk", trustsCatalogDisk);
         return arguments;
     }
 
@@ -56,8 +53,7 @@ public record NodeOptions(
                 findPath("log"),
                 findPath("status"),
                 findPath("faults"),
-                Boolean.getBoolean("shunt.exitWithParent"),
-                Boolean.getBoolean("shunt.trustCatalogDisk"));
+                Boolean.getBoolean("shunt.exitWithParent"));
     }
 
     private static @Nullable Path findPath(String name) {

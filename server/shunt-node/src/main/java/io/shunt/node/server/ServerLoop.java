@@ -3,6 +3,7 @@ package io.shunt.node.server;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.catalog.CatalogClient;
+import io.shunt.catalog.CatalogReplica;
 import io.shunt.client.ScreenForwarder;
 import io.shunt.coordinator.Coordinator;
 import io.shunt.coordinator.admin.CoordinatorAdmin;
@@ -51,7 +52,7 @@ final class ServerLoop implements AutoCloseable {
         TransportFaults transportFaults = faults == null ? null : faults.getTransportFaults();
         FaultDecorators decorators =
                 faults == null ? FaultDecorators.NONE : FaultDecorators.create(faults::getSettings);
-        resources = new ServerResources(loop, config, options, faults, first == null ? null : first.resources);
+        resources = new ServerResources(loop, clusterFile, options, faults, first == null ? null : first.resources);
         network = resources.register(
                 first == null
                         ? NettyNetwork.createForNode(loop, metrics, credentials, transportFaults)
@@ -75,6 +76,7 @@ final class ServerLoop implements AutoCloseable {
             }
             network.addComponent(assembly);
             assembly.start();
+            assembly.findComponent(CatalogReplica.class).ifPresent(resources::serveRecoveryRequests);
             return backend;
         });
     }

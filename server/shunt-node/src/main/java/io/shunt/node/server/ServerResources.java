@@ -2,6 +2,7 @@ package io.shunt.node.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.catalog.CatalogReplica;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.witness.WitnessFile;
 import io.shunt.catalog.witness.WitnessStore;
@@ -13,6 +14,7 @@ import io.shunt.node.FileScorerArchive;
 import io.shunt.node.ScorerArchive;
 import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.ScorerConfig;
+import io.shunt.node.config.ClusterFile;
 import io.shunt.node.fault.SlowDisk;
 import io.shunt.node.sandbox.ProcessSandbox;
 import io.shunt.protocol.file.DurableFiles;
@@ -38,6 +40,7 @@ final class ServerResources extends ThreadResources {
     private static final int RECORD_BUFFER_MIB_PER_LOOP = 16;
     private static final int MAX_RECORD_BUFFER_MIB = 128;
 
+    private final ClusterFile clusterFile;
     private final ClusterConfig config;
     private final NodeOptions options;
     private final @Nullable FaultInjector faults;
@@ -48,13 +51,14 @@ final class ServerResources extends ThreadResources {
     /** {@code first} belongs to the node's first event loop, and is null for that one. */
     ServerResources(
             EventLoop loop,
-            ClusterConfig config,
+            ClusterFile clusterFile,
             NodeOptions options,
             @Nullable FaultInjector faults,
             @Nullable ServerResources first) {
         super(loop);
         this.first = first;
-        this.config = config;
+        this.clusterFile = clusterFile;
+        config = clusterFile.config();
         this.options = options;
         this.faults = faults;
     }
@@ -90,7 +94,8 @@ final class ServerResources extends ThreadResources {
 
     @Override
     public ReplicatedLog openLog(NodeContext context) throws IOException {
-        return register(new RatisLog(context, options.dataDirectory().resolve("catalog"), options.trustsCatalogDisk()));
+        return register(
+                new RatisLog(context, options.dataDirectory().resolve("catalog"), clusterFile.getAdminTokenFile()));
     }
 
     @Override
@@ -165,5 +170,10 @@ final class ServerResources extends ThreadResources {
         } else {
             decisionLog.close(onClosed);
         }
+    }
+
+    void serveRecoveryRequests(CatalogReplica replica) {
+        new RecoveryFiles(options.dataDirectory())
+                .serveRequests(loop, createExecutor("catalog-recovery"), replica::recoverCatalog);
     }
 }

@@ -1,0 +1,247 @@
+package io.shunt.catalog;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.ShuntException;
+import io.shunt.catalog.pin.Positions;
+import io.shunt.catalog.recovery.Lineages;
+import io.shunt.protocol.Pin;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.CatalogGeneration;
+import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.CatalogPosition;
+import io.shunt.protocol.wire.ClusterState;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves a replica to the next generation: after it has applied a seal, after its own recovery, or when a peer reports a later
+ * generation. A generation's first state is its <em>seed</em>. A replica that cannot derive the seed from its own log starts
+ * on an empty one, and catches up like any other.
+ */
+public final class GenerationSwitch {
+    private static final Logger LOG = LoggerFactory.getLogger(GenerationSwitch.class);
+    private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
+    /** A replica counts as running for this long after its last heartbeat. */
+    private static final long HEARTBEAT_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+    private final NodeContext context;
+    private final ReplicatedLog log;
+    private final CatalogStateMachine stateMachine;
+    private final BackgroundExecutor background;
+    private final Listener listener;
+    private final Map<String, Long> heartbeatNanosById = new ConcurrentHashMap<>();
+    private String ownAddress = "";
+    private boolean isSwitching;
+    private @Nullable String exclusionReason;
+
+    interface Listener {
+        /** Returns the newest active version and topology that the replica knows. */
+        Pin getKnownPin();
+
+        /** Reports a later generation, before its log opens. Only a seal preserves every earlier pin. */
+        void onLaterGeneration(CatalogPosition position, boolean isSeal);
+
+        void onSwitchChanged();
+
+        boolean isCurrent();
+    }
+
+    /** @param stored {@code applied} with the rest of the log, which may be uncommitted */
+    public record LogContent(CatalogState applied, CatalogState stored) {}
+
+    GenerationSwitch(
+            NodeContext context,
+            ReplicatedLog log,
+            CatalogStateMachine stateMachine,
+            BackgroundExecutor background,
+            Listener listener) {
+        this.context = context;
+        this.log = log;
+        this.stateMachine = stateMachine;
+        this.background = background;
+        this.listener = listener;
+    }
+
+    void start(Topology clusterFile) {
+        ownAddress = CatalogMessages.getAddress(clusterFile, context.nodeId());
+        probePeers();
+    }
+
+    public CatalogGeneration getGeneration() {
+        return log.getGeneration(stateMachine.getCatalogId());
+    }
+
+    /** Returns null if this replica's log is that of the latest generation that it knows. */
+    public @Nullable String getUnreadyReason() {
+        if (exclusionReason != null) {
+            return exclusionReason;
+        }
+        return isSwitching || stateMachine.getState().isSealed() ? "starting the next catalog generation" : null;
+    }
+
+    public boolean isSwitching() {
+        return isSwitching;
+    }
+
+    /** Called after each change of the state. */
+    void followSeal() {
+        CatalogState state = stateMachine.getState();
+        if (state.isSealed() && !isSwitching && exclusionReason == null) {
+            enterGeneration(describePosition(state), state.createSeed(state.topology()), () -> {});
+        }
+    }
+
+    /** Starts the generation that this replica has recovered. */
+    public void startGeneration(CatalogState seed, Runnable onStarted) {
+        enterGeneration(describePosition(seed), seed, onStarted);
+    }
+
+    /** Reads the log in the background. If its entries are unreadable, the result has only the applied state. */
+    public void readLog(Consumer<LogContent> onRead) {
+        background.submit(
+                () -> {
+                    List<ByteString> commands = log.readUnappliedCommands();
+                    CatalogState applied = stateMachine.getState();
+                    return new LogContent(applied, applied.applyToCopy(commands));
+                },
+                onRead,
+                exception -> {
+                    LOG.warn("cannot read the unapplied entries of the catalog log", exception);
+                    CatalogState applied = stateMachine.getState();
+                    onRead.accept(new LogContent(applied, applied.applyToCopy(List.of())));
+                });
+    }
+
+    /** Throws {@link ShuntException} unless most of {@code replicaIds} run, as their generation needs. Any thread may call it. */
+    void checkMajorityRuns(List<String> replicaIds) {
+        long minHeartbeatNanos = context.loop().nanoTime() - HEARTBEAT_TIMEOUT_NANOS;
+        List<String> silentIds = replicaIds.stream()
+                .filter(id -> !id.equals(context.nodeId())
+                        && heartbeatNanosById.getOrDefault(id, minHeartbeatNanos) - minHeartbeatNanos <= 0)
+                .toList();
+        if (2 * silentIds.size() >= replicaIds.size()) {
+            throw ShuntException.invalidArgument(
+                    "the catalog replicas %s would have no running majority; start %s first"
+                            .formatted(replicaIds, silentIds));
+        }
+    }
+
+    /** A running replica sends either probes or comparisons of its state. */
+    void recordHeartbeat(Peer sender) {
+        heartbeatNanosById.put(sender.getId(), context.loop().nanoTime());
+    }
+
+    void onProbe(Peer sender, CatalogGeneration generation) {
+        recordHeartbeat(sender);
+        if (generation.getNumber()
+                < listener.getKnownPin().topology().getState().getGeneration().getNumber()) {
+            announceGeneration(sender);
+        } else if (generation.getNumber() > getGeneration().getNumber()) {
+            sendProbe(sender);
+        }
+    }
+
+    void onLaterGeneration(CatalogPosition position) {
+        if (isSwitching
+                || !isSuccessor(position.getTopology())
+                || (exclusionReason != null && !hasOwnAddress(position.getTopology()))) {
+            return;
+        }
+        isSwitching = true;
+        readLog(content -> {
+            isSwitching = false;
+            // The generation has started, so a stored seal with its id is committed.
+            CatalogState stored = content.stored();
+            boolean hasSeal = stored.topology()
+                    .getGeneration()
+                    .equals(position.getTopology().getGeneration());
+            enterGeneration(position, hasSeal ? stored.createSeed(stored.topology()) : null, () -> {});
+        });
+    }
+
+    /** A disk from before the loss of every disk can have a higher generation number than the catalog that replaced it. */
+    private boolean isSuccessor(ClusterState announced) {
+        ClusterState own = stateMachine.getState().topology();
+        return announced.getGeneration().getNumber() > getGeneration().getNumber()
+                && (own.getEpoch() == 0
+                        || announced.getCatalogId() == own.getCatalogId()
+                        || (Lineages.getOriginalCatalogId(announced) == Lineages.getOriginalCatalogId(own)
+                                && announced.getEpoch() > own.getEpoch()));
+    }
+
+    private void enterGeneration(CatalogPosition position, @Nullable CatalogState seed, Runnable onStarted) {
+        ClusterState topology = position.getTopology();
+        long number = topology.getGeneration().getNumber();
+        boolean isSeal = Generations.isSealSuccessor(topology.getGeneration(), getGeneration());
+        if (!hasOwnAddress(topology)) {
+            // The old log keeps running, because its peers may still need it to commit the seal.
+            exclusionReason =
+                    "this machine is not a replica of catalog generation=%d; stop it, or add it with: shunt node add %s"
+                            .formatted(number, context.nodeId());
+            listener.onLaterGeneration(position, isSeal);
+            listPeers().forEach(this::announceGeneration);
+        } else {
+            LOG.info("starting catalog generation={}", number);
+            exclusionReason = null;
+            isSwitching = true;
+            log.startGeneration(topology, seed == null ? List.of() : CatalogStateMachine.encodeSnapshot(seed), () -> {
+                isSwitching = false;
+                listPeers().forEach(this::announceGeneration);
+                onStarted.run();
+                listener.onSwitchChanged();
+            });
+            listener.onLaterGeneration(position, isSeal);
+        }
+        context.loop().execute(listener::onSwitchChanged);
+    }
+
+    private static CatalogPosition describePosition(CatalogState state) {
+        return state.getPosition(0).toBuilder().setTopology(state.topology()).build();
+    }
+
+    private void announceGeneration(Peer peer) {
+        Pin known = listener.getKnownPin();
+        CatalogMessages.send(
+                peer,
+                CatalogMessage.newBuilder()
+                        .setLaterGeneration(Positions.encode(known, 0).toBuilder()
+                                .setTopology(known.topology().getState())));
+    }
+
+    private void probePeers() {
+        context.loop().schedule(PROBE_INTERVAL_NANOS, this::probePeers);
+        if (!listener.isCurrent() || log.getLeaderId() == null) {
+            listPeers().forEach(this::sendProbe);
+        }
+    }
+
+    private void sendProbe(Peer peer) {
+        if (peer.isWritable()) {
+            CatalogMessages.send(peer, CatalogMessage.newBuilder().setGenerationProbe(getGeneration()));
+        }
+    }
+
+    private List<Peer> listPeers() {
+        return CatalogMessages.getReplicaIds(listener.getKnownPin().topology()).stream()
+                .filter(id -> !id.equals(context.nodeId()))
+                .map(context.network()::getPeer)
+                .toList();
+    }
+
+    private boolean hasOwnAddress(ClusterState topology) {
+        return CatalogMessages.getAddress(new Topology(topology), context.nodeId())
+                .equals(ownAddress);
+    }
+}

@@ -1,0 +1,146 @@
+package io.shunt.catalog.recovery;
+
+import io.shunt.catalog.CatalogState;
+import io.shunt.catalog.GenerationSwitch.LogContent;
+import io.shunt.catalog.TopologyChanges;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.CatalogCommand;
+import io.shunt.protocol.wire.CatalogGeneration;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.StoredVersion;
+import io.shunt.protocol.wire.TokenGrant;
+import io.shunt.protocol.wire.WitnessRecord;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the first state of a recovered generation from one log's rule versions and the newest committed topology. */
+final class RecoveredState {
+    private final LogContent log;
+    private final WitnessSurvey survey;
+    private final WitnessRecord summary;
+    private final ClusterState clusterFile;
+
+    RecoveredState(LogContent log, WitnessSurvey survey, ClusterState clusterFile) {
+        this.log = log;
+        this.survey = survey;
+        this.clusterFile = clusterFile;
+        summary = survey.getSummary();
+    }
+
+    /** Returns whether the log has every rule version that the surveyed witnesses have recorded. */
+    boolean hasRecordedVersions() {
+        return log.stored().topology().getCatalogId() == summary.getTopology().getCatalogId()
+                && log.stored().hasVersion(summary.getHead().getId());
+    }
+
+    /**
+     * Returns the newest topology with the replicas of the cluster file. The file may be out of date, so another entry of it counts only if its
+     * node has answered there, and adds a member only if that node is new. A forced recovery also drops the silent workers and
+     * coordinators that the file lacks.
+     */
+    ClusterState.Builder selectTopology(boolean isForced) {
+        ClusterState newest = summary.getTopology();
+        if (newest.getEpoch() == 0) {
+            return clusterFile.toBuilder();
+        }
+        Topology configured = new Topology(clusterFile);
+        Map<String, Member> memberById = new LinkedHashMap<>();
+        for (Member member : newest.getMembersList()) {
+            Member answering = survey.findAnsweringMember(member.getId());
+            boolean isDroppable = member.getRole() == NodeRole.CATALOG
+                    || (isForced && answering == null && member.getRole() != NodeRole.INTAKE);
+            if (answering != null && !answering.getAddress().equals(member.getAddress())) {
+                memberById.put(
+                        member.getId(),
+                        answering.toBuilder().setDraining(member.getDraining()).build());
+            } else if (!isDroppable || configured.findMember(member.getId()) != null) {
+                memberById.put(member.getId(), member);
+            }
+        }
+        for (Member member : clusterFile.getMembersList()) {
+            if (member.getRole() == NodeRole.CATALOG) {
+                memberById.put(member.getId(), member);
+            } else if (survey.findAnsweringMember(member.getId()) != null && !survey.hasRecord(member.getId())) {
+                memberById.putIfAbsent(member.getId(), member);
+            }
+        }
+        return newest.toBuilder().clearMembers().addAllMembers(memberById.values());
+    }
+
+    /** @param newToken forces the recovery, and replaces every token */
+    CatalogState createSeed(CatalogGeneration generation, @Nullable TokenGrant newToken, long wallTimeMillis) {
+        CatalogState committed = discardUnprovenVersions();
+        ClusterState newest = summary.getTopology();
+        // Running nodes keep the versions of their catalog id, so another history needs another id.
+        boolean continuesCatalog =
+                newest.getEpoch() > 0 && committed.topology().getCatalogId() == newest.getCatalogId();
+        ClusterState.Builder topology = selectTopology(newToken != null)
+                .setGeneration(generation)
+                .setCatalogId(continuesCatalog ? newest.getCatalogId() : generation.getId());
+        Lineages.continueLineage(
+                topology,
+                newest,
+                Math.max(summary.getHighestVersion(), log.stored().getPublishedVersion()));
+        if (newToken != null) {
+            assumeLoss(topology, newToken, wallTimeMillis);
+        } else {
+            topology.getLineageBuilder().setAwaitsRestore(newest.getLineage().getAwaitsRestore());
+        }
+        // A guess of the groups would keep a restore from taking those of its backup.
+        if (!topology.getLineage().getAwaitsRestore()) {
+            TopologyChanges.placeNewStations(topology);
+        }
+        // The log may have lost the activation of an acknowledged version.
+        CatalogState seed = committed
+                .createSeed(topology.build())
+                .apply(CatalogState.createCommand()
+                        .setActivatedVersion(committed.getPublishedVersion())
+                        .build());
+        if (newToken == null || seed.getPublishedVersion() == 0) {
+            return seed;
+        }
+        CatalogCommand.Builder command =
+                CatalogState.createCommand().setTopology(topology).setBaseEpoch(topology.getEpoch());
+        Lineages.republishIfSuperseded(
+                command, seed.getVersion(seed.headVersion()).getInfo(), wallTimeMillis);
+        return seed.apply(command.build());
+    }
+
+    /** The number of an uncommitted version may have meant other rules. A version is committed if it was applied, activated or recorded. */
+    private CatalogState discardUnprovenVersions() {
+        CatalogState stored = log.stored();
+        long provenVersion = Math.max(log.applied().headVersion(), stored.activeVersion());
+        if (hasRecordedVersions()) {
+            provenVersion = Math.max(provenVersion, summary.getHead().getId().getVersion());
+        }
+        List<StoredVersion> unproven = stored.listVersions(provenVersion, stored.headVersion());
+        return unproven.isEmpty()
+                ? stored
+                : stored.discardVersions(unproven.getFirst().getInfo().getVersion());
+    }
+
+    /** No catalog creates a version or an epoch each millisecond, so the wall time exceeds the numbers of every lost history. */
+    private void assumeLoss(ClusterState.Builder topology, TokenGrant newToken, long wallTimeMillis) {
+        RevokedTokens.revoke(topology, _ -> true);
+        topology.addTokens(newToken).setEpoch(Math.max(topology.getEpoch(), wallTimeMillis));
+        topology.getLineageBuilder()
+                .setIsForced(true)
+                .setVersionFloor(Math.max(topology.getLineage().getVersionFloor(), wallTimeMillis))
+                .setStationsLostAtMillis(wallTimeMillis);
+        ClusterState logTopology = log.stored().topology();
+        if (!hasRecordedVersions() && !topology.getScorerNamesList().containsAll(logTopology.getScorerNamesList())) {
+            // The recovered rules may use a scorer that a lost version made removable.
+            topology.setScorerChangeVersion(topology.getLineage().getVersionFloor())
+                    .setScorerDigest(logTopology.getScorerDigest())
+                    .clearScorerNames()
+                    .addAllScorerNames(logTopology.getScorerNamesList());
+        }
+        if (summary.getTopology().getLineage().getAwaitsRestore()) {
+            topology.setRetentionMillis(clusterFile.getRetentionMillis());
+        }
+    }
+}

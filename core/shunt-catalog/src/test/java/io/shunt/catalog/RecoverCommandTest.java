@@ -1,0 +1,175 @@
+package io.shunt.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Rule;
+import io.shunt.protocol.Pin;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.CatalogResponse;
+import io.shunt.protocol.wire.GetRules;
+import io.shunt.protocol.wire.RecoveryResult;
+import io.shunt.protocol.wire.TokenGrant;
+import io.shunt.protocol.wire.TokenRole;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code shunt catalog recover}. The old disks have version 1. Version 2 and a revocation follow it. */
+class RecoverCommandTest {
+    private static final List<String> INTAKE_IDS = List.of("intake-0", "intake-1", "intake-2", "intake-3");
+    private static final TokenGrant NEW_GRANT = TestCluster.createGrant("new", TokenRole.ANALYST, TokenRole.OPERATOR);
+
+    private final TestCluster cluster = new TestCluster(3, 1);
+    private List<ByteString> oldDisk;
+    private ByteString uncommittedVersion;
+
+    @BeforeEach
+    void changeCatalog() {
+        cluster.callSuccessfully(CatalogRequest.newBuilder()
+                .setCreateToken(TestCluster.createGrant("belt", TokenRole.CONTROLLER))
+                .build());
+        cluster.upsert("ivory");
+        oldDisk = List.copyOf(cluster.log.commands);
+        uncommittedVersion = cluster.proposeWithoutCommit(TestCluster.createUpsert("uncommitted"));
+        cluster.upsert("coral");
+        cluster.callSuccessfully(
+                CatalogRequest.newBuilder().setRevokeToken("belt").build());
+    }
+
+    @Test
+    void keepsVersionsAndTokensOfALogThatHasNotAppliedThem() {
+        cluster.restart("catalog-0");
+        cluster.getLog(0).setApplyLimit(oldDisk.size());
+
+        assertThat(recoverCatalog().getVersion()).isEqualTo(2);
+
+        cluster.getLog(0).releaseApply();
+        assertThat(listRuleIds()).containsExactly("coral", "ivory");
+        assertThat(pinTopology().getState().getTokensList()).containsExactly(TestCluster.ADMIN);
+        assertThat(cluster.upsert("jade")).isEqualTo(1_003);
+        pinTopology().checkStationsKnown(Instant.EPOCH, 0);
+    }
+
+    @Test
+    void refusesAnOldLogAndLeavesTheCurrentDisksUsable() {
+        List<ByteString> currentDisk = List.copyOf(cluster.log.commands);
+        cluster.restartOnLog(oldDisk, List.of());
+        cluster.getLog(0).uncommittedCommands.add(uncommittedVersion);
+        assertThat(cluster.replicaById.get("catalog-1").getUnreadyReason()).contains("disks are old");
+
+        assertThat(recoverCatalog().getFailure().getMessage()).contains("up to version=2", "--force");
+
+        cluster.restartOnLog(currentDisk, List.of());
+        assertThat(cluster.upsert("jade")).isEqualTo(3);
+    }
+
+    @Test
+    void refusesWithoutMostRecordsAndCannotBeForcedWithoutMostWitnesses() {
+        cluster.restartOnLog(List.copyOf(cluster.log.commands), INTAKE_IDS);
+        assertThat(cluster.await(cluster.startRecovery("catalog-0", NEW_GRANT))
+                        .getFailure()
+                        .getMessage())
+                .contains("on empty disks");
+
+        INTAKE_IDS.forEach(cluster.witnessStoreById::remove);
+        cluster.restartOnLog(oldDisk, List.of("coordinator-0", "coordinator-1", "rule-0", "intake-0"));
+        cluster.getLog(0).halt("stopped");
+        List.of("catalog-1", "catalog-2").forEach(id -> cluster.nodeById.get(id).crash());
+        cluster.start("intake-0");
+        assertThat(recoverCatalog().getFailure().getMessage()).contains("too few nodes", "--force");
+    }
+
+    @Test
+    void forcedRecoveryReplacesTokensRefusesEarlierSweepsAndGivesNoNumberToOtherRules() {
+        cluster.restartOnLog(oldDisk, List.of());
+        cluster.getLog(0).uncommittedCommands.add(uncommittedVersion);
+
+        long version = cluster.forceRecovery(NEW_GRANT);
+
+        assertThat(cluster.pin("coordinator-1").ruleVersion())
+                .isEqualTo(version)
+                .isGreaterThan(2);
+        assertThat(listRuleIds()).containsExactly("ivory");
+        assertThat(pinTopology().getState().getTokensList()).containsExactly(NEW_GRANT);
+        cluster.assertRefused(
+                CatalogRequest.newBuilder()
+                        .setGetRules(GetRules.newBuilder().setVersion(2))
+                        .build(),
+                ErrorCode.INVALID_ARGUMENT,
+                "was lost");
+
+        Topology topology = pinTopology();
+        long lostAtMillis = topology.getState().getLineage().getStationsLostAtMillis();
+        assertThatThrownBy(() -> topology.checkStationsKnown(Instant.EPOCH, lostAtMillis))
+                .hasMessageContaining("accept-loss");
+        topology.checkStationsKnown(Instant.ofEpochMilli(lostAtMillis), lostAtMillis);
+        topology.checkStationsKnown(
+                Instant.EPOCH, lostAtMillis + topology.getState().getRetentionMillis() + 1);
+        cluster.callSuccessfully(CatalogRequest.newBuilder().setAcceptLoss(true).build());
+        pinTopology().checkStationsKnown(Instant.EPOCH, lostAtMillis);
+    }
+
+    @Test
+    void secondForcedRecoveryFromTheSameDiskUsesNoVersionAgainAlthoughEveryWitnessIsEmpty() {
+        cluster.restartOnLog(oldDisk, List.of());
+        cluster.forceRecovery(NEW_GRANT);
+        long lostVersion = cluster.upsert("jade");
+        cluster.witnessStoreById.clear();
+        cluster.restartOnLog(oldDisk, List.of());
+
+        assertThat(cluster.forceRecovery(NEW_GRANT)).isGreaterThan(lostVersion);
+    }
+
+    @Test
+    void disksOfTheEarlierGenerationNeverServeAndFollowAPeerOfTheLaterOne() {
+        List<ByteString> earlierDisk = List.copyOf(cluster.log.commands);
+        var _ = recoverCatalog();
+        long version = cluster.upsert("jade");
+        ScriptedLog.Generation laterDisk = cluster.log.generationByNodeId.get("catalog-2");
+
+        cluster.restartOnLog(earlierDisk, List.of());
+        CompletableFuture<Pin> pin = cluster.startPin("coordinator-0");
+        cluster.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(pin).isNotDone();
+
+        cluster.log.generationByNodeId.put("catalog-2", laterDisk);
+        cluster.restart("catalog-2");
+        assertThat(cluster.await(pin).ruleVersion()).isEqualTo(version);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 100, 205, 300, 450, 1_000})
+    void concurrentRecoveriesAndChangesLoseNoAcknowledgedRule(int delayMillis) {
+        CompletableFuture<RecoveryResult> first = cluster.startRecovery("catalog-0", null);
+        cluster.scheduler.runFor(Duration.ofMillis(delayMillis));
+        CompletableFuture<RecoveryResult> second = cluster.startRecovery("catalog-1", null);
+        CatalogResponse response = cluster.call(TestCluster.createUpsert("jade"));
+
+        assertThat(List.of(cluster.await(first), cluster.await(second))).anyMatch(result -> !result.hasFailure());
+        assertThat(response.getFailure().getMessage()).isEmpty();
+        assertThat(listRuleIds()).containsExactly("coral", "ivory", "jade");
+    }
+
+    private RecoveryResult recoverCatalog() {
+        return cluster.await(cluster.startRecovery("catalog-0", null));
+    }
+
+    private Topology pinTopology() {
+        return cluster.pin("coordinator-1").topology();
+    }
+
+    private List<String> listRuleIds() {
+        return cluster.getRules(GetRules.newBuilder()).rules().stream()
+                .map(Rule::id)
+                .toList();
+    }
+}

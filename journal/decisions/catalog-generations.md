@@ -1,0 +1,42 @@
+# Catalog generations
+
+## The problem
+
+0.3.0 had three shortcuts past the witnesses. Replicas that all answered each other served after 5 s without them. A change that every replica stored was acknowledged
+without them. And `--trust-catalog-disk` turned the checks off for as long as it stayed in a unit file. Each shortcut could split the history, so about 2,000 lines
+detected splits and merged tokens, members and version ranges afterwards. Six wrong answers remained, all reproduced on real processes: a lost ban (twice), a reused version number,
+a revived token (twice) and an omitted station.
+
+## The decision
+
+Prevent splits, and merge nothing.
+
+- Every acknowledgement and every restart waits for most witnesses. They record the head version's hash, which covers the whole history.
+- A generation is one Raft group. A seal or a recovery starts the next from a snapshot, in a new directory. Ratis's reconfiguration is not used.
+- A recovery is the first phase of Paxos on the witnesses: they promise a generation and return their records. A read-only survey precedes it, so a refusal fences nothing.
+- A change of the topology waits until the previous one is on most witnesses. Otherwise two changes of the witnesses could leave a recovery with a majority that has neither. Revocations are exempt.
+
+`models/generation.pml` checks this, with one failing variant for each rule.
+
+## Options
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Forcing without running witnesses | A mode that skips them until they return. That is the flag again, and allows two catalogs | Most must run, on any disks |
+| Version numbers after a forced recovery | The highest known plus 1,000, which a second forced recovery from the same disk repeats. An operator's guess | The wall time in milliseconds |
+| An empty catalog | Always needing the command, which breaks the documented restore | It recovers by itself if most witnesses have records. It has no rules, so it answers no query |
+| Authorizing the command | A token, which nobody can verify then. A flag with a nonce, which needs a restart | A request file in the data directory, which the replica deletes, and which expires |
+| The first token | In the cluster file, which outlives every disk. A marker that the first start deletes, which configuration management would restore | The catalog generates it |
+| A lost activation | A second round to the witnesses: 2,539 messages for one change with 350 workers, against about 2,190 | A restarted replica answers no pin until its newest version is active |
+| Pins during a seal | Waiting for the new log's election | A replica that was current keeps answering. Its pin register is in memory, and a seal changes only one replica |
+
+## What failed
+
+- Ratis formats a directory without `raft-meta`, which deleted the first snapshot. The seed now has that file.
+- Fields of `ClusterState` that only the merges used cannot be deleted. Stored commands name their base by a hash of the encoding, and unknown fields are encoded in another order.
+- A survivor often stores the last acknowledged version without knowing that it is committed. A recovery therefore reads the unapplied entries, and keeps the versions that a witness or a later activation proves.
+- A leader that was cut off from most workers could acknowledge nothing, although its followers reached them. It now steps down after 3 s.
+
+## The cost
+
+Changes and restarts wait while most nodes outside the catalog are down. After the loss of the catalog and most other disks, every client needs a new token.

@@ -1,0 +1,68 @@
+package io.shunt.raft;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.file.DurableFiles;
+import io.shunt.protocol.wire.ClusterState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The logs of a replica's generations. The first is in the root directory, and each later one in {@code generation-NUMBER}, which
+ * appears atomically with its topology and its seed. Only the latest is opened.
+ */
+final class GenerationDirectories {
+    private static final String PREFIX = "generation-";
+    private static final String TOPOLOGY_FILE_NAME = "topology";
+
+    private final Path root;
+
+    /** @param topology names the generation and its replicas; null for the first generation */
+    record LogDirectory(Path path, @Nullable Topology topology) {}
+
+    GenerationDirectories(Path root) {
+        this.root = root;
+    }
+
+    LogDirectory findLatestDirectory() throws IOException {
+        DurableFiles.createDirectories(root);
+        Optional<Path> latest;
+        try (Stream<Path> paths = Files.list(root)) {
+            latest = paths.filter(path -> path.getFileName().toString().matches(PREFIX + "[0-9]{1,18}"))
+                    .max(Comparator.comparingLong(
+                            path -> Long.parseLong(path.getFileName().toString().substring(PREFIX.length()))));
+        }
+        if (latest.isEmpty()) {
+            return new LogDirectory(root, null);
+        }
+        ByteString topology = SnapshotFiles.map(
+                        latest.get().resolve(TOPOLOGY_FILE_NAME).toFile())
+                .getFirst();
+        return new LogDirectory(latest.get(), new Topology(ClusterState.parseFrom(topology)));
+    }
+
+    /** Without {@code seed} records, the log is empty. */
+    LogDirectory createDirectory(ClusterState topology, List<ByteString> seed) throws IOException {
+        Path incomplete = root.resolve("incomplete-generation");
+        FileUtils.deleteFully(incomplete);
+        DurableFiles.createDirectories(incomplete);
+        if (!seed.isEmpty()) {
+            new RatisDirectory(incomplete).writeSeed(seed);
+        }
+        SnapshotFiles.write(incomplete.resolve(TOPOLOGY_FILE_NAME).toFile(), List.of(topology.toByteString()));
+        DurableFiles.sync(incomplete);
+        Path path = Files.move(
+                incomplete, root.resolve(PREFIX + topology.getGeneration().getNumber()), ATOMIC_MOVE);
+        DurableFiles.sync(root);
+        return new LogDirectory(path, new Topology(topology));
+    }
+}
