@@ -32,6 +32,7 @@ Prevent splits, and merge nothing.
 
 ## What failed
 
+- The first recovery required only the newest generation's record. Spin found the flaw: one witness records a seal, all disks return to before it, and that log acknowledges more. A log must now have every record since the last recovery.
 - Ratis formats a directory without `raft-meta`, which deleted the first snapshot. The seed now has that file.
 - Fields of `ClusterState` that only the merges used cannot be deleted. Stored commands name their base by a hash of the encoding, and unknown fields are encoded in another order.
 - A survivor often stores the last acknowledged version without knowing that it is committed. A recovery therefore reads the unapplied entries, and keeps the versions that a witness or a later activation proves.

@@ -58,7 +58,7 @@ public final class GenerationSwitch {
         boolean isCurrent();
     }
 
-    /** @param stored {@code applied} with the rest of the log, which may be uncommitted */
+    /** {@code stored} is {@code applied} with the rest of the log, which may be uncommitted. */
     public record LogContent(CatalogState applied, CatalogState stored) {}
 
     GenerationSwitch(

@@ -31,6 +31,11 @@ public final class Generations {
         return createGeneration(highestNumber + 2, randomId | 1);
     }
 
+    /** Returns whether no seal of {@code recorded} can have the number of {@code next}. */
+    public static boolean isRecoverySuccessor(CatalogGeneration next, CatalogGeneration recorded) {
+        return next.getNumber() >= recorded.getNumber() + 2;
+    }
+
     static boolean isSealSuccessor(CatalogGeneration next, CatalogGeneration previous) {
         return next.getNumber() == previous.getNumber() + 1;
     }

@@ -8,12 +8,17 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.CatalogGeneration;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetRules;
+import io.shunt.protocol.wire.HistoryHead;
 import io.shunt.protocol.wire.RecoveryResult;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
+import io.shunt.protocol.wire.WitnessRecord;
+import io.shunt.testkit.SimulatedNode;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -157,6 +162,28 @@ class RecoverCommandTest {
         assertThat(List.of(cluster.await(first), cluster.await(second))).anyMatch(result -> !result.hasFailure());
         assertThat(response.getFailure().getMessage()).isEmpty();
         assertThat(listRuleIds()).containsExactly("coral", "ivory", "jade");
+    }
+
+    @Test
+    void sealThatOneWitnessRecordedHidesNoLaterChangeOfTheUnsealedLog() throws IOException {
+        cluster.nodeById.values().forEach(SimulatedNode::crash);
+        CatalogState old = CatalogState.createEmpty().applyToCopy(oldDisk);
+        CatalogGeneration sealed = Generations.createGeneration(1, 1);
+        cluster.witnessStoreById
+                .get("intake-0")
+                .writeRecord(WitnessRecord.newBuilder()
+                        .setGeneration(sealed)
+                        .setTopology(old.topology().toBuilder()
+                                .setGeneration(sealed)
+                                .setEpoch(old.topology().getEpoch() + 2)
+                                .removeTokens(1))
+                        .setHead(HistoryHead.newBuilder()
+                                .setGenerationNumber(1)
+                                .setId(old.getId().getHead()))
+                        .build());
+        cluster.restartOnLog(oldDisk, List.of());
+
+        assertThat(recoverCatalog().getFailure().getMessage()).contains("up to version=2");
     }
 
     private RecoveryResult recoverCatalog() {

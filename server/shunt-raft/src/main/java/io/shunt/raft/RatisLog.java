@@ -68,7 +68,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /** Why this replica takes no part until its process ends or the next generation starts. */
     private @Nullable String haltReason;
 
-    /** @param adminTokenFile gets a copy of a generated first token, unless its directory is read-only */
+    /** {@code adminTokenFile} gets a copy of a generated first token, unless its directory is read-only. */
     public RatisLog(NodeContext context, Path directory, Path adminTokenFile) {
         this(context, directory, adminTokenFile, DEFAULT_SNAPSHOT_INTERVAL_BYTES);
     }

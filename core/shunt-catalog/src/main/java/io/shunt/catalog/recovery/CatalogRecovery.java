@@ -229,9 +229,7 @@ public final class CatalogRecovery {
             return createRefusal(
                     ErrorCode.CONFIRMATION_REQUIRED,
                     "this replica's log ends at version=%d, and lacks the history up to version=%d that the witnesses have recorded; recover on another replica, or accept the loss with --force"
-                            .formatted(
-                                    logContent.stored().headVersion(),
-                                    survey.getSummary().getHead().getId().getVersion()));
+                            .formatted(logContent.stored().headVersion(), survey.getHighestRecordedVersion()));
         }
 
         private @Nullable RecoveryResult findMissingQuorum(LogContent logContent) {
@@ -243,10 +241,10 @@ public final class CatalogRecovery {
                         "a recovery needs most nodes outside the catalog; %s; start them, on empty disks if necessary"
                                 .formatted(describeSilentNodes()));
             }
-            if (newToken == null && survey.hasLostRevocation()) {
+            if (newToken == null && survey.hasDivergentTopology()) {
                 return createRefusal(
                         ErrorCode.CONFIRMATION_REQUIRED,
-                        "a node has recorded a revocation that the newest history lacks; replace every token with --force");
+                        "the nodes have recorded two histories of members and tokens; accept the loss of one with --force");
             }
             if (newToken == null && !survey.hasMajorityOfRecords()) {
                 return createRefusal(

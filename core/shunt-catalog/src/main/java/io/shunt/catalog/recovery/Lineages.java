@@ -36,6 +36,7 @@ public final class Lineages {
                         .setOriginalCatalogId(getOriginalCatalogId(lostTopology))
                         .setHighestVersion(version)
                         .setHighestEpoch(lostTopology.getEpoch())
+                        .setGenerationNumber(current.getGenerationNumber())
                         .setStationsLostAtMillis(current.getStationsLostAtMillis())
                         .setVersionFloor(lastReservedVersion == 0 ? 0 : lastReservedVersion + SAFETY_MARGIN));
         lostTopology.getAmbiguousVersionsList().stream()

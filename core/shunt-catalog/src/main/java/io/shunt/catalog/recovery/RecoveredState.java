@@ -34,7 +34,7 @@ final class RecoveredState {
     /** Returns whether the log has every rule version that the surveyed witnesses have recorded. */
     boolean hasRecordedVersions() {
         return log.stored().topology().getCatalogId() == summary.getTopology().getCatalogId()
-                && log.stored().hasVersion(summary.getHead().getId());
+                && survey.listRecordedVersions().stream().allMatch(log.stored()::hasVersion);
     }
 
     /**
@@ -85,6 +85,7 @@ final class RecoveredState {
                 topology,
                 newest,
                 Math.max(summary.getHighestVersion(), log.stored().getPublishedVersion()));
+        topology.getLineageBuilder().setGenerationNumber(generation.getNumber());
         if (newToken != null) {
             assumeLoss(topology, newToken, wallTimeMillis);
         } else {
@@ -115,7 +116,7 @@ final class RecoveredState {
         CatalogState stored = log.stored();
         long provenVersion = Math.max(log.applied().headVersion(), stored.activeVersion());
         if (hasRecordedVersions()) {
-            provenVersion = Math.max(provenVersion, summary.getHead().getId().getVersion());
+            provenVersion = Math.max(provenVersion, survey.getHighestRecordedVersion());
         }
         List<StoredVersion> unproven = stored.listVersions(provenVersion, stored.headVersion());
         return unproven.isEmpty()

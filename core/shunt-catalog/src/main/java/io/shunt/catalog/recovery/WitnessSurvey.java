@@ -9,13 +9,16 @@ import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.CatalogGeneration;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.HistoryHead;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -43,6 +46,8 @@ final class WitnessSurvey {
     private final Set<String> idsWithRecord = new HashSet<>();
     private final Set<String> promisedIds = new HashSet<>();
     private final Set<Long> revokedTokenIds = new HashSet<>();
+    private final Set<HistoryHead> heads = new HashSet<>();
+    private final NavigableMap<Long, Long> epochByGenerationNumber = new TreeMap<>();
     private final WitnessRecord.Builder summary = WitnessRecord.newBuilder();
     private CatalogGeneration generation = CatalogGeneration.getDefaultInstance();
     private long lastAnswerNanos;
@@ -82,9 +87,38 @@ final class WitnessSurvey {
         return answeredIds.contains(nodeId) ? memberById.get(nodeId) : null;
     }
 
-    /** Returns whether the newest topology lacks a recorded revocation, which only old disks on most witnesses can cause. */
-    boolean hasLostRevocation() {
-        return revokedTokenIds.stream().anyMatch(id -> RevokedTokens.lacksRevocation(summary.getTopology(), id));
+    /**
+     * Returns the versions that a log must have. A seal does not supersede earlier records, because old disks may have
+     * continued its log before most witnesses had recorded it.
+     */
+    List<VersionId> listRecordedVersions() {
+        long minNumber = Math.min(
+                summary.getHead().getGenerationNumber(),
+                summary.getTopology().getLineage().getGenerationNumber());
+        return heads.stream()
+                .filter(head -> head.getGenerationNumber() >= minNumber)
+                .map(HistoryHead::getId)
+                .toList();
+    }
+
+    long getHighestRecordedVersion() {
+        return listRecordedVersions().stream()
+                .mapToLong(VersionId::getVersion)
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns whether a recorded topology is evidently no ancestor of the newest one. */
+    boolean hasDivergentTopology() {
+        ClusterState newest = summary.getTopology();
+        return revokedTokenIds.stream().anyMatch(id -> RevokedTokens.lacksRevocation(newest, id))
+                || epochByGenerationNumber
+                        .subMap(
+                                newest.getLineage().getGenerationNumber(),
+                                newest.getGeneration().getNumber())
+                        .values()
+                        .stream()
+                        .anyMatch(epoch -> epoch >= newest.getEpoch());
     }
 
     boolean hasRecord(String nodeId) {
@@ -126,6 +160,11 @@ final class WitnessSurvey {
         }
         if (record.hasTopology()) {
             idsWithRecord.add(nodeId);
+            heads.add(record.getHead());
+            epochByGenerationNumber.merge(
+                    record.getTopology().getGeneration().getNumber(),
+                    record.getTopology().getEpoch(),
+                    Math::max);
             revokedTokenIds.addAll(record.getTopology().getRevokedTokenIdsList());
         }
         if (generation.getNumber() > 0 && record.getGeneration().equals(generation)) {

@@ -121,7 +121,7 @@ public final class CatalogWitness implements Component {
             answerRequest(sender, envelope.getWitness().getRequest());
         } else if (envelope.getWitness().hasSurveyRequest()) {
             CatalogGeneration generation = envelope.getWitness().getSurveyRequest();
-            if (generation.getNumber() > record.getGeneration().getNumber()) {
+            if (Generations.isRecoverySuccessor(generation, record.getGeneration())) {
                 record = record.toBuilder()
                         .setGeneration(generation)
                         .setPosition(Generations.SEED_POSITION)
