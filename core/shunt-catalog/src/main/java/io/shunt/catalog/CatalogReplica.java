@@ -31,9 +31,7 @@ import io.shunt.protocol.wire.PinReply;
 import io.shunt.protocol.wire.PinRequest;
 import io.shunt.protocol.wire.RecoveryRequest;
 import io.shunt.protocol.wire.RecoveryResult;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import io.shunt.protocol.wire.WitnessReply;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
@@ -211,6 +209,7 @@ public final class CatalogReplica implements Component {
                 }
                 exchange.onMessage(sender, message);
                 subscription.onMessage(sender, envelope, delayNanos);
+                announceToLaggingWitness(sender, envelope.getWitness().getReply());
                 replica.lostState().onMessage(sender, envelope.getWitness());
                 replica.barrier().getWitnesses().onMessage(sender, envelope, delayNanos);
                 replica.blobs().onMessage(sender, message);
@@ -278,7 +277,8 @@ public final class CatalogReplica implements Component {
 
     /** A write-back of an epoch that this replica lacks is answered once it has that topology. */
     private void onPinRequest(Peer coordinator, PinRequest request) {
-        if ((isCurrent || isCrossingSeal) && request.getPosition().getEpoch() > known.topology().getEpoch()) {
+        if ((isCurrent || isCrossingSeal)
+                && request.getPosition().getEpoch() > known.topology().getEpoch()) {
             exchange.resolveEpoch(
                     coordinator,
                     request.getPosition(),
@@ -352,6 +352,15 @@ public final class CatalogReplica implements Component {
                             Executors.callable(() -> replica.table().advanceToActive(replica.getState())),
                             _ -> {},
                             exception -> LOG.error("cannot apply version={}", state.activeVersion(), exception));
+        }
+    }
+
+    /** A witness may follow a replica that lags, and a change waits for the witness. */
+    private void announceToLaggingWitness(Peer witness, WitnessReply reply) {
+        if (reply.getId() != 0
+                && reply.getEpoch() < replica.getState().topology().getEpoch()
+                && replica.canPropose()) {
+            announce(witness);
         }
     }
 

@@ -138,8 +138,13 @@ public final class LostStateDetector {
         if (recorded.getNumber() != generation.getNumber()) {
             return recorded.getNumber() > generation.getNumber();
         }
+        // In a running catalog, another topology of the same epoch may come from a diverged follower, which stops
+        // itself.
+        boolean isStarting = phase == Phase.SURVEYING || phase == Phase.COMPARING;
         if (reply.getEpoch() > epoch
-                || (reply.getEpoch() == epoch && !reply.getTopologyHash().equals(state.topologyHash()))) {
+                || (isStarting
+                        && reply.getEpoch() == epoch
+                        && !reply.getTopologyHash().equals(state.topologyHash()))) {
             return true;
         }
         boolean lacksVersion = reply.getHead().getGenerationNumber() == generation.getNumber()
