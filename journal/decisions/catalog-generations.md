@@ -16,7 +16,7 @@ Prevent splits, and merge nothing.
 - A recovery is the first phase of Paxos on the witnesses: they promise a generation and return their records. A read-only survey precedes it, so a refusal fences nothing.
 - A change of the topology waits until the previous one is on most witnesses. Otherwise two changes of the witnesses could leave a recovery with a majority that has neither. Revocations are exempt.
 
-`models/generation.pml` checks this, with one failing variant for each rule.
+`models/generation.pml` and `models/pin-seal.pml` check this, apart from changes of the witnesses, each with naive variants that fail.
 
 ## Options
 
@@ -37,6 +37,11 @@ Prevent splits, and merge nothing.
 - Fields of `ClusterState` that only the merges used cannot be deleted. Stored commands name their base by a hash of the encoding, and unknown fields are encoded in another order.
 - A survivor often stores the last acknowledged version without knowing that it is committed. A recovery therefore reads the unapplied entries, and keeps the versions that a witness or a later activation proves.
 - A leader that was cut off from most workers could acknowledge nothing, although its followers reached them. It now steps down after 3 s.
+
+## Measured
+
+One run on real processes went from three replicas to five and back to three others, with a screen every 20 ms and a rule change every 300 ms, on five shared cores.
+All 1,069 screens had the right verdict, the slowest took 195 ms, and the 93 versions were consecutive.
 
 ## The cost
 

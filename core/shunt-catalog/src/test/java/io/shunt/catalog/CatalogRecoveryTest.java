@@ -292,6 +292,7 @@ class CatalogRecoveryTest {
 
         assertThat(pinTopology().getMembersList()).isEqualTo(cluster.clusterFile.getMembersList());
         assertThat(pinTopology().getGroupsList()).isEqualTo(cluster.clusterFile.getGroupsList());
+        assertThat(pinTopology().getLineage().getStationsLostAtMillis()).isPositive();
     }
 
     @Test

@@ -208,6 +208,18 @@ class UnrecordedChangeTest {
         assertThat(cluster.replicaById.values()).allMatch(replica -> replica.getUnreadyReason() == null);
     }
 
+    @Test
+    void leaderThatReachesFewWitnessesStepsDown() {
+        startCluster(3);
+        var _ = cluster.network.partition(List.of("catalog-0"), INTAKE_IDS);
+        CompletableFuture<CatalogResponse> response = cluster.startCall(createUpsert("coral"));
+
+        cluster.runUntil(() -> cluster.getLog(0).stepDownCount > 0);
+        cluster.log.setLeader("catalog-1");
+
+        assertThat(cluster.await(response).getVersion()).isEqualTo(2);
+    }
+
     private void startCluster(int replicaCount) {
         cluster = new TestCluster(replicaCount, 1);
         cluster.upsert("ivory");

@@ -347,6 +347,21 @@ class WitnessTest {
         assertThat(record.getPosition().getEntryTerm()).isEqualTo(1);
     }
 
+    /** Release 0.3.0 wrote it. Most of its reserved space is truncated. */
+    @Test
+    void readsAFileOfFormat2() throws Exception {
+        WitnessRecord record = new WitnessFile(
+                        Path.of(getClass().getResource("format-2.witness").toURI()))
+                .readRecord();
+
+        assertThat(record.getHead().getId().getVersion()).isEqualTo(2);
+        assertThat(record.getGeneration().getId())
+                .isEqualTo(record.getTopology().getCatalogId());
+        assertThat(record.getTopology().getTokensList())
+                .map(TokenGrant::getName)
+                .containsExactly("second");
+    }
+
     @Test
     void readsAnUnreadableFileAsEmpty(@TempDir Path directory) throws IOException {
         assertThat(new WitnessFile(directory).readRecord()).isEqualTo(WitnessRecord.getDefaultInstance());

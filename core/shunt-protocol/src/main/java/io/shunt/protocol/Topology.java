@@ -119,7 +119,7 @@ public final class Topology {
                 && from.isBefore(Instant.ofEpochMilli(lostAtMillis))) {
             throw new ShuntException(
                     ErrorCode.INPUT_UNAVAILABLE,
-                    "from=%s precedes the forced recovery of the catalog at %s, which may have lost stations; to accept that, run: shunt catalog accept-loss"
+                    "from=%s precedes the recovery of the catalog at %s, which may have lost stations; to accept that, run: shunt catalog accept-loss"
                             .formatted(from, Instant.ofEpochMilli(lostAtMillis)));
         }
     }

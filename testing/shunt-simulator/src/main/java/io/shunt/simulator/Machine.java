@@ -30,6 +30,7 @@ import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.VirtualScheduler;
 import io.shunt.workload.Fault;
 import io.shunt.workload.Node;
+import io.shunt.workload.Role;
 import io.shunt.workload.report.Measurements;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -191,11 +192,15 @@ final class Machine {
 
     void snapshotDisk(int snapshotId) {
         snapshotById.put(snapshotId, disk.copy());
+        environment.consensus().snapshotDisk(node.id(), snapshotId);
     }
 
     void replaceDisk(Fault.Disk state, int snapshotId) {
         if (state != Fault.Disk.KEEP) {
             witnessStore = new WitnessStore.InMemory();
+        }
+        if (state != Fault.Disk.KEEP && node.role() == Role.CATALOG) {
+            environment.consensus().replaceDisk(node.id(), state, snapshotId);
         }
         disk = switch (state) {
             case KEEP -> disk;

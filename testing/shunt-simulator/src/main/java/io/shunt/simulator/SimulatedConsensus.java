@@ -16,7 +16,10 @@ import io.shunt.protocol.wire.LogPosition;
 import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.VirtualScheduler;
+import io.shunt.workload.Fault;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stands in for Raft with one global list of committed commands. It commits only while its leader reaches a majority,
  * and exercises what {@link ReplicatedLog} allows: lagging followers, a deposed leader that does not know it, a failed
- * append that commits later, and catch-up by snapshot. It cannot lose a commit. Its only messages are those
+ * append that commits later, and catch-up by snapshot. It loses a commit only if every disk is old. Its only messages are those
  * to the witnesses, which a commit and a restarted replica need while some replica is out of reach.
  */
 final class SimulatedConsensus {
@@ -47,6 +50,11 @@ final class SimulatedConsensus {
     private final Map<String, Replica> replicaById = new TreeMap<>();
     private final List<ByteString> committed = new ArrayList<>();
     private final List<Proposal> proposals = new ArrayList<>();
+
+    private final Map<String, Integer> commandCountBySnapshot = new HashMap<>();
+
+    /** The lengths of the logs on old or empty disks, until their replicas have caught up. */
+    private final Map<String, Integer> commandCountByReplacedId = new HashMap<>();
 
     private @Nullable Replica leader;
     private long term;
@@ -72,6 +80,23 @@ final class SimulatedConsensus {
     @Nullable
     String getLeaderId() {
         return leader == null ? null : leader.id;
+    }
+
+    void snapshotDisk(String nodeId, int snapshotId) {
+        commandCountBySnapshot.put(nodeId + "/" + snapshotId, committed.size());
+    }
+
+    /** Gives a stopped replica an old or empty disk. Generations are not simulated, so one disk must have a log. */
+    void replaceDisk(String nodeId, Fault.Disk disk, int snapshotId) {
+        commandCountByReplacedId.put(
+                nodeId, disk == Fault.Disk.OLD ? commandCountBySnapshot.getOrDefault(nodeId + "/" + snapshotId, 0) : 0);
+        int longestCount = Collections.max(commandCountByReplacedId.values());
+        if (commandCountByReplacedId.size() == replicaCount && longestCount > 0) {
+            committed
+                    .subList(Math.min(longestCount, committed.size()), committed.size())
+                    .clear();
+            proposals.clear();
+        }
     }
 
     /** Sets the probability that a follower learns nothing in one tick. */
@@ -321,6 +346,9 @@ final class SimulatedConsensus {
         private void setStatus(@Nullable String leaderId, boolean isCaughtUp) {
             knownLeaderId = leaderId;
             caughtUp = isCaughtUp;
+            if (isCaughtUp) {
+                commandCountByReplacedId.remove(id);
+            }
             onStatusChanged.run();
         }
     }

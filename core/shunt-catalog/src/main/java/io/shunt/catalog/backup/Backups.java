@@ -106,7 +106,8 @@ public final class Backups {
         if (page.getIsLast() && command.getVersionsCount() == 0) {
             checkAlreadyRestored(state, options, backupHead.getVersion());
         } else if (page.getIsLast()) {
-            command.setTopology(restoreTopology(state.topology(), page.getTopology(), head.getVersion(), options))
+            command.setTopology(restoreTopology(
+                            state.topology(), page.getTopology(), head.getVersion(), options, wallTimeMillis))
                     .setActivatedVersion(head.getVersion());
             Lineages.republishIfSuperseded(command, backupHead, wallTimeMillis);
         } else if (command.getVersionsCount() > 0
@@ -230,7 +231,11 @@ public final class Backups {
 
     /** The backup's tokens are never restored, because any of them may have been revoked since. */
     private static ClusterState restoreTopology(
-            ClusterState current, ClusterState backup, long backupVersion, RestoreOptions options) {
+            ClusterState current,
+            ClusterState backup,
+            long backupVersion,
+            RestoreOptions options,
+            long wallTimeMillis) {
         CatalogLineage lineage = current.getLineage();
         if (hasSurvivors(current, backup.getEpoch(), backupVersion)
                 && options.equals(RestoreOptions.getDefaultInstance())) {
@@ -251,6 +256,10 @@ public final class Backups {
             restoreStations(topology, backup);
         }
         Lineages.continueLineage(topology, backup, floor);
+        if (retiresStations(current, backup)) {
+            // The cluster file may only be out of date, and an omitted station may still have scans.
+            topology.getLineageBuilder().setStationsLostAtMillis(wallTimeMillis);
+        }
         return TopologyChanges.apply(
                 topology.build(),
                 CatalogRequest.newBuilder()

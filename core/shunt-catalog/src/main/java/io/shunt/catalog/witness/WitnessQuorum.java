@@ -53,12 +53,14 @@ public final class WitnessQuorum implements Component {
     private final ReplicatedLog.StateMachine stateMachine;
     private final Map<Long, Round> roundById = new HashMap<>();
     private Map<String, Witness> witnessById = new LinkedHashMap<>();
+    private long lastReplyNanos;
     private ClusterState topology = ClusterState.getDefaultInstance();
 
     private static final class Witness {
         final Peer peer;
         long nextRefreshNanos;
         boolean isSilent;
+        long askedNanos;
         boolean hasLaterGeneration;
         HistoryHead head = HistoryHead.getDefaultInstance();
 
@@ -156,6 +158,7 @@ public final class WitnessQuorum implements Component {
         witness.hasLaterGeneration = reply.getIsSuperseded();
         witness.head = reply.getHead();
         witness.isSilent = false;
+        lastReplyNanos = loop.nanoTime();
         witness.nextRefreshNanos = loop.nanoTime();
         Round round = roundById.get(reply.getId());
         if (round != null && !reply.getIsSuperseded()) {
@@ -206,12 +209,21 @@ public final class WitnessQuorum implements Component {
     private void sendRequest(Witness witness, WitnessRequest.Builder request) {
         if (witness.peer.isWritable()) {
             witness.isSilent = true;
+            witness.askedNanos = loop.nanoTime();
             long catalogId = stateMachine.getCatalogId() == 0 ? topology.getCatalogId() : stateMachine.getCatalogId();
             request.setCatalogId(catalogId).setGeneration(log.getGeneration(catalogId));
             witness.peer.send(Envelope.newBuilder()
                     .setWitness(WitnessMessage.newBuilder().setRequest(request))
                     .build());
         }
+    }
+
+    /** While replies still arrive, this replica may be the slow side, and repeated requests would saturate it. */
+    private boolean mayHaveQueuedReply(Witness witness) {
+        long now = loop.nanoTime();
+        return witness.isSilent
+                && now - lastReplyNanos < RETRY_DELAY_NANOS / 2
+                && now - witness.askedNanos < REFRESH_RETRY_DELAY_NANOS;
     }
 
     /** Repeats a request to the witnesses whose replies it has not counted. */
@@ -236,11 +248,13 @@ public final class WitnessQuorum implements Component {
 
         void sendBatch() {
             if (sendQueue.isEmpty()) {
+                boolean isFirstPass = passCount++ == 0;
                 // The first pass asks little more than a majority, and prefers those that answer.
                 witnessById.values().stream()
-                        .filter(witness -> !replyById.containsKey(witness.peer.getId()))
+                        .filter(witness -> !replyById.containsKey(witness.peer.getId())
+                                && (isFirstPass || !mayHaveQueuedReply(witness)))
                         .sorted(Comparator.comparing(witness -> witness.isSilent))
-                        .limit(passCount++ == 0 ? witnessById.size() / 2 + BATCH_SIZE : witnessById.size())
+                        .limit(isFirstPass ? witnessById.size() / 2 + BATCH_SIZE : witnessById.size())
                         .forEach(sendQueue::add);
             }
             for (int count = 0; count < BATCH_SIZE && !sendQueue.isEmpty(); count++) {
