@@ -9,11 +9,13 @@ The journal records how Shunt came to be as it is, including the options that fa
 
 - [Admission and shedding](decisions/admission-estimates.md)
 - [The baseline](decisions/baseline.md)
+- [The baseline of `peak-cell`](decisions/peak-baseline.md)
 - [Catalog generations](decisions/catalog-generations.md)
 - [Recovering a lost catalog](decisions/catalog-recovery.md)
 - [Catalog replicas on old disks](decisions/catalog-rejoin.md)
 - [Restarting a catalog majority without its dead replicas](decisions/catalog-witnesses.md)
 - [Checking that sweeps are complete](decisions/checker-coverage.md)
+- [The checker's speed](decisions/checker-speed.md)
 - [Enforcing the deadline in the client](decisions/client-deadline.md)
 - [Client: failover and the order of versions](decisions/client-failover.md)
 - [Cold start](decisions/cold-start.md)

@@ -22,6 +22,25 @@ At 1,000 machines and 400,000 scans/s for one second, with the first row's costs
 miss, and 250 gave 97 ms with 1.4%. With the second row's costs, on a later commit, and 84 or 168 coordinators, the first rule change is never acknowledged.
 That was a defect of the product; see [rule-distribution.md](rule-distribution.md#congestion-collapse-at-584-workers).
 
+### Two cost profiles
+
+The costs chosen above, now the profile `high`, charge coordinators almost twice their real CPU time. At 60,000 scans/s they missed 48% of screens, where
+real machines missed 0.005%. The profile `calibrated` halves the costs of packets, and charges 170 µs for a worker's wake-up and 50 µs for a coordinator's.
+Those values were fitted to the full fleet. They were then compared, unchanged, with [real processes](peak-baseline.md) on `peak-cell` at 4,000 scans/s, one run each:
+
+| | Real | `calibrated` | `high` |
+| --- | --- | --- | --- |
+| Engine cores: coordinators | 1.02 | 0.99 | 1.85 |
+| Intake nodes | 2.1 | 2.5 | 1.9 |
+| Rule and mixed workers | 0.7 | 0.8 | 0.8 |
+| Catalog | 0.35 | 0.18 | 0.31 |
+| Packets/s | 18,400 | 19,300 | 18,900 |
+| `belt` p50 / p99, ms | 23 / 56 | 19 / 41 | 21 / 44 |
+| `sweep` p50 / p99, ms | 52 / 118 | 45 / 97 | 49 / 105 |
+
+Both profiles understate the tail. Miss rates near saturation were not compared, because the real run at 6,600 scans/s was void.
+The fault tests keep `high`, under which overload is easier to provoke.
+
 ## Speed
 
 The goal of `rack-stampede` in under a minute is missed: it takes about 200 CPU seconds. The profile is flat. No method has over 4%,
