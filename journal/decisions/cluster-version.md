@@ -19,3 +19,15 @@ node that has not learned the cluster version, the Raft log and a rule transfer,
 
 A node exits only if a peer reports a *cluster* version that it lacks, and only while it starts. If a disjoint range of protocol versions
 sufficed, one node of a wrong release could stop the others.
+
+## Hashes
+
+The hashes of the topology, of a backup page and of a request's header were taken over a re-serialized message. A release that lacked
+one field would have reported diverged replicas or a corrupt backup. Keeping the stored bytes beside each topology would have changed every
+proposer of a command. Sorting the fields by number reproduces the writer's bytes from the parsed message, and keeps all stored hashes valid.
+
+## Check
+
+Seven real processes went through an upgrade to a copy of 644d1e8e whose only change was the range 5 to 6, without load. A catalog replica
+was rolled back and upgraded again. The finalization was refused while a node was down, and afterwards an older worker and an older
+replica exited with the cause. The older command line still worked. No gated change existed yet, so none was exercised.

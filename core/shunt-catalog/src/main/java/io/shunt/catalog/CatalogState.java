@@ -1,5 +1,6 @@
 package io.shunt.catalog;
 
+import io.shunt.protocol.codec.CanonicalEncoding;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -151,7 +152,7 @@ public record CatalogState(
         return CatalogStateId.newBuilder()
                 .setCatalogId(topology.getCatalogId())
                 .setEpoch(topology.getEpoch())
-                .setTopologyHash(Sha256.hash(topology.toByteString()))
+                .setTopologyHash(Sha256.hash(CanonicalEncoding.encode(topology)))
                 .build();
     }
 

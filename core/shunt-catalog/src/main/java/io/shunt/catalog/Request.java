@@ -1,5 +1,6 @@
 package io.shunt.catalog;
 
+import io.shunt.protocol.codec.CanonicalEncoding;
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.history.ChangeCache;
 import io.shunt.catalog.history.ContentHashes;
@@ -75,7 +76,7 @@ public final class Request {
                     .clearBaseVersion()
                     .clearAllowMassDelete()
                     .build();
-            contentHash = ContentHashes.extend(Sha256.hash(content.toByteString()), payload);
+            contentHash = ContentHashes.extend(Sha256.hash(CanonicalEncoding.encode(content)), payload);
         }
         return contentHash;
     }

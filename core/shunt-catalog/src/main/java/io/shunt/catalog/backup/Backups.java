@@ -1,5 +1,6 @@
 package io.shunt.catalog.backup;
 
+import io.shunt.protocol.codec.CanonicalEncoding;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.CatalogState;
@@ -120,7 +121,7 @@ public final class Backups {
 
     /** Returns {@code page} as a file stores it. A version's content hash covers only its rules. */
     public static BackupPage addChecksum(BackupPage page) {
-        return page.toBuilder().setChecksum(Sha256.hash(page.toByteString())).build();
+        return page.toBuilder().setChecksum(Sha256.hash(CanonicalEncoding.encode(page))).build();
     }
 
     /** Reverses {@link #addChecksum}, or throws {@link ShuntException}. */
@@ -128,7 +129,7 @@ public final class Backups {
         BackupPage page = stored.toBuilder().clearChecksum().build();
         boolean hasChecksum = stored.getFormatVersion() >= FIRST_CHECKSUM_FORMAT_VERSION
                 || !stored.getChecksum().isEmpty();
-        if (hasChecksum && !stored.getChecksum().equals(Sha256.hash(page.toByteString()))) {
+        if (hasChecksum && !stored.getChecksum().equals(Sha256.hash(CanonicalEncoding.encode(page)))) {
             throw ShuntException.invalidArgument("the backup is corrupt: a page does not match its checksum");
         }
         return page;

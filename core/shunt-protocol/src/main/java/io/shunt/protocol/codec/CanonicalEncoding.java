@@ -1,0 +1,53 @@
+package io.shunt.protocol.codec;
+
+import java.util.TreeMap;
+import java.util.ArrayList;
+import java.io.IOException;
+import com.google.protobuf.ByteString;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import com.google.protobuf.CodedInputStream;
+import java.util.List;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import com.google.protobuf.WireFormat;
+
+/**
+ * Encodes a message to the same bytes in every release, for a hash that is stored or compared. Protobuf writes the fields
+ * that a release does not know after all others. This puts them back in order of number, as their writer had them.
+ */
+public final class CanonicalEncoding {
+    private CanonicalEncoding() {}
+
+    public static ByteString encode(Message message) {
+        try {
+            return sortFields(message.toByteString(), message.getDescriptorForType());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static ByteString sortFields(ByteString message, Descriptor type) throws IOException {
+        Map<Integer, List<ByteString>> partsByNumber = new TreeMap<>();
+        CodedInputStream input = message.newCodedInput();
+        while (!input.isAtEnd()) {
+            int offset = input.getTotalBytesRead();
+            int tag = input.readTag();
+            int number = WireFormat.getTagFieldNumber(tag);
+            FieldDescriptor field = type.findFieldByNumber(number);
+            List<ByteString> parts = partsByNumber.computeIfAbsent(number, _ -> new ArrayList<>());
+            if (field != null && field.getType() == FieldDescriptor.Type.MESSAGE && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+                int length = input.readRawVarint32();
+                int contentOffset = input.getTotalBytesRead();
+                input.skipRawBytes(length);
+                parts.add(message.substring(offset, contentOffset));
+                parts.add(sortFields(message.substring(contentOffset, contentOffset + length), field.getMessageType()));
+            } else {
+                input.skipField(tag);
+                parts.add(message.substring(offset, input.getTotalBytesRead()));
+            }
+        }
+        return ByteString.copyFrom(partsByNumber.values().stream().flatMap(List::stream).toList());
+    }
+}
