@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class RollbackDetector {
     private static final long REPORT_INTERVAL_NANOS = SECONDS.toNanos(1);
     /** Lets each of a few commits be reported before it is acknowledged. */
-    private static final int REPORT_BURST_SIZE = 10;
+    private static final int MAX_REPORT_BURST_SIZE = 10;
+
+    /** When the load starts, all intake nodes send their bursts at once, and pins wait behind them. */
+    private static final int FLEET_REPORT_BURST_SIZE = 800;
     /** An unchanged report is repeated after this many intervals, for a witness that has missed it. */
     private static final int MAX_IDLE_INTERVAL_COUNT = 5;
 
@@ -40,7 +43,7 @@ final class RollbackDetector {
     private final NodeContext context;
     private final ScanStore store;
     private final Collection<GroupReplica> replicas;
-    private final RateLimiter reportLimiter = new RateLimiter(REPORT_INTERVAL_NANOS, REPORT_BURST_SIZE);
+    private RateLimiter reportLimiter = new RateLimiter(REPORT_INTERVAL_NANOS, 1);
     private final Set<String> silentWitnessIds = new LinkedHashSet<>();
     /** Only these get reports, which replace what they know of the previous process. */
     private final List<String> answeredWitnessIds = new ArrayList<>();
@@ -68,7 +71,8 @@ final class RollbackDetector {
     }
 
     /** Called once, when the replicas of the catalog's groups exist. */
-    void start(List<String> witnessIds) {
+    void start(List<String> witnessIds, int intakeCount) {
+reportLimiter = new RateLimiter(REPORT_INTERVAL_NANOS, Math.clamp(FLEET_REPORT_BURST_SIZE / Math.max(1, intakeCount), 1, MAX_REPORT_BURST_SIZE));
         isStarted = true;
         silentWitnessIds.addAll(witnessIds);
         context.loop().schedule(REPLY_TIMEOUT_NANOS, () -> {

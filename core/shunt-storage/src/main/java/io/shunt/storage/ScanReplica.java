@@ -216,7 +216,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         if (previous.getEpoch() == 0) {
             rollbackDetector.start(topology.getMembers(NodeRole.CATALOG).stream()
                     .map(Member::getId)
-                    .toList());
+                    .toList(), topology.getMembers(NodeRole.INTAKE).size());
         }
     }
 
