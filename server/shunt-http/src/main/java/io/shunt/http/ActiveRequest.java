@@ -295,7 +295,7 @@ final class ActiveRequest {
             query = null;
         }
         replyStarted = true;
-        keepAlive = writer.start(head.protocolVersion(), keepAlive);
+        keepAlive = writer.start(head.protocolVersion(), keepAlive && !server.router().getGracefulStop().isStopping());
     }
 
     private void endIfComplete() {

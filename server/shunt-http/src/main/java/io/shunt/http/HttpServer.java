@@ -138,6 +138,17 @@ public final class HttpServer implements AutoCloseable {
         bulkExecutor.shutdownNow();
     }
 
+    /** Ends each connection after its next reply, so that callers move. Call it when the backend starts to report unready. */
+    public void beginStop() {
+        context.router().getGracefulStop().beginStop(System.nanoTime());
+    }
+
+    /** Follows {@link #beginStop}, and keeps serving until a load balancer, if there is one, sends no more requests. Returns whether it waited. */
+public boolean awaitBalancer() throws InterruptedException { boolean hasWaited = false;
+        while (!context.router().getGracefulStop().canClose(System.nanoTime())) {
+            Thread.sleep(20); hasWaited = true; } return hasWaited;
+    }
+
     private void acceptConnection(Channel channel) {
         var _ = channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
         if (connectionCount.incrementAndGet() > context.limits().maxConnectionCount()) {

@@ -19,13 +19,15 @@ import java.util.function.Function;
 
 /** Readiness, status, metrics and traces. */
 final class MonitoringRoutes {
-    private static final Duration COLLECTION_TIMEOUT = Duration.ofSeconds(5);
+    static final String READINESS_PATH = "/health/ready";
+
+private static final Duration COLLECTION_TIMEOUT = Duration.ofSeconds(5);
 
     private MonitoringRoutes() {}
 
     static List<Route> createRoutes(Backend backend) {
         return List.of(
-                Route.createPublicGet("/health/ready", _ -> createReadinessReply(backend.checkReadiness())),
+                Route.createPublicGet(READINESS_PATH, _ -> createReadinessReply(backend.checkReadiness())),
                 Route.createGet("/metrics", exchange -> getMetrics(exchange, /* allNodes= */ false)),
                 Route.createGet("/metrics/cluster", exchange -> getMetrics(exchange, /* allNodes= */ true)),
                 Route.createGet("/v1/status", MonitoringRoutes::getStatus),

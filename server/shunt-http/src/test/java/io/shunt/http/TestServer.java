@@ -1,5 +1,9 @@
 package io.shunt.http;
 
+import io.shunt.http.HttpLimits;
+import io.shunt.http.HttpServer;
+import io.shunt.http.CoordinatorBackend;
+import io.shunt.http.Backend;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -61,7 +65,9 @@ final class TestServer implements AutoCloseable, Component {
         return backend;
     }
 
-    int getPort() {
+    void beginStop() { server.beginStop(); }
+
+int getPort() {
         return server.getPort();
     }
 

@@ -26,7 +26,7 @@ import java.util.function.Consumer;
  */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
-    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(45);
     private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration REAP_TIMEOUT = Duration.ofSeconds(1);
     private static final int LAUNCHES_PER_PROCESS_FILE_WRITE = 16;
