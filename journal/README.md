@@ -79,6 +79,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Sweeps that starved on the fastest workers](decisions/surge.md)
 - [Halving the client's constants, and a hot replica group](decisions/thin-client.md)
 - [When a revocation takes effect](decisions/token-revocation.md)
+- [Topologies and rule versions in a fleet of thousands](decisions/topology-distribution.md)
 - [Transport: event loop, dead connections and TLS](decisions/transport.md)
 - [Doubtful scans match, and doubtful items are refused](decisions/doubtful-items-and-scans.md)
 - [Each rule version has a matching version](decisions/pinned-matching-version.md)

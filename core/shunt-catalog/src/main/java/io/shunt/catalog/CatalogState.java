@@ -1,12 +1,12 @@
 package io.shunt.catalog;
 
-import io.shunt.protocol.codec.CanonicalEncoding;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.history.HistoryLimits;
 import io.shunt.protocol.ProtocolVersions;
+import io.shunt.protocol.codec.CanonicalEncoding;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.Sha256;
 import io.shunt.protocol.wire.Announcement;

@@ -1,9 +1,9 @@
 package io.shunt.catalog;
 
-import io.shunt.protocol.codec.CanonicalEncoding;
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.history.ChangeCache;
 import io.shunt.catalog.history.ContentHashes;
+import io.shunt.protocol.codec.CanonicalEncoding;
 import io.shunt.protocol.codec.Sha256;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ChangeRules;

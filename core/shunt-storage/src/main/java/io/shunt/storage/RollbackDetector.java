@@ -72,7 +72,9 @@ final class RollbackDetector {
 
     /** Called once, when the replicas of the catalog's groups exist. */
     void start(List<String> witnessIds, int intakeCount) {
-reportLimiter = new RateLimiter(REPORT_INTERVAL_NANOS, Math.clamp(FLEET_REPORT_BURST_SIZE / Math.max(1, intakeCount), 1, MAX_REPORT_BURST_SIZE));
+        reportLimiter = new RateLimiter(
+                REPORT_INTERVAL_NANOS,
+                Math.clamp(FLEET_REPORT_BURST_SIZE / Math.max(1, intakeCount), 1, MAX_REPORT_BURST_SIZE));
         isStarted = true;
         silentWitnessIds.addAll(witnessIds);
         context.loop().schedule(REPLY_TIMEOUT_NANOS, () -> {

@@ -214,9 +214,11 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 .map(Member::getId)
                 .toList());
         if (previous.getEpoch() == 0) {
-            rollbackDetector.start(topology.getMembers(NodeRole.CATALOG).stream()
-                    .map(Member::getId)
-                    .toList(), topology.getMembers(NodeRole.INTAKE).size());
+            rollbackDetector.start(
+                    topology.getMembers(NodeRole.CATALOG).stream()
+                            .map(Member::getId)
+                            .toList(),
+                    topology.getMembers(NodeRole.INTAKE).size());
         }
     }
 

@@ -295,7 +295,9 @@ final class ActiveRequest {
             query = null;
         }
         replyStarted = true;
-        keepAlive = writer.start(head.protocolVersion(), keepAlive && !server.router().getGracefulStop().isStopping());
+        keepAlive = writer.start(
+                head.protocolVersion(),
+                keepAlive && !server.router().getGracefulStop().isStopping());
     }
 
     private void endIfComplete() {

@@ -1,11 +1,13 @@
 package io.shunt.http;
 
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps a stopping server open until its load balancer has taken it out of service. The server's readiness probes show
  * whether there is a balancer, so a server without one stops at once. Thread-safe.
@@ -57,9 +59,11 @@ final class GracefulStop {
                 .mapToLong(index -> probeTimesNanos.get(index) - probeTimesNanos.get(index - 1))
                 .max()
                 .orElse(0);
-        boolean hasBalancer = probeTimesNanos.size() >= FAILED_PROBE_COUNT && startNanos - probeTimesNanos.getLast() <= 2 * periodNanos;
+        boolean hasBalancer = probeTimesNanos.size() >= FAILED_PROBE_COUNT
+                && startNanos - probeTimesNanos.getLast() <= 2 * periodNanos;
         return !hasBalancer
                 || nowNanos - startNanos >= MAX_DELAY_NANOS
-                || (nowNanos - startNanos > FAILED_PROBE_COUNT * periodNanos && nowNanos - lastRequestNanos >= IDLE_NANOS);
+                || (nowNanos - startNanos > FAILED_PROBE_COUNT * periodNanos
+                        && nowNanos - lastRequestNanos >= IDLE_NANOS);
     }
 }

@@ -144,9 +144,13 @@ public final class HttpServer implements AutoCloseable {
     }
 
     /** Follows {@link #beginStop}, and keeps serving until a load balancer, if there is one, sends no more requests. Returns whether it waited. */
-public boolean awaitBalancer() throws InterruptedException { boolean hasWaited = false;
+    public boolean awaitBalancer() throws InterruptedException {
+        boolean hasWaited = false;
         while (!context.router().getGracefulStop().canClose(System.nanoTime())) {
-            Thread.sleep(20); hasWaited = true; } return hasWaited;
+            Thread.sleep(20);
+            hasWaited = true;
+        }
+        return hasWaited;
     }
 
     private void acceptConnection(Channel channel) {

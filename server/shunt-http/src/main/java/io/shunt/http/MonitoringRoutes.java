@@ -21,7 +21,7 @@ import java.util.function.Function;
 final class MonitoringRoutes {
     static final String READINESS_PATH = "/health/ready";
 
-private static final Duration COLLECTION_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration COLLECTION_TIMEOUT = Duration.ofSeconds(5);
 
     private MonitoringRoutes() {}
 

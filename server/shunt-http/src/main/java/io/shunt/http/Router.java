@@ -40,7 +40,7 @@ final class Router {
     private final ByteBudget bodyBudget;
     private final Map<String, Route> routeByPath;
     private final RequestRates requestRates;
-private final GracefulStop gracefulStop = new GracefulStop(System.nanoTime());
+    private final GracefulStop gracefulStop = new GracefulStop(System.nanoTime());
 
     Router(Backend backend, List<Route> routes, HttpLimits limits, Executor bulkExecutor) {
         this.backend = backend;
@@ -67,9 +67,11 @@ private final GracefulStop gracefulStop = new GracefulStop(System.nanoTime());
         return backend;
     }
 
-    GracefulStop getGracefulStop() { return gracefulStop; }
+    GracefulStop getGracefulStop() {
+        return gracefulStop;
+    }
 
-Decision routeRequest(HttpRequest request, long arrivalNanos) {
+    Decision routeRequest(HttpRequest request, long arrivalNanos) {
         try {
             QueryStringDecoder uri = decodeUri(request.uri());
             Route route = routeByPath.get(uri.path());
@@ -82,14 +84,17 @@ Decision routeRequest(HttpRequest request, long arrivalNanos) {
                 return new Refused(Reply.ofError(405, "METHOD_NOT_ALLOWED", message)
                         .withHeaders(Map.of("Allow", route.method().equals(HttpMethod.GET) ? "GET, HEAD" : "POST")));
             }
-            if (route.path().equals(MonitoringRoutes.READINESS_PATH)) { gracefulStop.recordProbe(arrivalNanos); }
-ShuntClient client = null;
+            if (route.path().equals(MonitoringRoutes.READINESS_PATH)) {
+                gracefulStop.recordProbe(arrivalNanos);
+            }
+            ShuntClient client = null;
             if (route.needsToken()) {
                 ByteString tokenHash = hashBearerToken(request);
                 client = authenticate(tokenHash);
                 // The rate limiter would refuse an arrivalNanos that is far before another connection's.
                 requestRates.admitRequest(tokenHash, System.nanoTime());
-                gracefulStop.recordRequest(arrivalNanos); checkRole(route, tokenHash);
+                gracefulStop.recordRequest(arrivalNanos);
+                checkRole(route, tokenHash);
                 checkParameters(route, uri.parameters());
             }
             // Only a caller with a token can make the server hold a body.

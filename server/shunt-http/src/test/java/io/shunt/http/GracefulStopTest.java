@@ -1,14 +1,14 @@
 package io.shunt.http;
 
-import java.util.Arrays;
-import java.io.IOException;
-import io.shunt.http.GracefulStop;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 
 class GracefulStopTest {
     private final GracefulStop stop = new GracefulStop(0);
@@ -54,7 +54,9 @@ class GracefulStopTest {
 
             socket.getOutputStream().write("GET /health/ready HTTP/1.1\r\n\r\n".getBytes(UTF_8));
 
-            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).startsWith("HTTP/1.1 200").containsIgnoringCase("connection: close");
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 200")
+                    .containsIgnoringCase("connection: close");
         }
     }
 

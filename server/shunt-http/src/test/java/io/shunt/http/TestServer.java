@@ -1,9 +1,5 @@
 package io.shunt.http;
 
-import io.shunt.http.HttpLimits;
-import io.shunt.http.HttpServer;
-import io.shunt.http.CoordinatorBackend;
-import io.shunt.http.Backend;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -65,9 +61,11 @@ final class TestServer implements AutoCloseable, Component {
         return backend;
     }
 
-    void beginStop() { server.beginStop(); }
+    void beginStop() {
+        server.beginStop();
+    }
 
-int getPort() {
+    int getPort() {
         return server.getPort();
     }
 

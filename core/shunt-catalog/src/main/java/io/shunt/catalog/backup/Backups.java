@@ -1,6 +1,5 @@
 package io.shunt.catalog.backup;
 
-import io.shunt.protocol.codec.CanonicalEncoding;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.CatalogState;
@@ -13,6 +12,7 @@ import io.shunt.catalog.recovery.RevokedTokens;
 import io.shunt.catalog.scorer.ScorerUsage;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.CanonicalEncoding;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.Sha256;
 import io.shunt.protocol.wire.BackupPage;
@@ -121,7 +121,9 @@ public final class Backups {
 
     /** Returns {@code page} as a file stores it. A version's content hash covers only its rules. */
     public static BackupPage addChecksum(BackupPage page) {
-        return page.toBuilder().setChecksum(Sha256.hash(CanonicalEncoding.encode(page))).build();
+        return page.toBuilder()
+                .setChecksum(Sha256.hash(CanonicalEncoding.encode(page)))
+                .build();
     }
 
     /** Reverses {@link #addChecksum}, or throws {@link ShuntException}. */

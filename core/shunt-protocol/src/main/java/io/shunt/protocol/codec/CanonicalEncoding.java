@@ -1,17 +1,17 @@
 package io.shunt.protocol.codec;
 
-import java.util.TreeMap;
-import java.util.ArrayList;
-import java.io.IOException;
 import com.google.protobuf.ByteString;
-import java.io.UncheckedIOException;
-import java.util.Map;
 import com.google.protobuf.CodedInputStream;
-import java.util.List;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Encodes a message to the same bytes in every release, for a hash that is stored or compared. Protobuf writes the fields
@@ -37,7 +37,9 @@ public final class CanonicalEncoding {
             int number = WireFormat.getTagFieldNumber(tag);
             FieldDescriptor field = type.findFieldByNumber(number);
             List<ByteString> parts = partsByNumber.computeIfAbsent(number, _ -> new ArrayList<>());
-            if (field != null && field.getType() == FieldDescriptor.Type.MESSAGE && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+            if (field != null
+                    && field.getType() == FieldDescriptor.Type.MESSAGE
+                    && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
                 int length = input.readRawVarint32();
                 int contentOffset = input.getTotalBytesRead();
                 input.skipRawBytes(length);
@@ -48,6 +50,7 @@ public final class CanonicalEncoding {
                 parts.add(message.substring(offset, input.getTotalBytesRead()));
             }
         }
-        return ByteString.copyFrom(partsByNumber.values().stream().flatMap(List::stream).toList());
+        return ByteString.copyFrom(
+                partsByNumber.values().stream().flatMap(List::stream).toList());
     }
 }

@@ -158,12 +158,16 @@ final class NodeServer implements MonitorServer.Source, AutoCloseable {
     }
 
     /** Directs new work to other nodes, and waits for the accepted work to end. */
-    void drain() throws InterruptedException { LOG.info("Draining");
-if (httpServer != null) { httpServer.beginStop(); }
-awaitCallbacks("The drain", loops, ServerLoop::drain);
-if (httpServer != null && httpServer.awaitBalancer()) {
-// The requests that arrived meanwhile may have left unconfirmed writes.
-awaitCallbacks("The drain", loops, ServerLoop::drain); }
+    void drain() throws InterruptedException {
+        LOG.info("Draining");
+        if (httpServer != null) {
+            httpServer.beginStop();
+        }
+        awaitCallbacks("The drain", loops, ServerLoop::drain);
+        if (httpServer != null && httpServer.awaitBalancer()) {
+            // The requests that arrived meanwhile may have left unconfirmed writes.
+            awaitCallbacks("The drain", loops, ServerLoop::drain);
+        }
     }
 
     @Override
