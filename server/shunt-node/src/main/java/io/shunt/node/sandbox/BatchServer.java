@@ -115,8 +115,8 @@ final class BatchServer {
             try {
                 CURRENT_BATCH.set(this);
                 throttleEntry.open(meter.getCpuTimeNanos());
-                while (run.advancePosition(System.nanoTime())) {
-                    progress.setRowIndex(slotIndex, run.getResult().getEndIndex());
+                while (run.advancePosition(System.nanoTime())
+                        && progress.tryStartCall(slotIndex, run.getResult().getEndIndex())) {
                     // An earlier call may have left another loader.
                     Thread.currentThread().setContextClassLoader(contextClassLoader);
                     run.callScorer();

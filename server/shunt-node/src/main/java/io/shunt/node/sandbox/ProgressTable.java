@@ -23,8 +23,10 @@ final class ProgressTable {
     /** One cache line. */
     private static final int SLOT_BYTES = 64;
 
-    private static final VarHandle ROW_INDEX =
-            MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());
+    private static final int TRUNCATED = 1 << 30;
+
+    /** The number of calls that have started, and the bit {@link #TRUNCATED}. */
+    private static final VarHandle STATE = MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
     private final ByteBuffer buffer;
 
@@ -52,11 +54,29 @@ final class ProgressTable {
         return processDirectory.resolve("progress");
     }
 
-    int getRowIndex(int slotIndex) {
-        return (int) ROW_INDEX.getAcquire(buffer, slotIndex * SLOT_BYTES);
+    void resetSlot(int slotIndex) {
+        STATE.setVolatile(buffer, slotIndex * SLOT_BYTES, 0);
     }
 
-    void setRowIndex(int slotIndex, int rowIndex) {
-        ROW_INDEX.setRelease(buffer, slotIndex * SLOT_BYTES, rowIndex);
+    int getRowIndex(int slotIndex) {
+        return decodeRowIndex((int) STATE.getVolatile(buffer, slotIndex * SLOT_BYTES));
+    }
+
+    /** Makes the running call, or else the first one, the batch's last. Returns its row, or {@link #NOT_STARTED}. */
+    int truncateBatch(int slotIndex) {
+        return decodeRowIndex((int) STATE.getAndBitwiseOr(buffer, slotIndex * SLOT_BYTES, TRUNCATED));
+    }
+
+    /** Records the start of the call for {@code rowIndex}, and returns false instead if the batch ends before it. */
+    boolean tryStartCall(int slotIndex, int rowIndex) {
+        if (rowIndex == 0) {
+            var _ = (int) STATE.getAndBitwiseOr(buffer, slotIndex * SLOT_BYTES, 1);
+            return true;
+        }
+        return STATE.compareAndSet(buffer, slotIndex * SLOT_BYTES, rowIndex, rowIndex + 1);
+    }
+
+    private static int decodeRowIndex(int state) {
+        return (state & ~TRUNCATED) - 1;
     }
 }

@@ -12,6 +12,7 @@ import io.shunt.worker.scoring.ScoreException;
 import io.shunt.worker.scoring.ScoreRun;
 import io.shunt.worker.scoring.ScorerSandbox;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -119,15 +120,16 @@ final class ScorerLink implements ScorerSandbox {
             return startNanos + (rowIndex == 0 ? 0 : ScoreRun.MAX_WALL_NANOS);
         }
 
-        /** No message is needed, because a batch makes no call after one that took this long. */
         @Override
         public BatchRunner.@Nullable RunningCall truncateIfStartedBy(long maxStartNanos) {
-            int rowIndex = pending == null ? 0 : pending.getRowIndex();
-            if (hasResult || computeCallStartNanos(rowIndex) > maxStartNanos) {
+            OptionalInt rowIndex = pending == null || getCallStartNanos() > maxStartNanos
+                    ? OptionalInt.empty()
+                    : pending.truncateBatch();
+            if (rowIndex.isEmpty()) {
                 return null;
             }
             warmUpPayload = null;
-            return new BatchRunner.RunningCall(startNanos, BatchResult.createLost(rowIndex));
+            return new BatchRunner.RunningCall(startNanos, BatchResult.createLost(rowIndex.getAsInt()));
         }
 
         @Override

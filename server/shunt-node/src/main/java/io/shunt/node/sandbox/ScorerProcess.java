@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -73,6 +74,15 @@ final class ScorerProcess {
         /** Returns the first row of the running call. After the result, the slot may be another batch's. */
         int getRowIndex() {
             return Math.max(0, progress.getRowIndex(slotIndex));
+        }
+
+        /** Makes the running call the last one, and returns its first row. Returns nothing if the batch has a result. */
+        OptionalInt truncateBatch() {
+            synchronized (ScorerProcess.this) {
+                return equals(batchBySlot.get(slotIndex))
+                        ? OptionalInt.of(Math.max(0, progress.truncateBatch(slotIndex)))
+                        : OptionalInt.empty();
+            }
         }
 
         boolean isAbandoned() {
@@ -201,7 +211,7 @@ final class ScorerProcess {
         var batch = new PendingBatch(slotIndex, listener);
         usedSlots.set(slotIndex);
         batchBySlot.put(slotIndex, batch);
-        progress.setRowIndex(slotIndex, ProgressTable.NOT_STARTED);
+        progress.resetSlot(slotIndex);
         outbox.add(new Message(BatchRequest.START, slotIndex, request));
         return batch;
     }

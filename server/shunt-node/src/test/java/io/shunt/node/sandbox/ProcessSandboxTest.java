@@ -226,6 +226,28 @@ class ProcessSandboxTest {
         }
     }
 
+    /** The worker blames the first row for whatever happens to such a batch. */
+    @Test
+    void batchThatIsTruncatedBeforeItsStartRunsOnlyItsFirstRow() throws Exception {
+        try (ProcessSandbox sandbox = openHaltingSandbox()) {
+            int processId = computeScore(sandbox, "sound");
+            var result = new CompletableFuture<BatchResult>();
+            runShell("kill -STOP %1$d; while grep -L 'T (stopped)' /proc/%1$d/task/*/status | grep -q .; do :; done"
+                    .formatted(processId));
+
+            assertThat(sendBatch(sandbox, result, "sound", "halts").truncateBatch())
+                    .hasValue(0);
+            runShell("kill -CONT " + processId);
+
+            assertThat(result.join().getEndIndex()).isOne();
+            assertThat(result.join().getScore(0)).isEqualTo(processId);
+        }
+    }
+
+    private static void runShell(String command) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+    }
+
     /** On another thread, returns each parcel's number. It omits the score of parcel 0. */
     public static final class NumberScorer implements BatchScorer {
         private final int maxConcurrency;
