@@ -1,5 +1,11 @@
 package io.shunt.coordinator;
 
+import io.shunt.protocol.runtime.Processor;
+import io.shunt.testkit.KnownIssue;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Queue;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BlockingScorerTest {
     private static final int WARM_UP_SCREEN_COUNT = 100;
-    private static final int SCREEN_COUNT = 300;
+    private static final int UNLIMITED = Integer.MAX_VALUE;
+private static final int SCREEN_COUNT = 300;
     private static final int SCANS_PER_SCREEN = 16;
 
     @ParameterizedTest
@@ -30,25 +37,41 @@ class BlockingScorerTest {
         assertThat(countAnswers(30, 5)).isEqualTo(SCREEN_COUNT);
     }
 
-    @Test
-    void answersEveryScreenAt5000ScansPerSecondWhileEveryRowWaits() {
-        assertThat(measureScanRates(ScorerLimits.UNDECLARED, 5_000, 150)).isEqualTo(Map.of("", 5_000));
+    /** The capacity is 17,000 scans/s. */
+@ParameterizedTest
+@ValueSource(ints = {5_000, 12_000})
+void answersEveryScreenWhileEveryRowWaits(int scansPerSecond) {
+assertThat(measureScanRates(ScorerLimits.UNDECLARED, UNLIMITED, scansPerSecond, 150)).isEqualTo(Map.of("", scansPerSecond));
+}
+
+/** Known issue. See journal/decisions/scorer-batches.md. */
+@Test
+void answersEveryScreenBelowTheCapacityOfAConnectionPool() {
+assertThat(measureScanRates(new ScorerLimits(4, 1), 4, 700, 500)).containsOnlyKeys("");
+KnownIssue.expectFailure("outcomes", () -> assertThat(measureScanRates(ScorerLimits.UNDECLARED, 4, 700, 500)).as("outcomes").containsOnlyKeys(""));
     }
 
     /** Eight workers with six calls of 30 ms each score 1,600 scans/s. */
     @Test
     void refusesTheExcessOverTheDeclaredConcurrency() {
-        Map<String, Integer> rateByErrorCode = measureScanRates(new ScorerLimits(6, 1), 3_200, 500);
+        Map<String, Integer> rateByErrorCode = measureScanRates(new ScorerLimits(6, 1), UNLIMITED, 3_200, 500);
 
         assertThat(rateByErrorCode.get("")).isBetween(1_440, 1_760);
         assertThat(rateByErrorCode).containsOnlyKeys("", "OVERLOADED");
     }
 
     /** Offers screens of four scans to a scorer that waits 30 ms, and counts the scans of the third second by error code. */
-    private static Map<String, Integer> measureScanRates(ScorerLimits limits, int scansPerSecond, int deadlineMs) {
+    private static Map<String, Integer> measureScanRates(ScorerLimits limits, int connectionCount, int scansPerSecond, int deadlineMs) {
         var cluster = new TestCluster(1, "adaptive", Map.of(), 20_000);
         cluster.scorerLimits = limits;
-        cluster.beforeScoring = (_, processor) -> processor.sleep(MILLISECONDS.toNanos(30));
+        Map<Processor, Queue<Long>> releaseNanosByWorker = new HashMap<>();
+cluster.beforeScoring = (_, processor) -> {
+long nowNanos = cluster.scheduler.nanoTime();
+Queue<Long> releaseNanos = releaseNanosByWorker.computeIfAbsent(processor, _ -> new ArrayDeque<>());
+long endNanos = Math.max(nowNanos, releaseNanos.size() < connectionCount ? 0 : releaseNanos.remove()) + MILLISECONDS.toNanos(30);
+releaseNanos.add(endNanos);
+processor.sleep(endNanos - nowNanos);
+};
         var scans = TestCluster.createScans(3 * scansPerSecond);
         List<Long> requestIds = new ArrayList<>();
         for (int start = 0; start < scans.size(); start += 4) {

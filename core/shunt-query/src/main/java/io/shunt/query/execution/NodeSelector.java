@@ -51,9 +51,9 @@ public final class NodeSelector {
         // If every scorer is broken, rows must still be tried in order to fail with that cause.
         boolean needsScorer =
                 fragment.getScorerCount() > 0 && model.hasWorkingScorer(snapshot.scorerDigest(), nowNanos);
-        // Calls that contend inside a scorer wait longer as the window grows, so the deadline bounds it.
-        long scoreWaitNanos =
-                Math.min(model.getScoreWaitNanos(), 2 * config.getStepNanos(pipeline.getDeadlineNanos() - nowNanos));
+        // Calls that contend inside a scorer wait longer as the window grows, so the deadline bounds it. A join is
+// exempt, or less urgent scoring would keep its window full.
+long scoreWaitNanos = fragment.getScorerCount() == 0 ? model.getScoreWaitNanos() : Math.min(model.getScoreWaitNanos(), 2 * config.getStepNanos(pipeline.getTimeoutNanos()));
         List<NodeModel> nodes = pool.getNodes();
         int firstIndex = random.nextInt(Math.max(1, nodes.size()));
         NodeModel bestNode = null;
