@@ -41,10 +41,8 @@ import org.slf4j.LoggerFactory;
  * begins a new incarnation, which registers with its peers in each epoch of the group. A peer makes the incarnation and the
  * epoch durable before it replies, and echoes the incarnation in its acknowledgements. Messages of other epochs are ignored.
  */
-final class GroupReplica implements Merge.Owner {
+final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
     static final long REPAIR_INTERVAL_NANOS = SECONDS.toNanos(10);
-    /** The low bits of an incarnation are random, so that two starts on one old disk differ. */
-    static final int NONCE_BITS = 36;
 
     private static final Logger LOG = LoggerFactory.getLogger(GroupReplica.class);
     private static final long RECOVERY_RETRY_NANOS = MILLISECONDS.toNanos(200);
@@ -58,6 +56,7 @@ final class GroupReplica implements Merge.Owner {
         EARLIER_INCARNATION
     }
 
+    final IncarnationTracker incarnations;
     ReplicaGroup group;
 
     private final NodeContext context;
@@ -67,8 +66,7 @@ final class GroupReplica implements Merge.Owner {
     private final PageReader reader;
     private final TopologyPinner pinner;
     private final Runnable onReady;
-    private final IncarnationHistory history;
-    private final RollbackQuorum rollbacks;
+    private final LossPolicy loss;
     private final PeerMerges merges;
     private final LongAdder repairedRowCounter;
     /** The latest request of each peer that awaits a durable state. */
@@ -79,9 +77,6 @@ final class GroupReplica implements Merge.Owner {
     private ReplicaState state = ReplicaState.OPENING;
     private Origin origin = Origin.EMPTY_DISK;
     private List<String> peerIds = List.of();
-    /** 0 until the end of {@link ReplicaState#DISCOVERING}. */
-    private long incarnation;
-
     private Recovery recovery;
     private Handoff handoff;
     /** Present while this node is a member of a group with a pending change. */
@@ -106,8 +101,8 @@ final class GroupReplica implements Merge.Owner {
         this.pinner = pinner;
         this.group = group;
         this.onReady = onReady;
-        this.history = store.state.getHistory(group.getId());
-        this.rollbacks = store.state.getRollbacks(group.getId());
+        this.incarnations = new IncarnationTracker(context, store.state, group.getId(), this);
+        this.loss = new LossPolicy(loop, store, group.getId());
         this.merges = new PeerMerges(loop, store, reader, this, group.getId());
         this.recovery = new Recovery(group, ownId, loop.nanoTime());
         this.handoff = new Handoff(group);
@@ -123,7 +118,7 @@ final class GroupReplica implements Merge.Owner {
     void open(boolean isStarted, boolean isAdded) {
         if (!store.acceptsLoss()
                 && (!followsEpoch(group, store.state.getEpoch(group.getId()))
-                        || history.hasServedLargerGroup(group, ownId))) {
+                        || incarnations.history.hasServedLargerGroup(group, ownId))) {
             state = ReplicaState.OUTDATED;
             return;
         }
@@ -131,11 +126,11 @@ final class GroupReplica implements Merge.Owner {
         boolean isFirstJoin = isJoining && store.state.getEpoch(group.getId()) != group.getEpoch();
         adoptGroup(group);
         if (store.acceptsLoss() || isFirstJoin) {
-            rollbacks.clearStarts();
+            incarnations.rollbacks.clearStarts();
         }
-        if ((isAdded && isJoining) || history.getHighestIncarnation(ownId) != 0) {
+        if ((isAdded && isJoining) || incarnations.history.getHighestIncarnation(ownId) != 0) {
             origin = isAdded && isJoining ? Origin.ADDED : Origin.EARLIER_INCARNATION;
-            startIncarnation();
+            incarnations.startIncarnation();
             return;
         }
         origin = isAdded ? Origin.ADDED : Origin.EMPTY_DISK;
@@ -188,20 +183,10 @@ final class GroupReplica implements Merge.Owner {
         group = next;
         List<String> participantIds = GroupChanges.listParticipants(group);
         peerIds = participantIds.stream().filter(id -> !id.equals(ownId)).toList();
-        history.initialize(group, ownId);
-        long storedEpoch = store.state.getEpoch(group.getId());
-        if (storedEpoch != group.getEpoch()) {
-            boolean wasInPreviousEpoch = group.getChange().getSourcesList().contains(ownId)
-                    && group.getChange().getPreviousEpoch() == storedEpoch;
-            peerIds.stream()
-                    .filter(id -> !wasInPreviousEpoch || GroupChanges.isJoining(group, id))
-                    .forEach(history::forgetPeer);
-        }
-        rollbacks.initialize(group, ownId);
+        incarnations.adoptGroup(group);
         merges.setParticipants(participantIds, ownId);
         nodeIdsWithMisplacedRows.retainAll(participantIds);
         deferredRequestByPeerId.values().removeIf(request -> request.getGroupEpoch() != group.getEpoch());
-        store.state.setEpoch(group.getId(), group.getEpoch());
     }
 
     void retire() {
@@ -209,52 +194,6 @@ final class GroupReplica implements Merge.Owner {
         copy = null;
         merges.cancelMerge();
         timer.cancel();
-    }
-
-    /**
-     * Compares the disk with what an earlier process of this node reported.
-     *
-     * @param lacksCommits whether that process had a longer log than this one found
-     */
-    void learnWitnessedIncarnation(long witnessedIncarnation, boolean lacksCommits) {
-        history.addIncarnation(ownId, witnessedIncarnation);
-        boolean isRolledBack = lacksCommits && history.isRestoredIncarnation(witnessedIncarnation);
-        if (isRolledBack || history.hasForgottenIncarnation(ownId)) {
-            LOG.warn("This disk is older than what the node last reported for group {}", group.getId());
-            startIncarnation(/* lostRows= */ true);
-        }
-        if (isRolledBack) {
-            rollbacks.recordOwnRollback(witnessedIncarnation, /* isLate= */ false);
-        }
-    }
-
-    void recordStartPosition() {
-        rollbacks.recordStartPosition(store.getStartPosition());
-    }
-
-    /** Handles a coordinator's record of a commit of {@code commitIncarnation} beyond the log that this process found. */
-    void learnMissingCommit(long commitIncarnation) {
-        learnRollback(commitIncarnation, /* isLate= */ state.isServing());
-    }
-
-    /** Detects a rollback from which an earlier process may have recovered without knowing of it. */
-    void checkEarlierCommit(long commitIncarnation, long logPosition) {
-        if (rollbacks.wasCommitMissing(commitIncarnation, logPosition)) {
-            learnRollback(commitIncarnation, /* isLate= */ true);
-        }
-    }
-
-    private void learnRollback(long commitIncarnation, boolean isLate) {
-        if (rollbacks.getOwnIncarnation() >= commitIncarnation || !history.isRestoredIncarnation(commitIncarnation)) {
-            return;
-        }
-        LOG.warn("This disk was older than what the node last acknowledged for group {}", group.getId());
-        rollbacks.recordOwnRollback(commitIncarnation, isLate);
-        if (!isLate) {
-            startIncarnation(/* lostRows= */ true);
-        }
-        checkForLostRows();
-        exchangeStatus();
     }
 
     /** While any replica has misplaced rows, all refuse reads, because the rows may belong to this group's stations. */
@@ -271,8 +210,8 @@ final class GroupReplica implements Merge.Owner {
         return hasMisplacedRows ? nodeIdsWithMisplacedRows.add(nodeId) : nodeIdsWithMisplacedRows.remove(nodeId);
     }
 
-    /** Sends this replica's status to every peer, which replies with its own. */
-    void exchangeStatus() {
+    @Override
+    public void exchangeStatus() {
         sendStatus(_ -> true);
     }
 
@@ -290,7 +229,7 @@ final class GroupReplica implements Merge.Owner {
     }
 
     private void restartRecovery() {
-        if (incarnation == 0) {
+        if (getIncarnation() == 0) {
             state = ReplicaState.DISCOVERING;
         } else {
             state = GroupChanges.isJoining(group, ownId) ? ReplicaState.JOINING : ReplicaState.RECOVERING;
@@ -302,6 +241,7 @@ final class GroupReplica implements Merge.Owner {
 
     private void registerInEpoch() {
         merges.cancelMerge();
+        loss.recordRecoveryStart();
         recovery = new Recovery(group, ownId, loop.nanoTime());
         handoff = new Handoff(group);
         copy = null;
@@ -322,12 +262,12 @@ final class GroupReplica implements Merge.Owner {
     }
 
     long getIncarnation() {
-        return incarnation;
+        return incarnations.getIncarnation();
     }
 
     void addIncarnations(WriteAck.Builder ack) {
         for (String nodeId : group.getReplicasList()) {
-            ack.addIncarnations(history.getHighestIncarnation(nodeId));
+            ack.addIncarnations(incarnations.history.getHighestIncarnation(nodeId));
         }
     }
 
@@ -366,7 +306,7 @@ final class GroupReplica implements Merge.Owner {
 
     /** Returns whether a serving replica must first merge from a further peer, which may have the only copy of a commit. */
     boolean mayHaveLostRows() {
-        return rollbacks.mayHaveLostRows() && !isLossAccepted();
+        return incarnations.rollbacks.mayHaveLostRows() && !loss.isLossAccepted();
     }
 
     @Nullable
@@ -380,16 +320,8 @@ final class GroupReplica implements Merge.Owner {
                             + "restore the catalog that had them, or create the file scans/%s and restart to accept the loss")
                     .formatted(group.getId(), ScanStore.ACCEPT_LOSS_FILE_NAME);
         }
-        String damagedFile = store.findDamagedFile();
-        if (hasLostRows() && recovery.isWriteQuorumSuspect()) {
-            return ("group %d may have lost confirmed scans: %s, and too few other replicas are intact; "
-                            + "create the file scans/%s and restart to accept the loss")
-                    .formatted(
-                            group.getId(),
-                            damagedFile == null
-                                    ? "this disk is empty or old"
-                                    : "file " + damagedFile + " is corrupt, missing or unreadable",
-                            ScanStore.ACCEPT_LOSS_FILE_NAME);
+        if (loss.hasLostRows() && recovery.isWriteQuorumSuspect()) {
+            return loss.describeLoss();
         }
         GroupCopyProgress progress = describeCopy();
         if (state == ReplicaState.JOINING && progress != null) {
@@ -417,7 +349,7 @@ final class GroupReplica implements Merge.Owner {
             SliceSource.@Nullable RowVisitor visitor,
             PageReader.Priority priority,
             Consumer<@Nullable RowPage> onPage) {
-        long readIncarnation = incarnation;
+        long incarnation = getIncarnation();
         if (!store.isLoaded()
                 || incarnation == 0
                 || (query.hasCursor() && query.getCursor().getIncarnation() != incarnation)) {
@@ -427,7 +359,7 @@ final class GroupReplica implements Merge.Owner {
         RowQuery namedQuery =
                 query.toBuilder().addAllStationNames(group.getStationsList()).build();
         reader.read(group.getId(), namedQuery, visitor, priority, page -> {
-            if (page == null || !store.isLoaded() || incarnation != readIncarnation || state == ReplicaState.RETIRED) {
+            if (page == null || !store.isLoaded() || incarnation != getIncarnation() || state == ReplicaState.RETIRED) {
                 onPage.accept(null);
             } else if (page.hasNextCursor()) {
                 onPage.accept(page.toBuilder()
@@ -444,7 +376,7 @@ final class GroupReplica implements Merge.Owner {
             return;
         }
         deferredRequestByPeerId.put(peerId, request);
-        if (isStarting() && request.getRequestId() == 0 && !echoesIncarnation(request.getStatus())) {
+        if (isStarting() && request.getRequestId() == 0 && !incarnations.isEchoedBy(request.getStatus())) {
             // The peer has just started, so it missed the announcement.
             sendStatus(peerId::equals);
         }
@@ -452,15 +384,11 @@ final class GroupReplica implements Merge.Owner {
     }
 
     void onReply(String peerId, RepairReply reply) {
-        if (learnStatus(peerId, reply.getGroupEpoch(), reply.getStatus()) && echoesIncarnation(reply.getStatus())) {
+        if (learnStatus(peerId, reply.getGroupEpoch(), reply.getStatus()) && incarnations.isEchoedBy(reply.getStatus())) {
             recovery.recordRegistration(peerId, reply.getSuspect());
             merges.onReply(peerId, reply);
             advance();
         }
-    }
-
-    private boolean echoesIncarnation(ReplicaStatus status) {
-        return IncarnationHistory.findHighestIncarnation(status, ownId) == incarnation;
     }
 
     /** Takes every step whose conditions hold. */
@@ -478,7 +406,7 @@ final class GroupReplica implements Merge.Owner {
         }
         if (state == ReplicaState.DISCOVERING) {
             if (origin == Origin.ADDED ? recovery.knowsEarlierIncarnations() : recovery.isRegistered()) {
-                startIncarnation();
+                incarnations.startIncarnation();
             }
         } else if (store.isLoaded()) {
             switch (state) {
@@ -502,9 +430,9 @@ final class GroupReplica implements Merge.Owner {
         if (tryCompleteHandoff()) {
             finishRecovery();
         } else if (!merges.isRunning()) {
-            boolean lostRows = hasLostRows() && !isLossAccepted();
+            boolean lostRows = loss.hasLostRows() && !loss.isLossAccepted();
             if (origin == Origin.ADDED
-                    || (recovery.isComplete(lostRows, loop.nanoTime()) && tryInheritWatermark(lostRows))) {
+                    || (recovery.isComplete(lostRows, loop.nanoTime()) && loss.tryInheritWatermark(recovery, lostRows))) {
                 finishRecovery();
             } else {
                 startMerge(peerId -> recovery.needsMerge(peerId, lostRows), Merge.Scope.RECOVERY);
@@ -513,12 +441,8 @@ final class GroupReplica implements Merge.Owner {
     }
 
     private void continueServing() {
-        if (state == ReplicaState.SERVING_FROM_MEMORY) {
-            if (canClearLoss()) {
-                store.state.setLostRows(group.getId(), false);
-            } else if (!store.state.hasLostRows(group.getId())) {
-                state = ReplicaState.SERVING;
-            }
+        if (state == ReplicaState.SERVING_FROM_MEMORY && !loss.tryClearLoss() && !store.state.hasLostRows(group.getId())) {
+            state = ReplicaState.SERVING;
         }
         if (store.writer.getFailure() == null) {
             continueCopy();
@@ -551,9 +475,8 @@ final class GroupReplica implements Merge.Owner {
     private boolean tryCompleteHandoff() {
         long watermarkSecond = handoff.getWatermarkSecond();
         if (!recovery.isRegistered()
-                || !handoff.isComplete(ownId, incarnation)
-                || (watermarkSecond > store.state.getWatermarkSecond()
-                        && store.purgePolicy.isPremature(watermarkSecond))) {
+                || !handoff.isComplete(ownId, getIncarnation())
+                || loss.coversRetainedRows(watermarkSecond)) {
             return false;
         }
         merges.cancelMerge();
@@ -571,74 +494,30 @@ final class GroupReplica implements Merge.Owner {
     }
 
     private void finishRecovery() {
-        if (hasLostRows()) {
-            giveUpExpiredRows();
+        if (loss.hasLostRows()) {
+            loss.raiseWatermarkIfExpired();
         }
-        if (canClearLoss()) {
-            store.state.setLostRows(group.getId(), false);
+        if (loss.tryClearLoss()) {
             return;
         }
         LOG.info("Recovered group {} with {} rows copied from peers", group.getId(), mergedRowCount);
         state = store.state.hasLostRows(group.getId()) ? ReplicaState.SERVING_FROM_MEMORY : ReplicaState.SERVING;
         origin = Origin.EARLIER_INCARNATION;
-        rollbacks.recordRecovery(recovery);
+        incarnations.rollbacks.recordRecovery(recovery);
         merges.resumePeers();
         scheduleTimer();
         onReady.run();
     }
 
-    private boolean canClearLoss() {
-        return store.state.hasLostRows(group.getId()) && !store.writer.hasUnwrittenRowsToRead();
-    }
-
-    /**
-     * This disk may be old without knowing it, so it cannot vouch for rows that its merged peers have purged. Returns false
-     * if their retention has not ended, and a further peer may still have them.
-     */
-    private boolean tryInheritWatermark(boolean lostRows) {
-        long watermarkSecond = recovery.getSupportedWatermarkSecond(lostRows);
-        if (watermarkSecond > store.state.getWatermarkSecond() && store.purgePolicy.isPremature(watermarkSecond)) {
-            if (store.acceptsLoss()) {
-                return true;
-            }
-            if (recovery.hasUnmergedPeer()) {
-                return false;
-            }
-        }
-        store.raiseWatermark(watermarkSecond);
-        return true;
-    }
-
     /** Returns whether rows of this disk may be given up, because enough peers have intact disks or the loss is accepted. */
     boolean canReplaceRows() {
-        return recovery.hasEnoughIntactPeers() || isLossAccepted();
+        return recovery.hasEnoughIntactPeers() || loss.isLossAccepted();
     }
 
     /** A serving replica records the damage of files as repaired. */
     @Override
     public boolean needsDurableRows() {
         return store.findDamagedFile() != null;
-    }
-
-    /** Also true for a serving replica whose replaced rows wait in memory for a full disk. */
-    private boolean hasLostRows() {
-        return store.state.hasLostRows(group.getId()) || store.findDamagedFile() != null;
-    }
-
-    private boolean isLossAccepted() {
-        return store.acceptsLoss() || haveEarlierRowsExpired();
-    }
-
-    private boolean haveEarlierRowsExpired() {
-        return recovery.getElapsedNanos(loop.nanoTime())
-                > MILLISECONDS.toNanos(store.window.getRetentionMillis() + RetentionWindow.MAX_FUTURE_MILLIS);
-    }
-
-    /** If a loss ends because its rows have expired, a longer retention must not bring their range back. */
-    private void giveUpExpiredRows() {
-        if (haveEarlierRowsExpired()) {
-            store.raiseWatermark(Rows.toEpochSecond(store.getAcceptedRange().getFromNanos()));
-        }
     }
 
     /** The replica of a new group can answer reads before it is registered. */
@@ -668,7 +547,7 @@ final class GroupReplica implements Merge.Owner {
         if (isUsable && merge.scope.purpose() != Merge.Purpose.COPY) {
             recovery.recordMerge(merge);
             if (!merge.wasPeerSuspect()) {
-                rollbacks.recordMerge(merge.peerId, isDurable);
+                incarnations.rollbacks.recordMerge(merge.peerId, isDurable);
             }
         }
         if (isFromServingPeer && handoff.recordMerge(merge.peerId, merge.getPeerWatermarkSecond())) {
@@ -685,19 +564,11 @@ final class GroupReplica implements Merge.Owner {
         advance();
     }
 
-    private void startIncarnation() {
-        startIncarnation(history.hasForgottenIncarnation(ownId));
-    }
-
-    private void startIncarnation(boolean lostRows) {
+    @Override
+    public void onIncarnationStarted(boolean lostRows) {
         if (lostRows) {
             requireMerges();
-            store.state.setLostRows(group.getId(), true);
         }
-        long counter = (history.getHighestIncarnation(ownId) >>> NONCE_BITS) + 1;
-        incarnation = (counter << NONCE_BITS) | loop.random().nextLong(1L << NONCE_BITS);
-        history.addOwnIncarnation(ownId, incarnation, lostRows);
-        store.state.markDirty();
         restartRecovery();
     }
 
@@ -715,32 +586,19 @@ final class GroupReplica implements Merge.Owner {
         if (!status.getHasMisplacedRows() || status.getTopologyEpoch() >= topologyEpoch) {
             recordMisplacedRows(peerId, status.getHasMisplacedRows());
         }
-        if (history.mergeStatus(status)) {
-            store.state.markDirty();
-        }
-        rollbacks.recordPeerRollback(peerId, status.getRolledBackIncarnation());
-        checkForLostRows();
+        incarnations.learnStatus(peerId, status);
         handoff.recordStatus(peerId, status.getHandoff());
         return true;
-    }
-
-    private void checkForLostRows() {
-        rollbacks.markLostQuorum();
-        rollbacks.invalidateEarlierMerges();
-        if (history.hasForgottenIncarnation(ownId)) {
-            startIncarnation();
-        }
     }
 
     private ReplicaStatus createStatus() {
         HandoffStatus.Builder handoffStatus = isTrustedByPeers() ? handoff.createStatus() : HandoffStatus.newBuilder();
         ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
-                .setHandoff(handoffStatus.setRequestedIncarnation(needsHandoff() ? incarnation : 0))
+                .setHandoff(handoffStatus.setRequestedIncarnation(needsHandoff() ? getIncarnation() : 0))
                 .setWallTimeMillis(loop.wallTimeMillis())
                 .setHasMisplacedRows(nodeIdsWithMisplacedRows.contains(ownId))
-                .setTopologyEpoch(topologyEpoch)
-                .setRolledBackIncarnation(rollbacks.getReportedIncarnation());
-        history.addToStatus(status);
+                .setTopologyEpoch(topologyEpoch);
+        incarnations.addToStatus(status);
         return status.build();
     }
 
@@ -767,7 +625,7 @@ final class GroupReplica implements Merge.Owner {
                 .setRequestId(request.getRequestId())
                 .setRowCount(store.index.getRowCount(group.getId()))
                 .setReady(isTrusted)
-                .setSuspect((!isTrusted && (!hasEarlierIncarnation() || hasLostRows())) || mayHaveLostRows());
+                .setSuspect((!isTrusted && (!hasEarlierIncarnation() || loss.hasLostRows())) || mayHaveLostRows());
         if (request.hasRowQuery()) {
             var priority = request.getIsForCopy() ? PageReader.Priority.COPY : PageReader.Priority.MERGE;
             readPage(request.getRowQuery(), null, priority, page -> {
@@ -810,11 +668,11 @@ final class GroupReplica implements Merge.Owner {
     private void onTimer() {
         scheduleTimer();
         merges.resumePeers();
-        if (rollbacks.mayHaveLostRows()) {
-            giveUpExpiredRows();
+        if (incarnations.rollbacks.mayHaveLostRows()) {
+            loss.raiseWatermarkIfExpired();
         }
-        if (isLossAccepted()) {
-            rollbacks.clearStarts();
+        if (loss.isLossAccepted()) {
+            incarnations.rollbacks.clearStarts();
         }
         if (!nodeIdsWithMisplacedRows.isEmpty() || needsHandoff()) {
             exchangeStatus();

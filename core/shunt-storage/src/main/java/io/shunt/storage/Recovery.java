@@ -118,10 +118,6 @@ final class Recovery {
                         peers.countPeers(id -> !mergedSuspectPeerIds.contains(id)) < peers.intersectingCount());
     }
 
-    long getElapsedNanos(long nowNanos) {
-        return nowNanos - startNanos;
-    }
-
     boolean isRegistered() {
         return isRegisteredIn(peerSets.getFirst());
     }
@@ -143,7 +139,7 @@ final class Recovery {
                         && peers.countPeers(id -> isTrusted(id, lostRows)) >= peers.getRequiredCount(lostRows)
                         && (peers.countPeers(this::isMerged) == peers.peerIds().size()
                                 || peers.countPeers(mergedReadyPeerIds::contains) >= peers.getMergeQuorum()
-                                || getElapsedNanos(nowNanos) >= GRACE_NANOS));
+                                || nowNanos - startNanos >= GRACE_NANOS));
     }
 
     /** Returns the lowest watermark above which enough of the merged peers had all their rows for {@link #isComplete}. */

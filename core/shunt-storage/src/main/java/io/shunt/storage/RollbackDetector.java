@@ -137,21 +137,22 @@ final class RollbackDetector {
         if (!isChecked || !replica.getState().exchangesMessages()) {
             return;
         }
-        replica.recordStartPosition();
+        IncarnationTracker incarnations = replica.incarnations;
+        incarnations.rollbacks.recordStartPosition(store.getStartPosition());
         long witnessedIncarnation = 0;
         for (DiskProgress reply : replies) {
             GroupProgress progress = getGroupProgress(reply, replica);
             witnessedIncarnation = Math.max(witnessedIncarnation, progress.getIncarnation());
-            replica.learnWitnessedIncarnation(
+            incarnations.learnWitnessedIncarnation(
                     progress.getIncarnation(), progress.getLogPosition() > store.getStartPosition());
         }
         for (DiskProgress reply : coordinatorReplies) {
             GroupProgress progress = getGroupProgress(reply, replica);
             if (progress.getIncarnation() >= witnessedIncarnation
                     && progress.getLogPosition() > store.getStartPosition()) {
-                replica.learnMissingCommit(progress.getIncarnation());
+                incarnations.learnMissingCommit(progress.getIncarnation(), /* isLate= */ replica.getState().isServing());
             } else {
-                replica.checkEarlierCommit(progress.getIncarnation(), progress.getLogPosition());
+                incarnations.checkEarlierCommit(progress.getIncarnation(), progress.getLogPosition());
             }
         }
     }

@@ -305,6 +305,6 @@ public final class RollbackQuorum {
     }
 
     private static int getCounter(long incarnation) {
-        return (int) (incarnation >>> GroupReplica.NONCE_BITS);
+        return (int) (incarnation >>> IncarnationTracker.NONCE_BITS);
     }
 }

@@ -1,0 +1,92 @@
+package io.shunt.storage;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.storage.retention.RetentionWindow;
+import io.shunt.storage.row.Rows;
+import io.shunt.storage.store.ScanStore;
+
+/** Decides whether one replica has lost rows, and when it may serve without rows that it cannot recover. */
+final class LossPolicy {
+    private final EventLoop loop;
+    private final ScanStore store;
+    private final int groupId;
+    private long recoveryStartNanos;
+
+    LossPolicy(EventLoop loop, ScanStore store, int groupId) {
+        this.loop = loop;
+        this.store = store;
+        this.groupId = groupId;
+        this.recoveryStartNanos = loop.nanoTime();
+    }
+
+    void recordRecoveryStart() {
+        recoveryStartNanos = loop.nanoTime();
+    }
+
+    /** Also true for a serving replica whose replaced rows wait in memory for a full disk. */
+    boolean hasLostRows() {
+        return store.state.hasLostRows(groupId) || store.findDamagedFile() != null;
+    }
+
+    /** Clears the durable record of a loss, if there is one and the recovered rows are on the disk. */
+    boolean tryClearLoss() {
+        boolean canClear = store.state.hasLostRows(groupId) && !store.writer.hasUnwrittenRowsToRead();
+        if (canClear) {
+            store.state.setLostRows(groupId, false);
+        }
+        return canClear;
+    }
+
+    boolean isLossAccepted() {
+        return store.acceptsLoss() || haveEarlierRowsExpired();
+    }
+
+    private boolean haveEarlierRowsExpired() {
+        return loop.nanoTime() - recoveryStartNanos
+                > MILLISECONDS.toNanos(store.window.getRetentionMillis() + RetentionWindow.MAX_FUTURE_MILLIS);
+    }
+
+    /** If a loss ends because its rows have expired, a longer retention must not bring their range back. */
+    void raiseWatermarkIfExpired() {
+        if (haveEarlierRowsExpired()) {
+            store.raiseWatermark(Rows.toEpochSecond(store.getAcceptedRange().getFromNanos()));
+        }
+    }
+
+    /**
+     * This disk may be old without knowing it, so it cannot vouch for rows that its merged peers have purged. Returns false
+     * if their retention has not ended, and a further peer may still have them.
+     */
+    boolean tryInheritWatermark(Recovery recovery, boolean lostRows) {
+        long watermarkSecond = recovery.getSupportedWatermarkSecond(lostRows);
+        if (coversRetainedRows(watermarkSecond)) {
+            if (store.acceptsLoss()) {
+                return true;
+            }
+            if (recovery.hasUnmergedPeer()) {
+                return false;
+            }
+        }
+        store.raiseWatermark(watermarkSecond);
+        return true;
+    }
+
+    /** Returns whether raising the watermark to {@code watermarkSecond} would discard rows before the end of their retention. */
+    boolean coversRetainedRows(long watermarkSecond) {
+        return watermarkSecond > store.state.getWatermarkSecond() && store.purgePolicy.isPremature(watermarkSecond);
+    }
+
+    String describeLoss() {
+        String damagedFile = store.findDamagedFile();
+        return ("group %d may have lost confirmed scans: %s, and too few other replicas are intact; "
+                        + "create the file scans/%s and restart to accept the loss")
+                .formatted(
+                        groupId,
+                        damagedFile == null
+                                ? "this disk is empty or old"
+                                : "file " + damagedFile + " is corrupt, missing or unreadable",
+                        ScanStore.ACCEPT_LOSS_FILE_NAME);
+    }
+}
