@@ -26,4 +26,4 @@ The other steps need no such rule. From one replica to two, the lost disk was th
 **Tests.** In `GroupGrowthTest`: `recoversFromTheLossOfOneDiskWhileTheThirdReplicaCopies`, `hasAReadQuorumIfOneOfTwoReplicasStopsBeforeTheThirdHasRegistered`, and the cases named `refusesReads…` for the hazards.
 On real processes with 40,010 scans and slowed reads, the sweep got 503 before the fix, and all scans after it.
 
-**Cost.** One field in the state files.
+**Cost.** One field in the state files. [Group configurations](../decisions/group-configurations.md) later replaced this special case and its field.

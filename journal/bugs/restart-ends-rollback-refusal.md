@@ -27,8 +27,9 @@ Only a record of a missing commit causes a refusal, so no restart does by itself
 | Store only the unresolved flag | It misses restarts before the coordinator's return. Without the merged peers, each later restart would refuse again |
 | Keep inferring an earlier rollback from a short segment | If the disk lost the whole segment, the next process reuses its id |
 
-**Left.** After seven further restarts of those nodes during the coordinator's isolation, the disks no longer have the commit's incarnation. An unbounded list would need free space at a start.
-`…ReturnsAfterSevenFurtherRestarts` is the expected failure.
+**Seven further restarts** during the coordinator's isolation displaced the commit's incarnation from the disks, and an unbounded list would need free space at a start.
+A node now forgets its starts once every coordinator and catalog replica has answered. The oldest remaining start is then the one that a silent coordinator can have evidence of, so it is never evicted.
+If two coordinators fall silent at different starts, the later one's evidence still lasts for only five further restarts. `…ReturnsAfterSevenFurtherRestarts` failed before that change.
 
 **Tests.** In `LostDisksTest`, `keepsRefusingReadsOfTwoRolledBackDisks…` and `…ReturnsAfterEveryNodeHasRestartedAgain` failed before the fix. `resumesNoEndedRefusalAtARestart` guards the three ends of a refusal.
 `RandomFaultTest` and `takesNoPowerLossForARollback` passed 150 seeds. On real processes, the tester's case now gets 503 after the restart and after the third node's return.

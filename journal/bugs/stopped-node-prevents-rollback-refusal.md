@@ -9,9 +9,10 @@
 **Fix.** When a replica that learned of its rollback late hears of a second rollback of the same start, it discards its merges from the peers that have restarted too. It refuses reads until it has merged from them again.
 The state records that this was done, so a restart does not resume a refusal that has ended.
 
-**Left.** If two of the three have stopped, the running nodes know of one old disk, and of merges from two peers that reported no rollback. One old disk after a plain power loss leaves the same evidence, and A4 covers that case, so it must not refuse reads.
-Telling them apart needs the commit's rows or their digest, but a coordinator keeps only a log position for each replica. Comparing each peer's position with the end of that peer's log at its start could do it, with a larger protocol and state; that was not attempted.
-`…ReturnsAfterTwoNodesHaveStopped` is the expected failure. A running node that the coordinator has not reached yet also counts as intact.
+**Two stopped nodes** left the running ones with one old disk, and merges from two peers that had reported no rollback. One old disk after a plain power loss leaves the same evidence, and must not refuse reads.
+Each start now has a vector: the end of every replica's log at that start, which the peers report in their status. A coordinator answers with its last acknowledgements from all members, so one running node can judge the stopped ones.
+That adds 56 bytes to the state for each replica. Counting every replica behind the vector as lost, however late, would be simpler. It was not tried again, because it had [forced `accept-loss` after two successive faults](coordinator-knows-lost-commit.md).
+`…ReturnsAfterTwoNodesHaveStopped` failed before that change.
 
 **Tests.** In `LostDisksTest`, `…ReturnsAfterOneNodeHasStopped` failed before the fix. `answersReadsOfOneRolledBackDiskAfterTwoNodesHaveStopped` and `answersReadsOfTwoRolledBackDisksOnceTheStoppedNodeReturnsIntact` guard the availability.
 On real processes, the tester's case gets 503, also after the third node starts on an empty disk.

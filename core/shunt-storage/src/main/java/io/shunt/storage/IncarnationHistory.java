@@ -180,6 +180,11 @@ public final class IncarnationHistory {
         return incarnation <= lastRestoredIncarnation && ownIncarnations.contains(incarnation);
     }
 
+    /** Returns whether later starts without a loss of rows have displaced {@code incarnation} from the history. */
+    boolean precedesOwnHistory(long incarnation) {
+        return incarnation < ownIncarnations.getFirst() && ownIncarnations.getFirst() < ownIncarnations.get(1);
+    }
+
     /** Returns whether a peer has reported an incarnation of this replica that its disk never had. */
     boolean hasForgottenIncarnation(String ownId) {
         return incarnationsByNodeId.getOrDefault(ownId, NO_INCARNATIONS).stream()

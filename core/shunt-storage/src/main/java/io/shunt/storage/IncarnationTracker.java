@@ -1,5 +1,6 @@
 package io.shunt.storage;
 
+import io.shunt.protocol.wire.GroupProgress;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.ReplicaGroup;
@@ -84,14 +85,14 @@ final class IncarnationTracker {
 
     void addToStatus(ReplicaStatus.Builder status) {
         history.addToStatus(status);
-        status.setRolledBackIncarnation(rollbacks.getReportedIncarnation());
+        rollbacks.addToStatus(status);
     }
 
     void learnStatus(String peerId, ReplicaStatus status) {
         if (history.mergeStatus(status)) {
             state.markDirty();
         }
-        rollbacks.recordPeerRollback(peerId, status.getRolledBackIncarnation());
+        rollbacks.recordPeerStatus(peerId, status);
         checkForLostRows();
     }
 
@@ -125,7 +126,7 @@ final class IncarnationTracker {
      * @param isLate whether the replica has recovered since
      */
     void learnMissingCommit(long commitIncarnation, boolean isLate) {
-        if (rollbacks.getOwnIncarnation() >= commitIncarnation || !history.isRestoredIncarnation(commitIncarnation)) {
+        if (rollbacks.getOwnIncarnation() >= commitIncarnation || !(history.isRestoredIncarnation(commitIncarnation) || (isLate && history.precedesOwnHistory(commitIncarnation)))) {
             return;
         }
         LOG.warn("This disk was older than what the node last acknowledged for group {}", groupId);
@@ -135,6 +136,11 @@ final class IncarnationTracker {
         }
         checkForLostRows();
         listener.exchangeStatus();
+    }
+
+    void checkPeerCommit(String peerId, GroupProgress commit) {
+        rollbacks.recordPeerCommit(peerId, commit);
+        checkForLostRows();
     }
 
     private void checkForLostRows() {

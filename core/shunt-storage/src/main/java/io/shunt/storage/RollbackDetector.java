@@ -55,6 +55,7 @@ final class RollbackDetector {
     private final Set<String> awaitedCoordinatorIds = new LinkedHashSet<>();
 
     private final List<DiskProgress> coordinatorReplies = new ArrayList<>();
+    private final List<DiskProgress> peerProgress = new ArrayList<>();
     private List<String> coordinatorIds = List.of();
     private boolean hasAskedCoordinators;
     private boolean isStarted;
@@ -122,6 +123,7 @@ final class RollbackDetector {
             progress.getConnectionsList().stream()
                     .filter(connection -> connection.getProgressByGroupIdCount() > 0)
                     .forEach(coordinatorReplies::add);
+            peerProgress.addAll(progress.getPeerConnectionsList());
             checkReplies();
         }
     }
@@ -154,6 +156,10 @@ final class RollbackDetector {
             } else {
                 incarnations.checkEarlierCommit(progress.getIncarnation(), progress.getLogPosition());
             }
+        }
+        peerProgress.forEach(peer -> incarnations.checkPeerCommit(peer.getNodeId(), getGroupProgress(peer, replica)));
+        if (hasAskedCoordinators && silentCoordinatorIds.isEmpty() && silentWitnessIds.isEmpty()) {
+            incarnations.rollbacks.removeVerifiedStarts();
         }
     }
 

@@ -1,5 +1,7 @@
 package io.shunt.storage;
 
+import io.shunt.protocol.wire.GroupProgress;
+import io.shunt.protocol.wire.ReplicaStatus;
 import io.shunt.protocol.wire.GroupChange;
 import io.shunt.protocol.wire.GroupState;
 import io.shunt.protocol.wire.ReplicaGroup;
@@ -31,6 +33,10 @@ public final class RollbackQuorum {
     private static final class Start {
         final Map<String, Integer> counterByNodeId = new TreeMap<>();
         final Set<String> mergedPeerIds = new HashSet<>();
+        final Map<String, Long> logPositionByPeerId = new HashMap<>();
+        /** The peers whose {@link #logPositionByPeerId} is behind what they acknowledged to a coordinator. */
+        final Set<String> rolledBackPeerIds = new HashSet<>();
+
         long logPosition = UNKNOWN_POSITION;
         boolean hasInvalidatedMerges;
 
@@ -45,6 +51,10 @@ public final class RollbackQuorum {
 
         boolean hasIncarnation(String nodeId, long incarnation) {
             return incarnation != 0 && counterByNodeId.getOrDefault(nodeId, -1) == getCounter(incarnation);
+        }
+
+        long getPeerLogPosition(String peerId) {
+            return logPositionByPeerId.getOrDefault(peerId, UNKNOWN_POSITION);
         }
 
         Stream<String> streamNodeIds() {
@@ -99,6 +109,9 @@ public final class RollbackQuorum {
                     stored.getIncarnationCounters(index),
                     index < Integer.SIZE && (stored.getMergedPeers() & (1 << index)) != 0);
         }
+        for (int index = 0; index < stored.getPeerLogPositionsCount(); index++) {
+            start.logPositionByPeerId.put(IncarnationHistory.getNodeId(state, index), stored.getPeerLogPositions(index));
+        }
         return start;
     }
 
@@ -118,7 +131,7 @@ public final class RollbackQuorum {
         long mergedPeers = 0;
         for (String nodeId : history.getNodeIds()) {
             mergedPeers |= start.mergedPeerIds.contains(nodeId) ? 1L << stored.getIncarnationCountersCount() : 0;
-            stored.addIncarnationCounters(start.counterByNodeId.getOrDefault(nodeId, 0));
+            stored.addIncarnationCounters(start.counterByNodeId.getOrDefault(nodeId, 0)).addPeerLogPositions(start.getPeerLogPosition(nodeId));
         }
         return stored.setMergedPeers((int) mergedPeers).build();
     }
@@ -141,7 +154,8 @@ public final class RollbackQuorum {
             hasUnresolvedRollback = false;
         } else if (ownId.isEmpty()) {
             if (starts.size() == MAX_START_COUNT) {
-                starts.remove(starts.getFirst().hasIncarnation(nodeId, ownIncarnation) ? 1 : 0);
+                // The first start follows the last incarnation that a silent coordinator can know.
+                starts.remove(starts.get(1).hasIncarnation(nodeId, ownIncarnation) ? 2 : 1);
             }
             var start = new Start();
             history.getNodeIds()
@@ -177,6 +191,13 @@ public final class RollbackQuorum {
         }
     }
 
+    /** Called when every coordinator and witness has answered, so that no further rollback can be revealed. */
+    void removeVerifiedStarts() {
+        if (starts.removeIf(start -> !start.hasIncarnation(ownId, ownIncarnation))) {
+            onChange.run();
+        }
+    }
+
     /** Returns whether an unverified start followed {@code incarnation}, and found a log that ended before {@code logPosition}. */
     boolean wasCommitMissing(long incarnation, long logPosition) {
         Start start = findStartAfter(incarnation);
@@ -195,19 +216,40 @@ public final class RollbackQuorum {
         onChange.run();
     }
 
-    /** An {@code incarnation} of 0 means that the peer knows of no rollback. */
-    void recordPeerRollback(String peerId, long incarnation) {
-        incarnationByPeerId.put(peerId, incarnation);
+    void recordPeerStatus(String peerId, ReplicaStatus status) {
+        incarnationByPeerId.put(peerId, status.getRolledBackIncarnation());
         for (Start start : starts) {
+            long logPosition = status.getStartPositionByCounterOrDefault(start.counterByNodeId.getOrDefault(peerId, 0), UNKNOWN_POSITION);
+            if (logPosition != start.getPeerLogPosition(peerId)) {
+                start.logPositionByPeerId.put(peerId, logPosition);
+                start.rolledBackPeerIds.remove(peerId);
+                onChange.run();
+            }
             if (isRolledBack(start, peerId) && start.mergedPeerIds.remove(peerId)) {
                 onChange.run();
             }
         }
     }
 
-    /** Returns what the peers must count. A rollback whose rows were restored for certain is no part of a loss. */
-    long getReportedIncarnation() {
-        return findStartAfter(ownIncarnation) == null ? 0 : ownIncarnation;
+    /** Compares a coordinator's record of a peer with that peer's log at its next start, in case the peer has stopped since. */
+    void recordPeerCommit(String peerId, GroupProgress commit) {
+        for (Start start : starts) {
+            long logPosition = start.getPeerLogPosition(peerId);
+            if (start.hasIncarnation(peerId, commit.getIncarnation()) && logPosition != UNKNOWN_POSITION && logPosition < commit.getLogPosition()) {
+                start.rolledBackPeerIds.add(peerId);
+            }
+        }
+    }
+
+    /** A rollback whose rows were restored for certain has no start any more, and is no part of a loss. */
+    void addToStatus(ReplicaStatus.Builder status) {
+        status.setRolledBackIncarnation(findStartAfter(ownIncarnation) == null ? 0 : ownIncarnation);
+        for (Start start : starts.reversed()) {
+            Integer counter = start.counterByNodeId.get(ownId);
+            if (counter != null && start.logPosition != UNKNOWN_POSITION) {
+                status.putStartPositionByCounter(counter, start.logPosition);
+            }
+        }
     }
 
     /** Called at the end of {@code recovery}. A peer that has kept running since a start has had no rollback. */
@@ -300,7 +342,7 @@ public final class RollbackQuorum {
 
     /** The rollback of another incarnation is a separate fault. */
     private boolean isRolledBack(Start start, String nodeId) {
-        return start.hasIncarnation(
+        return start.rolledBackPeerIds.contains(nodeId) || start.hasIncarnation(
                 nodeId, nodeId.equals(ownId) ? ownIncarnation : incarnationByPeerId.getOrDefault(nodeId, 0L));
     }
 

@@ -239,13 +239,10 @@ class LostDisksTest {
         assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
     }
 
-    /** Known issue: a disk records only its last eight incarnations. See journal/bugs/restart-ends-rollback-refusal.md. */
     @Test
     void refusesReadsIfTheCoordinatorOfTheLostCommitReturnsAfterSevenFurtherRestarts() {
         restartAgainWithoutCoordinator(LOST_INDEXES, 7);
-        var status = cluster.readStatus(0);
-
-        KnownIssue.expectFailure("COMPLETE", () -> assertThat(status).isEqualTo(UNAVAILABLE));
+        assertThat(cluster.readStatus(0)).isEqualTo(UNAVAILABLE);
     }
 
     @Test
@@ -259,13 +256,28 @@ class LostDisksTest {
         assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
     }
 
-    /** Known issue: the running nodes know of only one rollback. See journal/bugs/stopped-node-prevents-rollback-refusal.md. */
     @Test
     void refusesReadsIfTheCoordinatorOfTheLostCommitReturnsAfterTwoNodesHaveStopped() {
         stopNodesWithoutCoordinator(3, List.of(1, 2));
-        var status = cluster.readStatus(0);
+        assertThat(cluster.readStatus(0)).isEqualTo(UNAVAILABLE);
+    }
 
-        KnownIssue.expectFailure("COMPLETE", () -> assertThat(status).isEqualTo(UNAVAILABLE));
+    @Test
+    void remembersTheLogPositionsOfStoppedPeersAcrossRestarts() throws IOException {
+        Cancellable isolation = loseLastCommitWithoutCoordinator(3);
+        LOST_INDEXES.forEach(index -> cluster.start(index, snapshots.get(index)));
+        cluster.runFor(Duration.ofSeconds(45));
+        cluster.get(2).node.crash();
+        for (int restartCount = 0; restartCount < 20; restartCount++) {
+            cluster.waitUntil(cluster.restart(0, cluster.get(0).disk)::isReady);
+        }
+        cluster.get(1).node.crash();
+
+        isolation.cancel();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.readStatus(0)).isEqualTo(UNAVAILABLE);
+        assertThat(new StateFiles(cluster.get(0).disk).read()).allMatch(state -> state.getGroups(0).getLostRows());
     }
 
     @Test
@@ -453,7 +465,7 @@ class LostDisksTest {
         assertThat(cluster.readKeys(0)).hasSize(15);
     }
 
-    /** Nothing outside the disks has a record of the last commit. See journal/bugs/rolled-back-disks.md. */
+    /** Outside the assumptions of docs/guarantees.md: nothing but the disks had a record of the last commit. See journal/bugs/rolled-back-disks.md. */
     @Test
     void refusesReadsAfterAllDisksLostTheLastCommitUnderLoadAndItsCoordinatorCrashed() {
         cluster.addWitness();

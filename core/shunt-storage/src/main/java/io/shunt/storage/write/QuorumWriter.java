@@ -226,8 +226,7 @@ public final class QuorumWriter implements Component, ScanWriter {
         }
         ReplicaLink link = linkByNodeId.get(sender.getId());
         if (envelope.getStorage().hasProgressQuery()) {
-            AcknowledgedProgress progress =
-                    link == null ? AcknowledgedProgress.getDefaultInstance() : link.getAcknowledgedProgress();
+            AcknowledgedProgress progress = link == null ? AcknowledgedProgress.getDefaultInstance() : describeProgress(link);
             sender.send(Envelope.newBuilder()
                     .setStorage(StorageMessage.newBuilder().setAcknowledgedProgress(progress))
                     .build());
@@ -263,6 +262,20 @@ public final class QuorumWriter implements Component, ScanWriter {
                 pinner.pinTopology(() -> isPinning = false);
             }
         }
+    }
+
+    private AcknowledgedProgress describeProgress(ReplicaLink link) {
+        List<DiskProgress> connections = link.listAcknowledgedProgress();
+        AcknowledgedProgress.Builder progress = AcknowledgedProgress.newBuilder().addAllConnections(connections);
+        if (!connections.isEmpty()) {
+            stationByName.values().stream()
+                    .filter(station -> station.route().links.contains(link))
+                    .flatMap(station -> station.route().links.stream())
+                    .filter(peerLink -> !peerLink.equals(link))
+                    .distinct()
+                    .forEach(peerLink -> progress.addAllPeerConnections(peerLink.listAcknowledgedProgress()));
+        }
+        return progress.build();
     }
 
     @Override

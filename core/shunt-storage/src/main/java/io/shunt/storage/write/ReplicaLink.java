@@ -1,5 +1,7 @@
 package io.shunt.storage.write;
 
+import java.util.List;
+import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -74,11 +76,12 @@ public final class ReplicaLink {
         return progress;
     }
 
-    AcknowledgedProgress getAcknowledgedProgress() {
-        return AcknowledgedProgress.newBuilder()
-                .addConnections(DiskProgress.newBuilder().putAllProgressByGroupId(takenProgressByGroupId))
-                .addConnections(DiskProgress.newBuilder().putAllProgressByGroupId(progressByGroupId))
-                .build();
+    /** Returns what the node has acknowledged before and after its last loss of the connection. */
+    List<DiskProgress> listAcknowledgedProgress() {
+        return Stream.of(takenProgressByGroupId, progressByGroupId)
+                .filter(progress -> !progress.isEmpty())
+                .map(progress -> DiskProgress.newBuilder().setNodeId(peer.getId()).putAllProgressByGroupId(progress).build())
+                .toList();
     }
 
     void recordReply(long nowNanos) {
