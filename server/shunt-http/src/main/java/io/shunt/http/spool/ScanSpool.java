@@ -86,7 +86,9 @@ public final class ScanSpool implements AutoCloseable {
             write = CompletableFuture.failedFuture(new TimeoutException());
         } else {
             unwrittenScanCount.addAndGet(scans.size());
-            write = CompletableFuture.runAsync(() -> writeFile(scans, storeOutcome), writeExecutor);
+            // Completing the original future would skip writeFile, which must subtract from unwrittenScanCount.
+            write = CompletableFuture.runAsync(() -> writeFile(scans, storeOutcome), writeExecutor)
+                    .copy();
         }
         var _ = storeOutcome.thenAccept(write::complete);
         return write.orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)

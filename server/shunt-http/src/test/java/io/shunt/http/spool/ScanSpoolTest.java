@@ -1,6 +1,7 @@
 package io.shunt.http.spool;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.ErrorCode;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +72,21 @@ class ScanSpoolTest {
             waitUntilEmpty(spool);
             addScreen(spool, "intake-1", new CompletableFuture<>());
             assertThat(SpoolFile.listFiles(spool.getDirectory())).hasSize(1);
+        }
+    }
+
+    @Test
+    void acceptsScansAfterManyThatWereConfirmedBeforeTheirWrite() throws Exception {
+        List<Scan> scans = Collections.nCopies(100, createScans("intake-0").getFirst());
+        try (ScanSpool spool = openSpool(10_000, "a")) {
+            for (int round = 0; round < 20; round++) {
+                for (int count = 0; count < 40; count++) {
+                    spool.addScans(scans, CompletableFuture.allOf(), System.nanoTime() + TimeUnit.MINUTES.toNanos(1))
+                            .join();
+                }
+                // Its write follows the others, so at most 4,001 scans are ever unwritten.
+                assertThatNoException().isThrownBy(() -> addScreen(spool, "intake-0", new CompletableFuture<>()));
+            }
         }
     }
 
