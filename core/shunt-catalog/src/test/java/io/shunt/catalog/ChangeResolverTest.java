@@ -84,6 +84,16 @@ class ChangeResolverTest {
     }
 
     @Test
+    void repeatedMergeConflictsWithAVersionThatRestoredItsRules() {
+        RuleChange change = RuleChange.mergeRules(export, List.of(TUSK));
+        publishChange(change);
+        publishChange(RuleChange.revertVersion(2));
+
+        assertThat(confirmConflict(change, "version 3 by admin changed \"ivory\", \"horn\""))
+                .containsExactly(TUSK);
+    }
+
+    @Test
     void digestOfAnotherHistoryIsNoBase() {
         var foreignExport = new RuleSet(1, List.of(HORN), "f".repeat(16));
 

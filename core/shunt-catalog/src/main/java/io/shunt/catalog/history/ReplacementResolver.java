@@ -25,7 +25,6 @@ final class ReplacementResolver {
     private final ResolvedChange change;
     private final @Nullable VersionInfo exportedVersion;
     private final RuleTable ancestor;
-    private final List<String> concurrentlyChangedIds = new ArrayList<>();
     private final List<String> otherSourceIds = new ArrayList<>();
 
     ReplacementResolver(
@@ -60,9 +59,6 @@ final class ReplacementResolver {
         if (isEquivalent(requested, original) || (!isCurrentOriginal && isEquivalent(requested, current))) {
             return;
         }
-        if (!isCurrentOriginal) {
-            concurrentlyChangedIds.add(id);
-        }
         if (hasOtherSource(requested) || hasOtherSource(current)) {
             otherSourceIds.add(id);
         }
@@ -70,11 +66,15 @@ final class ReplacementResolver {
     }
 
     private void addConflicts(String author) {
-        if (exportedVersion != null && !concurrentlyChangedIds.isEmpty()) {
-            change.addConflict("the replacement overwrites rules that were changed after its base, version %d: %s"
-                    .formatted(
-                            exportedVersion.getVersion(),
-                            base.describeLastChanges(exportedVersion.getVersion(), concurrentlyChangedIds)));
+        if (exportedVersion != null) {
+            // Equal content does not rule out a later change: a revert may have restored the exported rule.
+            String laterChanges = base.describeLastChanges(
+                    exportedVersion.getVersion(),
+                    change.getEntries().stream().map(ResolvedChange.Entry::id).toList());
+            if (!laterChanges.isEmpty()) {
+                change.addConflict("the replacement overwrites rules that were changed after its base, version %d: %s"
+                        .formatted(exportedVersion.getVersion(), laterChanges));
+            }
         }
         change.addConflict(
                 options.getSource().isEmpty()
