@@ -52,8 +52,12 @@ class StoredFormatIT {
                             CatalogRequest.newBuilder().setGetTopology(true).build())
                     .getTopology();
 
-            // The leader may already have added the version that activates this release's matcher.
-            assertThat(node.readMetric("catalog_head_version")).isBetween(20.0, 21.0);
+            // The leader adds one version, which activates this release's matcher.
+            long deadlineNanos = System.nanoTime() + SECONDS.toNanos(30);
+            while (node.readMetric("catalog_head_version") == 20 && System.nanoTime() - deadlineNanos < 0) {
+                Thread.sleep(20);
+            }
+            assertThat(node.readMetric("catalog_head_version")).isEqualTo(21);
             assertThat(rules.rules())
                     .containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, 20)
                             .boxed()
